@@ -1,5 +1,6 @@
 //! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
 
+mod archives;
 mod backups;
 mod deploy;
 mod deployment;

@@ -81,6 +81,9 @@ pub struct GenesisKeys {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replica {
+    /// Its place in the host list, from 0, if that differs from its number. Only `init` reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub listed: Option<u8>,
     pub region: u8,
     pub primary: Address,
     pub executor: Address,
@@ -144,6 +147,9 @@ pub struct Follower {
     /// Keeps the whole history, whatever the limits.
     #[serde(default)]
     pub archive: bool,
+    /// The operator accepts that this archive lacks the blocks of lower numbers. Only `status` reads it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub archive_from: Option<u64>,
 }
 
 /// A node as files and commands spell it, such as `worker-3-1`.

@@ -49,6 +49,9 @@ pub struct HostList {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaHosts {
+    /// See [`Replica::listed`].
+    #[serde(skip)]
+    pub listed: Option<u8>,
     pub region: u8,
     pub host: String,
     /// One for each shard. Without them the workers run on `host`.
@@ -88,6 +91,8 @@ pub struct FollowerHost {
     pub host: String,
     #[serde(default)]
     pub archive: bool,
+    /// See [`Follower::archive_from`].
+    pub archive_from: Option<u64>,
 }
 
 impl HostList {
@@ -189,7 +194,7 @@ impl HostList {
             followers: Vec::new(),
         };
         // Replicas come first, so that adding a gateway or a follower moves none of their ports.
-        for replica @ ReplicaHosts { region, host, .. } in &self.replicas {
+        for replica @ ReplicaHosts { listed, region, host, .. } in &self.replicas {
             let (primary, executor, admin) =
                 (address(host, false)?, address(host, false)?, address(host, true)?);
             let mut workers = Vec::new();
@@ -197,7 +202,14 @@ impl HostList {
                 let host = replica.worker_host(shard);
                 workers.push(Worker { address: address(host, false)?, admin: address(host, true)? });
             }
-            cluster.replicas.push(Replica { region: *region, primary, executor, admin, workers });
+            cluster.replicas.push(Replica {
+                listed: *listed,
+                region: *region,
+                primary,
+                executor,
+                admin,
+                workers,
+            });
         }
         let (gateway_numbers, follower_numbers) = self.numbers(before);
         for (it, number) in self.gateways.iter().zip(gateway_numbers) {
@@ -208,13 +220,21 @@ impl HostList {
             let number = Some(GatewayId(number));
             cluster.gateways.push(Gateway { number, home, clients, http, admin, follower, private, names });
         }
-        for (&FollowerHost { region, ref host, archive }, &number) in
+        for (&FollowerHost { region, ref host, archive, archive_from }, &number) in
             self.followers.iter().zip(&follower_numbers)
         {
             let (address, admin) = (address(host, false)?, address(host, true)?);
             let (upstreams, number) =
                 (self.upstreams(region, number, &follower_numbers), Some(FollowerId(number)));
-            cluster.followers.push(Follower { number, region, address, admin, upstreams, archive });
+            cluster.followers.push(Follower {
+                number,
+                region,
+                address,
+                admin,
+                upstreams,
+                archive,
+                archive_from,
+            });
         }
         cluster.gateways.sort_by_key(|it| it.number);
         cluster.followers.sort_by_key(|it| it.number);

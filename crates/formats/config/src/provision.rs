@@ -50,7 +50,9 @@ impl HostList {
         if let Some(before) = &before {
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
-            if !is_stopped {
+            if *is_stopped {
+                revise::check_no_guess(&before.replicas, &list.replicas).map_err(Error::at(&path))?;
+            } else {
                 revise::check_quorum_stays(before, &cluster).map_err(Error::at(&path))?;
             }
         }

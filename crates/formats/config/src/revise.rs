@@ -6,7 +6,7 @@ use std::fmt;
 
 use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
-use crate::{Address, ClusterFile, NodeName, Replica, ReplicaHosts};
+use crate::{Address, ClusterFile, Follower, NodeName, Replica, ReplicaHosts};
 
 /// What tells one gateway or follower from another in a host list.
 #[derive(Clone, Copy, PartialEq)]
@@ -37,14 +37,24 @@ pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: 
     numbers.into_iter().map(|number| number.unwrap_or_else(&mut next)).collect()
 }
 
+/// Where the replica of this number stood in the host list that `file` was made from.
+fn old_place(file: &[Replica], number: usize) -> usize {
+    file[number].listed.map_or(number, usize::from)
+}
+
+/// Whether the primary's machine is the same, and how many of the workers' are.
+fn machines_kept(old: &Replica, new: &ReplicaHosts) -> (bool, usize) {
+    let stayed =
+        old.workers.iter().enumerate().filter(|&(shard, it)| it.address.host() == new.worker_host(shard));
+    (old.primary.host() == new.host, stayed.count())
+}
+
 /// The lines of `listed` in the order of the replicas' numbers. Each has the number of the most alike in `before` that
 /// is left, wherever it stands in the list, since a machine's data and certificate go by that number.
 pub(crate) fn replicas_by_number(before: &[Replica], listed: &[ReplicaHosts]) -> Vec<ReplicaHosts> {
     let likeness = |number: usize, place: usize| {
         let (old, new) = (&before[number], &listed[place]);
-        let workers = old.workers.iter().enumerate();
-        let stayed = workers.filter(|&(shard, it)| it.address.host() == new.worker_host(shard)).count();
-        (old.primary.host() == new.host, stayed, old.region == new.region, number == place)
+        (machines_kept(old, new), old.region == new.region, old_place(before, number) == place)
     };
     let mut pairs: Vec<_> =
         (0..before.len()).flat_map(|number| (0..listed.len()).map(move |place| (number, place))).collect();
@@ -55,7 +65,31 @@ pub(crate) fn replicas_by_number(before: &[Replica], listed: &[ReplicaHosts]) ->
             places[number] = Some(place);
         }
     }
-    places.into_iter().flatten().map(|place| listed[place].clone()).collect()
+    let line = |(number, place): (usize, usize)| ReplicaHosts {
+        listed: (place != number).then_some(place as u8),
+        ..listed[place].clone()
+    };
+    places.into_iter().flatten().enumerate().map(line).collect()
+}
+
+/// For new machines that will get the old ones' data. Fails if a line, of `now` by number, has lost its machines and
+/// its place, so that it could as well be another replica's.
+pub(crate) fn check_no_guess(before: &[Replica], now: &[ReplicaHosts]) -> Result<(), String> {
+    let moved: Vec<usize> =
+        (0..now.len()).filter(|&it| machines_kept(&before[it], &now[it]) == (false, 0)).collect();
+    let is_in_place = |&it: &usize| now[it].listed.map_or(it, usize::from) == old_place(before, it);
+    let is_alone = |&it: &usize| {
+        let in_its_region = moved.iter().filter(|&&other| before[other].region == now[it].region);
+        moved.len() == 1 || in_its_region.eq([&it])
+    };
+    match moved.iter().find(|&it| !moved.iter().all(is_in_place) && !is_alone(it)) {
+        Some(&it) => Err(format!(
+            "nothing says which replica {} succeeds, since the order and the addresses have both changed. Change \
+             the addresses with every line in its old place, and run `init`. Then reorder the list, and run it again",
+            now[it].host
+        )),
+        None => Ok(()),
+    }
 }
 
 /// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum.
@@ -141,7 +175,10 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
     let everywhere = before.settings_digest() != now.settings_digest();
     let differs = |node| match node {
         NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
-        NodeId::Follower(id) => before.follower(id) != now.follower(id),
+        NodeId::Follower(id) => {
+            let of = |file: &ClusterFile| Follower { archive_from: None, ..file.follower(id).clone() };
+            of(before) != of(now)
+        }
         _ => before.listeners(node) != now.listeners(node),
     };
     let nodes: BTreeSet<NodeId> = before.processes().chain(now.processes()).collect();

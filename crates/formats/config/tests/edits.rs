@@ -140,7 +140,10 @@ fn replicas_keep_their_numbers_wherever_they_stand_in_the_list() {
     let mut lines: Vec<&str> = text.lines().collect();
     let first = lines.iter().position(|line| *line == "replica = [").unwrap() + 1;
     lines[first..first + 7].reverse();
-    assert_eq!(init(&dir, &lines.join("\n"), &[]).unwrap(), (after, Vec::new()));
+    let mut reversed = after.clone();
+    let places = [Some(6), None, Some(5), Some(4), Some(3), Some(2), Some(0)];
+    reversed.replicas.iter_mut().zip(places).for_each(|(it, place)| it.listed = place);
+    assert_eq!(init(&dir, &lines.join("\n"), &[]).unwrap(), (reversed, Vec::new()));
 }
 
 #[test]
@@ -237,15 +240,24 @@ fn only_the_monitor_and_todays_nodes_may_ask_how_a_node_is() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: nothing says which line had which number")]
-fn known_issue_a_reordered_list_keeps_its_numbers_when_every_address_changes() {
+fn a_reordered_list_keeps_its_numbers_when_every_address_changes() {
     let (dir, _) = venue(EXAMPLE);
     let swapped = EXAMPLE.replace("0.0.11", "0.0.X").replace("0.0.12", "0.0.11").replace("0.0.X", "0.0.12");
     assert_eq!(init(&dir, &swapped, &[]).unwrap().0.host(node("primary-1")), "10.0.0.11");
     let stopped = Edit { is_stopped: true, ..Edit::default() };
     let (moved, _) = edit(&dir, &swapped.replace("\"10.0.", "\"10.8."), &stopped).unwrap();
-    assert!(
-        moved.host(node("primary-1")) == "10.8.0.11",
-        "known issue: nothing says which line had which number"
-    );
+    assert_eq!(moved.host(node("primary-1")), "10.8.0.11");
+}
+
+#[test]
+fn a_list_whose_order_and_addresses_change_at_once_is_refused() {
+    let (dir, before) = venue(EXAMPLE);
+    let mut lines: Vec<&str> = EXAMPLE.lines().collect();
+    let first = lines.iter().position(|line| line.contains("10.0.0.10")).unwrap();
+    lines[first..first + 7].rotate_left(1);
+    let (moved, stopped) =
+        (lines.join("\n").replace("\"10.0.", "\"10.8."), Edit { is_stopped: true, ..Edit::default() });
+    let error = edit(&dir, &moved, &stopped).unwrap_err().to_string();
+    assert!(error.contains("nothing says which replica"), "{error}");
+    assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
 }

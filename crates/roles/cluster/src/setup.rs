@@ -91,7 +91,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         open_admin: false,
         history: options.history.or(before.map(|before| before.history)).unwrap_or_default(),
         replicas: Topology::REGIONS
-            .map(|region| ReplicaHosts { region, host: host(), workers: Vec::new() })
+            .map(|region| ReplicaHosts { listed: None, region, host: host(), workers: Vec::new() })
             .into(),
         gateways: homes
             .enumerate()
@@ -100,7 +100,9 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
                 GatewayHost { home, host: host(), follower: None, private, names: Vec::new() }
             })
             .collect(),
-        followers: regions.map(|region| FollowerHost { region, host: host(), archive: false }).collect(),
+        followers: regions
+            .map(|region| FollowerHost { region, host: host(), archive: false, archive_from: None })
+            .collect(),
     };
     let mut cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };
     cluster.certify_first |= options.certify_first;

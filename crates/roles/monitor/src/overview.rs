@@ -81,7 +81,7 @@ impl Overview {
             connections: now.metrics("gateway_connections", &[]).fold(0.0, |sum, (_, it)| sum + it.value),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
-            problems: problems(now),
+            problems: problems(now).into_iter().chain(short_archives(cluster, now)).collect(),
         }
     }
 
@@ -102,6 +102,22 @@ fn problems(now: &Sample) -> Vec<(NodeName, String)> {
     });
     let fetching = fetching.map(|report| (report.node, "is still fetching old blocks".to_owned()));
     silent.chain(waiting).chain(fetching).collect()
+}
+
+/// Where replicas discard, an archive may be unable to fetch what another disk still holds.
+fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)> {
+    let is_archive = |&id: &_| cluster.follower(id).archive && cluster.history.discard_beyond_mb.is_some();
+    let problem = |id| {
+        let node = NodeId::Follower(id);
+        let oldest = now.gauge(node, "archive_oldest_block")? as u64;
+        let problem = format!(
+            "is an archive, and lacks the blocks before {oldest}. Keep any disk that has them, and see \"Replace an \
+             archive\" in docs/operations.md. If none has, give it `archive_from = {oldest}` in the host list"
+        );
+        (oldest > cluster.follower(id).archive_from.unwrap_or(1)).then_some((NodeName(node), problem))
+    };
+    let has_fetched = |&id: &_| now.gauge(NodeId::Follower(id), "archive_fetching") == Some(0.0);
+    cluster.follower_ids().filter(is_archive).filter(has_fetched).filter_map(problem).collect()
 }
 
 fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {

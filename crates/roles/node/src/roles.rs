@@ -9,7 +9,7 @@ use tidewater_executor::{Executor, Role};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Epoch, NodeId, REPLICAS};
+use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
@@ -18,10 +18,12 @@ use crate::epochs::store::StoreFrom;
 use crate::shutdown::Shutdown;
 use crate::{Options, epochs, gateway, incarnation};
 
+const MOST_ARCHIVES_DIALLED: usize = 3;
+
 pub(crate) fn run(
     cluster: &ClusterFile,
     node: NodeId,
-    driver: Driver,
+    mut driver: Driver,
     shutdown: Shutdown,
     options: Options,
 ) -> Result<()> {
@@ -61,6 +63,9 @@ pub(crate) fn run(
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
             let mut executor = executor(cluster, node, role, history, disk()?)?;
+            if follower.archive {
+                other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
+            }
             if history.everything {
                 match open_store(cluster, driver.epochs.lineage.epoch) {
                     Ok(Some(store)) => executor = executor.with_store(store, REPLICAS as u64),
@@ -72,6 +77,12 @@ pub(crate) fn run(
             driver.run(shutdown.watch(executor))
         }
     }
+}
+
+/// The earlier archives that this one links to. Linked followers fetch from each other what the replicas have discarded.
+fn other_archives(cluster: &ClusterFile, id: FollowerId) -> impl Iterator<Item = NodeId> {
+    let earlier = cluster.follower_ids().filter(move |&other| other < id && cluster.follower(other).archive);
+    earlier.take(MOST_ARCHIVES_DIALLED).map(NodeId::Follower)
 }
 
 /// The venue's store, if it has one, for a node that is in `epoch`.

@@ -317,6 +317,8 @@ impl History {
             status.add("history_bytes", &label, self.local.sound.bytes(kind) as f64);
             status.add("archive_gaps", &label, gaps.iter().filter(|gap| gap.kind == kind).count() as f64);
         }
+        let oldest = self.held(Kind::Records).first().map_or(newest + 1, |first| first.start);
+        status.add("archive_oldest_block", &[], oldest as f64);
         let awaits_input =
             (self.is_repairing || self.may_get_more) && gaps.iter().any(|gap| gap.kind == Kind::Input);
         status.add("archive_awaits_input", &[], f64::from(u8::from(awaits_input)));

@@ -20,6 +20,7 @@ archive_awaits_input         1 while the archive lacks input that another node m
 archive_fetching             1 while the archive lacks anything old that may yet be fetched or made again
 archive_gaps                 Ranges of blocks that the archive lacks
 archive_lag_seconds          The span of executed blocks that are not archived yet
+archive_oldest_block         The number of the oldest block that the archive has
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
 archive_store_lag_seconds    How far the copy in the object store trails the archive

@@ -1,0 +1,117 @@
+//! Archive followers, which keep what the replicas discard.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::sync::mpsc;
+use std::thread;
+
+use tidewater_config::{ClusterFile, Store};
+use tidewater_types::{FollowerId, NodeId};
+
+use crate::deployment::{Deployment, host};
+use crate::support::{
+    PATIENCE, Running, all_agree, await_status, command, eventually, one_venue_at_a_time, succeed,
+};
+
+const OLD: NodeId = NodeId::Follower(FollowerId(0));
+const NEW: NodeId = NodeId::Follower(FollowerId(1));
+
+impl Deployment {
+    fn edit_list(&mut self, from: &str, to: &str) {
+        let path = self.dir.path().join("hosts.toml");
+        let list = fs::read_to_string(&path).unwrap();
+        assert!(list.contains(from), "{list}");
+        fs::write(&path, list.replace(from, to)).unwrap();
+        succeed(self.dir.path(), "init hosts.toml --dir .");
+        self.cluster = ClusterFile::load(&self.cluster.folder.cluster_file()).unwrap();
+    }
+
+    fn is_healthy(&self) -> bool {
+        command(self.dir.path(), "status").output().unwrap().status.success()
+    }
+}
+
+#[test]
+fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    let is_primary = |node| matches!(node, NodeId::Primary(_));
+    venue.edit_list("snapshot_every_ms = 2000", "snapshot_every_ms = 2000, discard_beyond_mb = 1");
+    venue.stop(is_primary);
+    venue.start(is_primary, "");
+    await_status(&dir, all_agree);
+    let has_discarded = |venue: &Deployment, node| {
+        let metrics = venue.admin(node, "metrics").1;
+        let oldest = metrics.lines().find(|line| line.starts_with("tidewater_archive_oldest_block"));
+        !oldest.unwrap().ends_with(" 1.0")
+    };
+    eventually("every replica discard its first block", || {
+        venue.cluster.processes().filter(|&node| is_primary(node)).all(|node| has_discarded(&venue, node))
+    });
+
+    let (old, new) =
+        (format!("'{}', archive = true }}", host(100)), format!("'{}', archive = true", host(101)));
+    venue.stop(|node| node == OLD);
+    venue.edit_list(&old, &format!("{old}, {{ region = 0, host = {new} }}"));
+    venue.start(|node| node == NEW, "");
+    let lacks =
+        |status: &serde_json::Value| status["problems"].to_string().contains("lacks the blocks before");
+    await_status(&dir, lacks);
+    venue.edit_list(&new, &format!("{new}, archive_from = 1000000"));
+    assert!(!lacks(&await_status(&dir, |_| true)));
+    venue.edit_list(", archive_from = 1000000", "");
+    await_status(&dir, lacks);
+
+    venue.start(|node| node == OLD, "");
+    eventually("a healthy venue", || venue.is_healthy());
+    venue.stop(|node| node == OLD);
+    let verified = succeed(venue.folder_of(NEW).path(), "verify data/follower-1 --to 2");
+    assert!(verified.contains("blocks 1 to 2 "), "{verified}");
+}
+
+/// A store that is empty and forgets what it is sent. Gives its endpoint, and the head of each request.
+fn empty_store() -> (String, mpsc::Receiver<String>) {
+    let (listener, (heard, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for stream in listener.incoming().flatten() {
+            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
+            let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
+            let body = "<ListBucketResult></ListBucketResult>";
+            let length = body.len();
+            let _ = write!(
+                &stream,
+                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
+            );
+            if heard.send(head.join("\n")).is_err() {
+                return;
+            }
+        }
+    });
+    (endpoint, requests)
+}
+
+#[test]
+fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (endpoint, requests) = empty_store();
+    let store = Some(Store { url: "s3://record/live".into(), endpoint, region: "us-east-1".into() });
+    venue.stop(|node| node == OLD);
+    ClusterFile { store, ..venue.cluster.clone() }.save(&venue.folder_of(OLD)).unwrap();
+    let log = venue.dir.path().join("keyless.log");
+    let mut keyless = command(venue.folder_of(OLD).path(), "node follower-0");
+    keyless.env_remove("AWS_ACCESS_KEY_ID").stderr(fs::File::create(&log).unwrap());
+    venue.nodes.insert(OLD, Running(keyless.spawn().unwrap()));
+    await_status(venue.dir.path(), all_agree);
+    assert!(fs::read_to_string(log).unwrap().contains("gets only what other nodes keep"));
+    assert!(requests.try_recv().is_err());
+
+    venue.stop(|node| node == OLD);
+    let keys =
+        [("AWS_ACCESS_KEY_ID", "the-archive"), ("AWS_SECRET_ACCESS_KEY", "for-this-test"), ("NO_PROXY", "*")];
+    venue.start_with(|node| node == OLD, "", &keys);
+    let request = requests.recv_timeout(PATIENCE).expect("the follower asks the store");
+    let parts = ["GET /record?", "live%2Fvenue-", "epoch-0000", "Credential=the-archive/"];
+    assert!(parts.iter().all(|part| request.contains(part)), "{request}");
+}
