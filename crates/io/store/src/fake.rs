@@ -32,6 +32,7 @@ struct Folder {
     files: BTreeMap<String, Vec<u8>>,
     queues: Vec<Queue>,
     failed: bool,
+    unreadable: Option<String>,
     taken_bytes: u64,
 }
 
@@ -156,6 +157,11 @@ impl FakeDisk {
         self.folder().failed = true;
     }
 
+    /// Fails every read of this file, as a bad sector does.
+    pub fn set_unreadable(&self, name: Option<String>) {
+        self.folder().unreadable = name;
+    }
+
     /// Sets what [`Disk::space`] says is free. Writes succeed all the same.
     pub fn set_free_bytes(&self, free_bytes: u64) {
         self.folder().taken_bytes = TOTAL_BYTES.saturating_sub(free_bytes);
@@ -254,6 +260,9 @@ impl Files for FakeDisk {
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let folder = self.folder();
+        if folder.unreadable.as_deref() == Some(name) {
+            return Err(rustix::io::Errno::IO.into());
+        }
         let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
         Ok(tidewater_types::disk::slice(file, offset, length))
     }

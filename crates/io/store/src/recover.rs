@@ -78,12 +78,12 @@ pub fn recover(
     let mut has_lost_a_segment = oldest > 0 && number >= oldest;
     for &file in &unreadable_files {
         // A spare's header is zeros, and a header is too short to be torn. This may have been the newest segment.
-        has_lost_a_segment |= disk.read(&file_name(file), 0, FRAME_BYTES)?.iter().any(|&byte| byte != 0);
+        has_lost_a_segment |= read(disk, &file_name(file), FRAME_BYTES)?.iter().any(|&byte| byte != 0);
     }
 
     let (mut segments, mut end, mut condition) = (BTreeMap::new(), 0, Condition::Empty);
     for (number, file, length, known_end) in chain.into_iter().rev() {
-        let bytes = disk.read(&file_name(file), 0, known_end.unwrap_or(length) as usize)?;
+        let bytes = read(disk, &file_name(file), known_end.unwrap_or(length) as usize)?;
         segments.insert(number, file);
         end = scan(&bytes, number, &mut |position, content| {
             condition = Condition::Whole;
@@ -108,8 +108,17 @@ pub fn recover(
     })
 }
 
+/// A failure is not taken for damage. It may pass, and may strike many replicas at once, while a damaged log is cut short
+/// for good.
+fn read(disk: &dyn Disk, name: &str, length: usize) -> io::Result<Vec<u8>> {
+    disk.read(name, 0, length).map_err(|error| {
+        let advice = "If this disk has failed for good, start the node with an empty data folder";
+        io::Error::new(error.kind(), format!("{name} cannot be read: {error}. {advice}"))
+    })
+}
+
 fn read_header(disk: &dyn Disk, name: &str, versions: &[u32]) -> io::Result<Option<Header>> {
-    let sector = disk.read(name, 0, SECTOR_BYTES)?;
+    let sector = read(disk, name, SECTOR_BYTES)?;
     let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
     match Header::version_of(content)? {
         found if versions.contains(&found) => Header::parse(content).map(Some),

@@ -157,6 +157,21 @@ fn trimmed_log() -> (FakeDisk, Vec<u64>) {
 }
 
 #[test]
+fn a_segment_that_cannot_be_read_is_named_and_nothing_is_lost() {
+    let (disk, files) = trimmed_log();
+    let (_, _, records) = open(disk.copy().handle());
+    for name in files.into_iter().map(file_name) {
+        disk.set_unreadable(Some(name.clone()));
+        let error = Log::open(disk.handle(), |_, _: Record| {}).err().unwrap();
+        assert!(error.to_string().starts_with(&format!("{name} cannot be read: ")), "{error}");
+        disk.settle();
+    }
+    disk.set_unreadable(None);
+    let (_, condition, found) = open(disk.handle());
+    assert_eq!((condition, found), (Condition::Whole, records));
+}
+
+#[test]
 fn a_lost_segment_is_not_taken_for_a_trimmed_one() {
     let (whole, files) = trimmed_log();
     let (_, condition, found) = open(whole.copy().handle());
