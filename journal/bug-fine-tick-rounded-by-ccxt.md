@@ -6,9 +6,12 @@
 
 **Cause.** ccxt keeps 6 decimals at most, and the market was offered as it was listed.
 
-**Fix.** In such a market a price that may have been cut is refused, since the gateway never sees the one that was
-meant. The SDK does not round limits, and its requests, which always have `vaultAddress`, are taken as they are.
+**Fix.** The gateway never sees the price that was meant, and no description of the market changes that: ccxt keeps
+6 decimals less those of a size, and counts none for a size step of 1,000. So an `Ioc` limit that may have been cut is
+moved to the strictest that can have been meant, and an order that may rest is refused. The SDK does not round limits,
+and its requests, which always have `vaultAddress`, are taken as they are.
 
-**Cost.** ccxt cannot place orders in such a market. It must be listed in a larger unit.
+**Cost.** ccxt can take and close positions in such a market, but can rest orders only if it is listed in a larger unit.
 
-**Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded`, in `tests/hyperliquid/test_markets.py`.
+**Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded` and
+`test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit`, in `tests/hyperliquid/test_markets.py`.

@@ -7,10 +7,12 @@ was 29.6.
 
 **Cause.** An order's key holds 12 bits of its request, and equal content under one key counts as a retry.
 
-**Fix.** The content also says which request it is of: by a distant deadline, or by a label where the order needs its
-deadline. Two requests can still share an order if they have the same nonce, the same near `expiresAfter`, and the same
-cloid or old order.
+**Fix.** The content also says which request it is of, by a distant deadline. A first fix did without that where the
+order needed its deadline for `expiresAfter`, so two requests with one cloid or old order could still share. That time
+now [travels beside the message](bug-cancel-ran-after-it-expired.md). A modify by cloid whose key is taken compares
+fingerprints, where it compared only the order's terms.
 
-**Cost.** About 10 bytes an order. The venue's other interfaces show the deadline or label.
+**Cost.** About 10 bytes an order. The venue's other interfaces show the deadline.
 
-**Test.** `test_no_two_requests_share_an_order`, in `tests/hyperliquid/test_outcomes.py`.
+**Test.** `test_no_two_requests_share_an_order` and
+`test_no_two_requests_share_an_order_that_has_a_cloid_or_an_old_order`, in `tests/hyperliquid/test_outcomes.py`.

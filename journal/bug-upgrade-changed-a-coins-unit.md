@@ -10,6 +10,6 @@ larger unit. Orders name a market by number, and clients read its unit once.
 
 **Fix.** That is undone: a coin always has its market's unit. ccxt's rounded prices are refused instead.
 
-**Cost.** ccxt cannot place orders in such a market.
+**Cost.** ccxt cannot rest orders in such a market.
 
 **Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded`, in `tests/hyperliquid/test_markets.py`.

@@ -37,6 +37,17 @@ def test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded(link: Link) -> None:
     assert "0.00001251" in link.as_owner("orders", "--account", link.account)
 
 
+def test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit(link: Link, other: Link) -> None:
+    name, venue = listed("FLOKI", "0.00001251", "0.00000001", "1000"), client(link)
+    exchange = other.sdk(other.key)
+    tidewater("operator", "price", name, "0.00001251")
+    assert "resting" in status(exchange.order("FLOKI", False, 1_000_000, 0.00001299, ALO))
+    with pytest.raises(ccxt.InvalidOrder, match="could not immediately match"):
+        venue.create_order("FLOKI/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"timeInForce": "Ioc"})
+    tidewater("operator", "price", name, "0.00001251")
+    assert venue.create_order("FLOKI/USDC:USDC", "market", "buy", 1_000_000, 0.00001299)["average"] == 0.00001299
+
+
 def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:
     for market, symbol, size, price in [
         (("kBONK", "0.01251", "0.00001", "1"), "KBONK/USDC:USDC", 1_000, 0.01251),

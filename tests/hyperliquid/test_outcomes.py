@@ -1,15 +1,30 @@
 """What a request is told of itself is true, and stays true."""
 
 import json
+from typing import Any
 
+import ccxt
 import pytest
 import websocket
+from eth_utils import keccak
+from hyperliquid.utils.error import ClientError
+from hyperliquid.utils.signing import action_hash
 from hyperliquid.utils.types import Cloid
 from venue import ALO, GTC, IOC, Link, bid, now_ms, status, statuses, tidewater
 
 
 def modifies(*pairs: tuple[int | str, int]) -> dict[str, object]:
     return {"type": "batchModify", "modifies": [{"oid": old, "order": bid(price)["orders"][0]} for old, price in pairs]}
+
+
+def same_key(link: Link, action: Any) -> tuple[tuple[int, int], tuple[int, int]]:
+    """Two pairs of one nonce and a near `expiresAfter`, with which the action's first order has the same key."""
+    nonce, seen = now_ms(), {}
+    for expires in range(nonce + 10_000, nonce + 15_000):
+        salt = keccak(action_hash(action, None, nonce, expires) + bytes.fromhex(link.address[2:]))
+        if (earlier := seen.setdefault(int.from_bytes(salt[:2], "little") % 4_096, expires)) != expires:
+            return (nonce, earlier), (nonce, expires)
+    raise AssertionError("a millisecond has only 4,096 keys")
 
 
 @pytest.mark.parametrize("lifetime_ms", [None, 9_000])
@@ -19,6 +34,19 @@ def test_no_two_requests_share_an_order(link: Link, lifetime_ms: int | None) -> 
     requests = [link.signed(batch, nonce, lifetime_ms and nonce + lifetime_ms) for batch in batches]
     told = [it["resting"]["oid"] for request in requests for it in statuses(link.post(request).json()) if "resting" in it]
     assert len(told) >= 600 and sorted(told) == sorted(it["oid"] for it in link.info.open_orders(link.address))
+
+
+@pytest.mark.parametrize("kind", ["order", "by oid", "by cloid"])
+def test_no_two_requests_share_an_order_that_has_a_cloid_or_an_old_order(link: Link, kind: str) -> None:
+    cloid = Cloid.from_int(1)
+    if kind == "order":
+        action: Any = {**bid(0), "orders": [{**bid(48_000)["orders"][0], "c": cloid.to_raw()}]}
+    else:
+        oid = link.rest(True, 0.001, 49_000, cloid=cloid)
+        action = modifies((oid if kind == "by oid" else cloid.to_raw(), 48_000))
+    first, second = same_key(link, action)
+    told = [status(link.post(link.signed(action, *it)).json()) for it in (first, second, first)]
+    assert "resting" in told[0] and "error" in told[1] and told[2] == told[0]
 
 
 def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Link) -> None:
@@ -83,11 +111,19 @@ def test_order_updates_show_an_end_that_comes_while_they_are_set_up(link: Link) 
         socket.close()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a builder's fee is never charged")
-def test_known_issue_a_builders_fee_is_charged_or_refused(link: Link, other: Link) -> None:
+def test_a_builders_fee_is_refused_since_none_is_charged(link: Link, other: Link) -> None:
     other.rest(False, 0.001, 50_000)
-    link.post(link.signed({**bid(50_000, IOC), "builder": {"b": other.address.lower(), "f": 100}}))
-    assert all(float(it.get("builderFee", 0)) > 0 for it in link.info.user_fills(link.address))
+    builder = other.address.lower()
+    assert link.post(link.signed({**bid(50_000, IOC), "builder": {"b": builder, "f": 100}})).status_code == 422
+    assert link.info.user_fills(link.address) == []
+    with pytest.raises(ClientError, match="not offered"):
+        link.exchange.approve_builder_fee(builder, "0.001%")
+    assert link.exchange.approve_builder_fee(builder, "0%")["status"] == "ok"
+    assert "filled" in status(link.post(link.signed({**bid(50_000, IOC), "builder": {"b": builder, "f": 0}})).json())
+    # As one that has run since an earlier release approved its fee.
+    venue = ccxt.hyperliquid({**link.ccxt_settings(), "options": {"approvedBuilderFee": True}})
+    venue.create_order("BTC/USDC:USDC", "limit", "buy", 0.001, 49_000)
+    assert link.open_prices() == ["49000"]
 
 
 def test_a_modify_with_bad_terms_cancels_the_old_order(link: Link) -> None:

@@ -1,8 +1,10 @@
-//! What is kept for [links](tidewater_types::link): their signers, and the labels of their orders that have just traded.
+//! What is kept for [links](tidewater_types::link): their signers, the labels of their orders that have just traded,
+//! and when their queued orders expire.
 
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::link::{LABEL_HOLD_MS, MAX_SIGNERS, Signer};
@@ -11,6 +13,7 @@ use tidewater_types::{Entry, Key, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
 use crate::operate::in_range;
+use crate::placement::name_of;
 use crate::set_back::SetBack;
 use crate::store::{Keyed, Row, Table};
 
@@ -20,15 +23,18 @@ pub enum LinkRow {
     Signers(SenderId, Vec<(Signer, Key)>),
     /// The label stays taken until this time.
     Hold(SenderId, Label, UnixMillis),
+    /// The order is queued, and may not run after this time.
+    Expiry(OrderRef, UnixMillis),
 }
 
 impl Keyed for LinkRow {
-    type Id = (SenderId, Option<Label>);
+    type Id = (SenderId, Option<Label>, Option<Key>);
 
     fn id(&self) -> Self::Id {
         match *self {
-            Self::Signers(link, _) => (link, None),
-            Self::Hold(link, label, _) => (link, Some(label)),
+            Self::Signers(link, _) => (link, None, None),
+            Self::Hold(link, label, _) => (link, Some(label), None),
+            Self::Expiry(order, _) => (order.sender, None, Some(order.key)),
         }
     }
 }
@@ -52,6 +58,7 @@ impl Links {
         for row in std::mem::take(self).table.sorted() {
             self.put(match *row {
                 LinkRow::Hold(link, label, until) => LinkRow::Hold(link, label, back.time(until)),
+                LinkRow::Expiry(order, at) => LinkRow::Expiry(order, back.time(at)),
                 LinkRow::Signers(link, ref signers) => {
                     let moved = signers.iter().map(|&(signer, by)| {
                         (
@@ -76,23 +83,31 @@ impl Links {
     }
 
     pub fn signers(&self, link: SenderId) -> &[(Signer, Key)] {
-        match self.table.by_id((link, None)) {
+        match self.table.by_id((link, None, None)) {
             Some(LinkRow::Signers(_, signers)) => signers,
             _ => &[],
         }
     }
 
     fn held_until(&self, link: SenderId, label: Label) -> UnixMillis {
-        match self.table.by_id((link, Some(label))) {
+        match self.table.by_id((link, Some(label), None)) {
             Some(&LinkRow::Hold(.., until)) => until,
             _ => 0,
         }
     }
 
+    pub fn has_expired(&self, order: OrderRef, now: UnixMillis) -> bool {
+        matches!(self.table.by_id((order.sender, None, Some(order.key))), Some(&LinkRow::Expiry(_, at)) if at < now)
+    }
+
+    pub fn forget_expiry(&mut self, order: OrderRef) {
+        self.table.take((order.sender, None, Some(order.key)));
+    }
+
     pub fn forget(&mut self, now: UnixMillis) {
         while let Some(&(_, link, label)) = self.holds.first().filter(|(until, ..)| *until <= now) {
             self.holds.pop_first();
-            self.table.take((link, Some(label)));
+            self.table.take((link, Some(label), None));
         }
     }
 }
@@ -100,6 +115,17 @@ impl Links {
 impl Engine {
     fn is_link(&self, sender: SenderId) -> bool {
         self.senders.first_key(sender).is_some_and(|key| key.is_link())
+    }
+
+    /// The order is about to be queued.
+    #[inline(always)]
+    pub(crate) fn note_expiry(&mut self, Routed { entry, signatory, .. }: &Routed) {
+        if let Some(at) = signatory.as_ref().and_then(|it| it.link.expires)
+            && entry.key.is_of_link_order()
+            && self.is_link(entry.sender)
+        {
+            self.links.put(LinkRow::Expiry(name_of(entry), at));
+        }
     }
 
     pub(crate) fn set_signer(&mut self, link: SenderId, key: Key, signer: Signer) -> Result<(), Rejection> {

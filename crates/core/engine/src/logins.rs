@@ -39,19 +39,31 @@ impl Engine {
         generation < self.generation(sender) || self.registry.is_retired(sender)
     }
 
-    /// Whether the key, or the link's agent, that signed a message has lost its power.
+    /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, or the signature
+    /// has expired.
     #[inline(always)]
-    pub(crate) fn is_signed_in_vain(&self, Routed { entry, signatory, .. }: &Routed) -> bool {
-        (signatory.is_some() || self.registry.is_rekeyed(entry.sender))
-            && self.has_lost_power(entry.sender, signatory.as_deref().copied().unwrap_or_default())
+    pub(crate) fn why_void(&self, Routed { entry, signatory, .. }: &Routed) -> Option<Rejection> {
+        if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
+            return None;
+        }
+        self.check_signatory(entry.sender, signatory.as_deref().copied().unwrap_or_default()).err()
     }
 
     #[inline(never)]
-    fn has_lost_power(&self, sender: SenderId, Signatory { generation, agent }: Signatory) -> bool {
+    fn check_signatory(
+        &self,
+        sender: SenderId,
+        Signatory { generation, link }: Signatory,
+    ) -> Result<(), Rejection> {
         let is_listed = |agent| {
             self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(self.now))
         };
-        self.rules() >= Rules::V3 && (self.has_ended(sender, generation) || !agent.is_none_or(is_listed))
+        if self.rules() >= Rules::V3
+            && (self.has_ended(sender, generation) || !link.agent.is_none_or(is_listed))
+        {
+            return Err(Rejection::NotAuthorised);
+        }
+        if link.expires.is_some_and(|expires| expires < self.now) { Err(Rejection::Late) } else { Ok(()) }
     }
 
     pub(crate) fn disconnect(&mut self, holder: HolderId) {

@@ -56,13 +56,13 @@ impl Engine {
         if self.totals.times.is_spent(entry.key) {
             return tell(self.skip(routed, content));
         }
-        let is_void = self.is_signed_in_vain(routed);
+        let void = self.why_void(routed);
         if self.any_overdue() {
             self.fire_overdue_before(entry);
         }
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
-            && !is_void
+            && void.is_none()
             && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), notes.named)
             && !self.sweeps.is_dead(order)
             && entry.sender != SenderId::OPERATOR
@@ -84,8 +84,8 @@ impl Engine {
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
         claim.committed = self.block.cancel_alls.now();
-        if is_void {
-            return tell(self.judge(entry, claim, (None, Err(Rejection::NotAuthorised))));
+        if let Some(rejection) = void {
+            return tell(self.judge(entry, claim, (None, Err(rejection))));
         }
         if let Some(order) = entry.action.order() {
             claim.guesses = Guesses::of(notes);
@@ -110,6 +110,7 @@ impl Engine {
             }
             self.charge(entry, gateway);
             self.note_queued(entry, claim);
+            self.note_expiry(routed);
             self.block.queue(phase, entry, claim);
         } else if let Some(phase) = Phase::of(&entry.action) {
             self.block.queue(phase, entry, claim);

@@ -135,6 +135,9 @@ impl Engine {
             claim.priority = kept.priority;
         }
         let result = self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket));
+        if entry.key.is_of_link_order() {
+            self.links.forget_expiry(name_of(entry));
+        }
         if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
             self.explain(entry, claim.gateway, Detail::Traded(self.block.traded));
         }
@@ -170,6 +173,9 @@ impl Engine {
         }
         match entry.action.placement() {
             Some(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => Err(Rejection::Late),
+            _ if entry.key.is_of_link_order() && self.links.has_expired(name_of(entry), self.now) => {
+                Err(Rejection::Late)
+            }
             _ => Ok(list),
         }
     }

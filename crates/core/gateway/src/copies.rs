@@ -21,7 +21,7 @@ use std::mem;
 use tidewater_admission::{Offer, Shedder};
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::failover::Failure;
-use tidewater_types::login::{Login, Signatory};
+use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Decline, Notice, Throttle};
 use tidewater_types::planted::Bug;
@@ -100,13 +100,12 @@ impl Copies {
         self.queues.iter().map(|queue| queue.hedged_total).sum()
     }
 
-    /// `agent` is the link's signer whose signature the message came with.
     pub fn submit(
         &mut self,
         connection: ConnectionId,
         id: u32,
         mut entry: Entry,
-        agent: Option<[u8; 20]>,
+        link: LinkTerms,
         cx: &mut Context,
     ) {
         let overdue = entry.key.deadline() < cx.venue.committed_time();
@@ -132,7 +131,7 @@ impl Copies {
             // Other copies may be among many that a busy sender has waiting.
             timed: alone || entry.action.class() == Some(Class::Cancel),
             entry,
-            signatory: Signatory { generation, agent }.unless_default(),
+            signatory: Signatory { generation, link }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
             retry: overdue.then_some(Retry::Overdue),

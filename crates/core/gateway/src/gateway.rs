@@ -9,6 +9,7 @@ use tidewater_types::client::{
     CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
     split_frame,
 };
+use tidewater_types::login::LinkTerms;
 use tidewater_types::login::Login;
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -171,7 +172,7 @@ impl Gateway {
             }
             Request::Submit { id, entry } => {
                 let (copies, mut cx) = self.copies(now);
-                copies.submit(connection, id, entry, None, &mut cx);
+                copies.submit(connection, id, entry, LinkTerms::default(), &mut cx);
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
                 session.can_move = true;
@@ -243,19 +244,19 @@ impl Gateway {
         }
     }
 
-    /// Takes a link's message that the caller found to be signed by this agent of the link's.
-    pub fn submit_as_agent(
+    /// Takes a link's message that the caller found to be signed on these terms.
+    pub fn submit_for_link(
         &mut self,
         now: Now,
         connection: ConnectionId,
         id: u32,
         entry: Entry,
-        agent: [u8; 20],
+        link: LinkTerms,
     ) {
         let Some(session) = self.sessions.get(connection) else { return };
         session.heard_us = now.mono_us;
         let (copies, mut cx) = self.copies(now);
-        copies.submit(connection, id, entry, Some(agent), &mut cx);
+        copies.submit(connection, id, entry, link, &mut cx);
     }
 
     /// Says whether a client has much left to read. While it has, its feeds pause and its queries fail.
@@ -320,7 +321,7 @@ impl Gateway {
             }
             Purpose::Mint { id, entry, .. } if holds => {
                 let (copies, mut cx) = self.copies(now);
-                copies.submit(connection, id, *entry, None, &mut cx);
+                copies.submit(connection, id, *entry, LinkTerms::default(), &mut cx);
             }
             Purpose::Mint { id, .. } => {
                 let reason = "the proof is not the new key's signature for this minter".to_owned();

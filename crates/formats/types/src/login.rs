@@ -4,6 +4,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::UnixMillis;
 use crate::venue::Identity;
 
 /// How many keys the operator had given a sender when this one became its newest.
@@ -35,8 +36,16 @@ impl Login {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Signatory {
     pub generation: Generation,
+    pub link: LinkTerms,
+}
+
+/// What a link's client signed besides its action. It is no part of the message's content.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LinkTerms {
     /// The address of the link's [signer](crate::link::Signer), unless its wallet signed.
     pub agent: Option<[u8; 20]>,
+    /// After this time, by the venue's clock, the message is rejected as late.
+    pub expires: Option<UnixMillis>,
 }
 
 impl Signatory {

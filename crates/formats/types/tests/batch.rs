@@ -1,6 +1,6 @@
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Record;
-use tidewater_types::login::{Generation, Signatory};
+use tidewater_types::login::{Generation, LinkTerms, Signatory};
 use tidewater_types::quick::{Cursor, MOST_BYTES};
 use tidewater_types::*;
 use xxhash_rust::xxh3::xxh3_64;
@@ -34,8 +34,8 @@ fn a_signatory_takes_room_only_where_there_is_one() {
     for plain in encodings() {
         let routed: Routed = borsh::from_slice(&plain).unwrap();
         assert_eq!(plain, codec::encode(&(routed.gateway, routed.stamp, &routed.entry)));
-        for agent in [None, Some([7; 20])] {
-            let signatory = Signatory { generation: Generation(3), agent }.unless_default();
+        for link in [LinkTerms::default(), LinkTerms { agent: Some([7; 20]), expires: Some(9) }] {
+            let signatory = Signatory { generation: Generation(3), link }.unless_default();
             let signed = Routed { signatory, ..routed.clone() };
             let (one, mut decoded) = (codec::encode(&signed), Vec::new());
             let body = [&one[..], &plain].concat();

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tidewater_types::client::{Reply, Request};
+use tidewater_types::login::LinkTerms;
 use tidewater_types::{Entry, Height, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
@@ -40,11 +41,11 @@ pub enum Event {
     Request(Request),
     Vouched(PublicKey),
     CatchUp(Height),
-    /// A `Submit` for a link, which this agent of the link's has signed.
-    SubmittedByAgent {
+    /// A `Submit` for a link, with what else its client signed.
+    SubmittedForLink {
         id: u32,
         entry: Entry,
-        agent: [u8; 20],
+        link: LinkTerms,
     },
     Closed,
 }
@@ -118,12 +119,9 @@ impl Requests {
         self.push(Event::CatchUp(height)).await
     }
 
-    /// Sends a copy. With an `agent`, it runs only if that is still one of the link's signers by then.
-    pub async fn submit(&self, id: u32, entry: Entry, agent: Option<[u8; 20]>) -> Result<(), Stopped> {
-        match agent {
-            Some(agent) => self.push(Event::SubmittedByAgent { id, entry, agent }).await,
-            None => self.send(Request::Submit { id, entry }).await,
-        }
+    /// Sends a link's copy, which runs only if these terms still hold by then.
+    pub async fn submit(&self, id: u32, entry: Entry, link: LinkTerms) -> Result<(), Stopped> {
+        self.push(Event::SubmittedForLink { id, entry, link }).await
     }
 
     async fn push(&self, event: Event) -> Result<(), Stopped> {

@@ -1,7 +1,6 @@
 //! The actions that clients sign. A field that is not known here is an error, since its signer meant something by it.
 
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use tidewater_types::UnixMillis;
 
 use crate::Address;
@@ -15,9 +14,7 @@ pub enum Request {
         orders: Vec<Order>,
         #[serde(rename = "grouping")]
         _grouping: Option<Grouping>,
-        /// It allows a fee to a third party, which this venue never charges.
-        #[serde(rename = "builder")]
-        _builder: Option<IgnoredAny>,
+        builder: Option<Builder>,
     },
     Cancel {
         cancels: Vec<Cancel>,
@@ -39,7 +36,40 @@ pub enum Request {
     },
     ApproveAgent(Approval),
     /// ccxt sends it before every order and cancel, until it succeeds. It changes nothing.
-    ApproveBuilderFee(IgnoredAny),
+    ApproveBuilderFee(BuilderApproval),
+}
+
+/// ccxt adds a fee for this address unasked, and goes on doing so once it believes that fee approved.
+const CCXT_BUILDER: &str = "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6";
+
+/// A third party that is to get a fee, in tenths of a basis point.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Builder {
+    #[serde(rename = "b")]
+    address: Address,
+    #[serde(rename = "f")]
+    fee: u64,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BuilderApproval {
+    /// As in `0.01%`.
+    max_fee_rate: String,
+}
+
+impl Request {
+    /// Whether its sender counts on a builder being paid, which this venue cannot do.
+    pub fn asks_for_builder_fee(&self) -> bool {
+        match self {
+            Self::Order { builder: Some(it), .. } => {
+                it.fee > 0 && CCXT_BUILDER.parse().ok() != Some(it.address)
+            }
+            Self::ApproveBuilderFee(it) => !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty(),
+            _ => false,
+        }
+    }
 }
 
 /// The others attach stop orders, or pay for priority.

@@ -8,8 +8,11 @@ use axum::http::StatusCode;
 use tidewater_api::limits::ANSWER_TIME;
 use tidewater_bridge::{Bridge, Replies, Requests, Stopped};
 use tidewater_types::action::Fingerprint;
+use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::detail::{Detail, Traded};
+use tidewater_types::label::Label;
+use tidewater_types::login::LinkTerms;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{
@@ -19,7 +22,8 @@ use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::failure::{Failure, Result};
-use crate::{Address, lock};
+use crate::lock;
+use crate::unsettled::Unsettled;
 
 /// Takes apart the answer that a query must get.
 macro_rules! unpack {
@@ -73,6 +77,10 @@ pub fn parting(reason: &str) -> Failure {
     }
 }
 
+fn may_still_run() -> Failure {
+    Failure::new(StatusCode::SERVICE_UNAVAILABLE, "that order has not been seen to run, and still may")
+}
+
 /// Logs in as the link with this key, or with none stays one of the public.
 pub async fn connect(bridge: &Bridge, link: Option<PublicKey>) -> Result<Connected> {
     let (requests, mut replies) = bridge.connect();
@@ -113,6 +121,7 @@ pub struct Channel {
     requests: Requests,
     shared: Arc<Mutex<Shared>>,
     pub identity: Identity,
+    pub unsettled: Unsettled,
     /// Set when the connection closes.
     end: watch::Receiver<Option<Failure>>,
 }
@@ -176,7 +185,7 @@ impl Channel {
             ending.send_replace(Some(delivering.await));
             ended();
         });
-        Ok(Self { requests, shared, identity, end })
+        Ok(Self { requests, shared, identity, unsettled: Unsettled::default(), end })
     }
 
     /// Waits until the gateway closes the connection.
@@ -238,14 +247,9 @@ impl Channel {
         shared.answered = shared.answered.max(outcome.height);
     }
 
-    pub async fn submit(
-        &self,
-        key: Key,
-        action: Action,
-        agent: Option<Address>,
-    ) -> (Verdict, Option<Traded>) {
+    pub async fn submit(&self, key: Key, action: Action, terms: LinkTerms) -> (Verdict, Option<Traded>) {
         let entry = Entry { sender: self.identity.sender, key, action };
-        match self.call(|id| self.requests.submit(id, entry, agent.map(|it| it.0))).await {
+        match self.call(|id| self.requests.submit(id, entry, terms)).await {
             Ok(Some((Reply::Copy { verdict, .. }, traded))) => {
                 if let Verdict::Outcome { outcome, .. } = verdict {
                     self.note(outcome);
@@ -287,19 +291,41 @@ impl Channel {
                 }
             }
         }
-        Err(Failure::new(
-            StatusCode::SERVICE_UNAVAILABLE,
-            "that order has not been seen to run, and still may",
-        ))
+        Err(may_still_run())
+    }
+
+    /// Waits a while until no order with this cloid that has gone through here may still run.
+    pub async fn settled(&self, label: Label) -> Result<()> {
+        let mut keys = self.unsettled.keys(label);
+        for wait_ms in WAITS_MS {
+            while let Some(&key) = keys.last() {
+                match self.fate(key).await? {
+                    Fate::Ran { outcome, .. } => self.note(outcome),
+                    Fate::Unseen if self.unsettled.keys(label).contains(&key) => break,
+                    Fate::Committed { .. } => break,
+                    _ => {}
+                }
+                keys.pop();
+            }
+            if keys.is_empty() {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+        }
+        Err(may_still_run())
     }
 
     /// Waits until the blocks of all outcomes so far are sealed. Cancels and post-only orders are answered before that,
     /// and the history has only sealed blocks.
     pub async fn sealed(&self) -> Result<()> {
         let wanted = lock(&self.shared).answered;
+        self.wait_for_block(|header| header.height >= wanted).await
+    }
+
+    /// Waits a while until the newest block `is_wanted`.
+    pub async fn wait_for_block(&self, is_wanted: impl Fn(BlockHeader) -> bool) -> Result<()> {
         for wait_ms in WAITS_MS {
-            if unpack!(self.query_patiently(Query::Header { height: None }).await?, Answer::Header(it) => it.height)
-                >= wanted
+            if unpack!(self.query_patiently(Query::Header { height: None }).await?, Answer::Header(it) => is_wanted(it))
             {
                 return Ok(());
             }

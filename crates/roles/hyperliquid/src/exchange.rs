@@ -50,7 +50,12 @@ async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Req
             "vaults and sub-accounts are not offered at this venue: link each account",
         ));
     }
-    let request = serde_json::from_str(action.get())?;
+    let request: Request = serde_json::from_str(action.get())?;
+    if request.asks_for_builder_fee() {
+        return Err(Failure::invalid(
+            "a builder's fee is not offered at this venue: leave it out, or make it 0",
+        ));
+    }
     let (keys, signer, expires_after) = match &request {
         Request::ApproveBuilderFee(_) => return Ok(None),
         // Only what is inside this action is signed.

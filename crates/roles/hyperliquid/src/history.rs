@@ -89,6 +89,20 @@ impl Account {
         Ok(found)
     }
 
+    /// As [`Self::order_by_cloid`], once the orders that went through this gateway have run. It gives `None` only by a
+    /// block from after the call, which holds any order that another gateway has called in doubt.
+    async fn settled_order(&self, label: Label) -> Result<Option<OrderState>> {
+        let channel = &self.link.channel;
+        let asked = channel.read_clock().await?;
+        channel.settled(label).await?;
+        channel.sealed().await?;
+        if let Some(order) = self.order_by_cloid(label).await? {
+            return Ok(Some(order));
+        }
+        channel.wait_for_block(|header| header.time >= asked).await?;
+        self.order_by_cloid(label).await
+    }
+
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
     async fn foreign_order(&self, wanted: u64) -> Result<Option<OrderState>> {
         let is_wanted = |name: OrderRef| oid(name, self.sender()) == wanted;
@@ -146,13 +160,11 @@ impl Account {
                 found => found?.map(shown),
             },
             _ if let Some(open) = open().await? => Some(open),
-            _ => {
+            OrderName::Oid(oid) => {
                 channel.sealed().await?;
-                match name {
-                    OrderName::Oid(oid) => self.foreign_order(oid).await?.map(shown),
-                    OrderName::Cloid(Cloid(label)) => self.order_by_cloid(label).await?.map(shown),
-                }
+                self.foreign_order(oid).await?.map(shown)
             }
+            OrderName::Cloid(Cloid(label)) => self.settled_order(label).await?.map(shown),
         };
         let Some(found) = found else { return Ok(json!({ "status": "unknownOid" })) };
         let coins = self.coins([found.0.market].into_iter()).await?;

@@ -33,6 +33,7 @@ mod tests;
 mod token;
 mod trading;
 mod turns;
+mod unsettled;
 
 use std::sync::{Arc, Mutex, MutexGuard};
 

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, MarketView, Query};
 use tidewater_types::risk::MarketRisk;
-use tidewater_types::units::{UnitError, parse_micros};
+use tidewater_types::units::{UnitError, format_fixed, parse_micros};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Side, TimeInForce};
 use tokio::time::Instant;
@@ -56,21 +56,27 @@ impl Coin {
         }?)
     }
 
-    /// Where the tick is too fine, a price that may have lost digits to its decimals may be far from what was meant.
+    /// Where the tick is too fine, a price that may have lost digits to its decimals may be far from what was meant. An
+    /// `Ioc` limit is moved to the strictest that can have been meant. No price is right for an order that may rest.
+    ///
     /// Showing the market in a larger unit is no way out: orders name it by number, and clients read its unit once.
-    pub fn check_uncut(&self, text: &str) -> Result<()> {
+    pub fn safe_limit(&self, text: &str, side: Side, time_in_force: TimeInForce) -> Result<String> {
         let step = 10u64.pow(size_decimals(&self.spec) as u32);
         let is_cut =
-            |micros: u64| micros.is_multiple_of(step) && micros / step < 10u64.pow(PRICE_DIGITS as u32 - 1);
-        if parse_micros(text).is_ok_and(is_cut) && is_too_fine(&self.spec) {
-            let most = PRICE_DECIMALS - size_decimals(&self.spec);
-            return Err(Failure::of_terms(format!(
-                "ccxt rounds prices of {} to {most} decimals, which may move them by many ticks. \
-                 Send one that has more, or say that it is exact with \"vaultAddress\": null, as the SDK does",
-                self.name
-            )));
+            |micros: &u64| micros.is_multiple_of(step) && micros / step < 10u64.pow(PRICE_DIGITS as u32 - 1);
+        let Some(micros) = parse_micros(text).ok().filter(|it| is_cut(it) && is_too_fine(&self.spec)) else {
+            return Ok(text.to_owned());
+        };
+        if time_in_force == TimeInForce::ImmediateOrCancel {
+            let tenths = 10 * i128::from(micros) - 5 * i128::from(side.sign()) * i128::from(step);
+            return Ok(format_fixed(tenths.max(0), 7));
         }
-        Ok(())
+        let most = PRICE_DECIMALS - size_decimals(&self.spec);
+        Err(Failure::of_terms(format!(
+            "ccxt rounds prices of {} to {most} decimals, which may move them by many ticks. Send an Ioc order, or a \
+             price that has more, or say that it is exact with \"vaultAddress\": null, as the SDK does",
+            self.name
+        )))
     }
 }
 
@@ -249,14 +255,21 @@ mod tests {
     }
 
     #[test]
-    fn a_price_that_may_have_been_cut_is_refused() {
+    fn a_price_that_may_have_been_cut_is_refused_or_made_safe() {
         let coin = coin("ODD", "0.00000025", "4");
-        let limit = |text| {
-            coin.check_uncut(text).and(coin.limit(text, Side::Buy, TimeInForce::GoodTillCancelled)).ok()
-        };
+        let limit =
+            |text, side, how| coin.safe_limit(text, side, how).and_then(|it| coin.limit(&it, side, how)).ok();
         assert_eq!(
-            ["0.000013", "0.00001275", "0.013"].map(limit),
+            ["0.000013", "0.00001275", "0.013"].map(|it| limit(
+                it,
+                Side::Buy,
+                TimeInForce::GoodTillCancelled
+            )),
             [None, Some(Price(51)), Some(Price(52_000))]
+        );
+        assert_eq!(
+            [Side::Buy, Side::Sell].map(|side| limit("0.000013", side, TimeInForce::ImmediateOrCancel)),
+            [Some(Price(50)), Some(Price(54))]
         );
     }
 }

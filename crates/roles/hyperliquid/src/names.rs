@@ -5,7 +5,6 @@ use serde::{Deserialize, Deserializer, de};
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::label::Label;
-use tidewater_types::orders::Placement;
 use tidewater_types::query::past::Cursor;
 use tidewater_types::{Action, Digest, Key, SenderId, UnixMillis, codec};
 
@@ -66,18 +65,10 @@ impl Keys {
         Action::Cancel { order: key(EPOCH_MS, why as u64, self.salt | 1 << 63) }
     }
 
-    /// The action that places an item's order. An order's key has room for 12 bits of its request, and the venue takes
-    /// equal content under one key for a retry. So the content also says which request it is of: by a deadline that is
-    /// too far off to matter or, if the order needs its deadline, by a label that is no cloid. An order that has both
-    /// a near deadline and a cloid or a predecessor is already named by those.
-    pub fn tagged(self, item: usize, mut placement: Placement, mut label: Option<Label>) -> Action {
-        let never = self.nonce + 2 * KEY_LIFETIME_MS;
-        if placement.deadline.is_none_or(|deadline| deadline >= never) {
-            placement.deadline = Some(never + (1 << 32) + (self.salt >> 32));
-        } else if label.is_none() && placement.after.is_none() {
-            label = format!("request-{:016x}-{item}", self.salt).parse().ok();
-        }
-        placement.labelled(label)
+    /// An order's key has room for 12 bits of its request, and the venue takes equal content under one key for a retry.
+    /// So the content also says which request it is of, by this deadline, which is too far off to matter.
+    pub fn tag(self) -> UnixMillis {
+        self.nonce + 2 * KEY_LIFETIME_MS + (1 << 32) + (self.salt >> 32)
     }
 }
 

@@ -1,17 +1,26 @@
 //! Sends the messages of one signed request, and gets their outcomes.
 //!
 //! Another copy of the request may be on its way through another gateway. So an item is called expired, or its order
-//! gone, only once a [`Void`] has taken the item's key: no copy can run after that.
+//! gone, only once a [`Void`] has taken the item's key: no copy can run after that. The engine holds each copy to
+//! `expiresAfter`.
+
+use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_types::client::Verdict;
 use tidewater_types::detail::Traded;
-use tidewater_types::{Action, Effect, Fate, Key, Refusal, UnixMillis};
+use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::login::LinkTerms;
+use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
+use tokio::time::{Instant, sleep};
 
 use crate::Address;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
 use crate::names::{Keys, Void};
+
+/// The pause between copies of an order that is in doubt.
+const RESEND_AFTER: Duration = Duration::from_millis(250);
 
 /// A request whose signature holds.
 pub struct Signed<'a> {
@@ -36,10 +45,39 @@ pub fn nonce_is_taken() -> Failure {
     Failure::declined("other requests have the same nonce. Sign this one again, with a new one")
 }
 
+pub fn expired() -> Failure {
+    Failure::declined("the action has expired: expiresAfter has passed")
+}
+
 impl Signed<'_> {
+    /// A client that is told that its order is in doubt asks for it by cloid, perhaps at another gateway, which cannot know
+    /// of it. So it is told that only once the order can no longer run, and until then the order is sent again.
+    async fn verdict(&self, key: Key, action: &Action) -> (Verdict, Option<Traded>) {
+        let expires = self.expires_after.filter(|&time| time < key.deadline() + KEY_LIFETIME_MS);
+        let terms = LinkTerms { agent: self.agent.map(|it| it.0), expires };
+        let send = || self.channel.submit(key, action.clone(), terms);
+        let Action::PlaceLabelled(order) = action else { return send().await };
+        // Gateways' clocks may differ by this much.
+        let last = key.deadline().min(expires.unwrap_or(UnixMillis::MAX)) + KEY_FUTURE_MS;
+        let left_ms = last.saturating_sub(self.channel.now()).min(KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS);
+        let end = Instant::now() + Duration::from_millis(left_ms);
+        let entry = self.channel.unsettled.add(order.label, key, end);
+        let mut said = send().await;
+        while said.0 == Verdict::InDoubt && Instant::now() < end {
+            sleep(RESEND_AFTER).await;
+            let again = Box::pin(send()).await;
+            // A refusal says nothing of the first copy.
+            if !matches!(again.0, Verdict::Refused(_)) {
+                said = again;
+            }
+        }
+        self.channel.unsettled.remove(entry);
+        said
+    }
+
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
-        let (verdict, traded) = self.channel.submit(key, action.clone(), self.agent).await;
+        let (verdict, traded) = self.verdict(key, action).await;
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(Ran { key, effect: outcome.effect, traded })),
@@ -81,8 +119,9 @@ impl Signed<'_> {
         let (first, last) = if self.has_expired().await? { (&expiry, &None) } else { (&None, &expiry) };
         for action in first.iter().chain(forms).chain(last) {
             match self.submit(key, action).await? {
-                Some(_) if Some(action) == expiry.as_ref() => {
-                    return Err(Failure::declined("the action has expired: expiresAfter has passed"));
+                Some(_) if Some(action) == expiry.as_ref() => return Err(expired()),
+                Some(ran) if ran.effect == Effect::Rejected(Rejection::Late) && action.order().is_none() => {
+                    return Err(expired());
                 }
                 Some(ran) => return Ok(Some(ran)),
                 None => {}

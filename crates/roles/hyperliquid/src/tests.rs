@@ -11,7 +11,7 @@ use tidewater_types::balance::FillKind;
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::label::LabelledOrder;
-use tidewater_types::orders::{Placement, Predecessor};
+use tidewater_types::orders::Placement;
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
     OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
@@ -20,17 +20,18 @@ use tidewater_types::query::{Answer, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
     AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
-    SenderId, Side, Size, TimeInForce, UnixMillis,
+    Refusal, SenderId, Side, Size, TimeInForce, UnixMillis,
 };
 use tokio::sync::{Notify, mpsc};
+use tokio::time::{Instant, timeout};
 
 use crate::accounts::Account;
 use crate::channel::Channel;
+use crate::failure::Failure;
 use crate::market_data::MarketData;
 use crate::market_feeds::{Public, follow};
 use crate::markets::Markets;
 use crate::names::{Cloid, Keys, OrderName, oid};
-use crate::signature::keccak;
 use crate::submit::Signed;
 use crate::{Address, Service, Token};
 
@@ -57,9 +58,8 @@ fn gateway(time: Arc<AtomicU64>, mut reply: impl FnMut(Request) -> Reply + Send 
                         identity: Identity { sender: LINK, holder: HolderId(2) },
                     },
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
-                    Event::Request(request @ (Request::Submit { .. } | Request::Query { .. })) => {
-                        reply(request)
-                    }
+                    Event::SubmittedForLink { id, entry, .. } => reply(Request::Submit { id, entry }),
+                    Event::Request(request @ Request::Query { .. }) => reply(request),
                     _ => return,
                 };
                 _ = connections[&connection].try_send(said);
@@ -270,7 +270,9 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
         Query::LabelledOrders { .. } => {
             Answer::LabelledOrders { height: Height(1), orders: vec![], more: false }
         }
-        Query::Header { .. } => Answer::Header(BlockHeader::default()),
+        Query::Header { .. } => {
+            Answer::Header(BlockHeader { time: UnixMillis::MAX, ..BlockHeader::default() })
+        }
         query => market_answer(&[], query),
     });
     let account = account(bridge).await;
@@ -296,7 +298,9 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
             Answer::LabelledOrders { height: Height(1), orders, more: false }
         }
         Query::Fate { .. } => Answer::Fate(tidewater_types::Fate::TooOld),
-        Query::Header { .. } => Answer::Header(BlockHeader::default()),
+        Query::Header { .. } => {
+            Answer::Header(BlockHeader { time: UnixMillis::MAX, ..BlockHeader::default() })
+        }
         query => market_answer(&[], query),
     }
 }
@@ -315,40 +319,62 @@ async fn an_order_that_outlasts_its_block_is_open_and_not_silently_left_out() {
     assert_eq!(account.past_orders().await.unwrap_err().status, 410);
 }
 
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: an order in doubt is called unknown")]
-async fn known_issue_an_order_in_doubt_is_not_unknown_by_its_cloid() {
-    let account = account(gateway(Arc::new(START.into()), |request| match request {
-        Request::Submit { id, .. } => Reply::Copy { id, arrived: Height(1), verdict: Verdict::InDoubt },
-        Request::Query { id, query, .. } => Reply::Answer { id, answer: without_past(None, false, query) },
+/// An account with no orders, whose newest block has this time, and whose copies get these verdicts and then refusals.
+async fn doubting(sealed: UnixMillis, verdicts: Vec<Verdict>) -> Account {
+    let mut verdicts = verdicts.into_iter();
+    account(gateway(Arc::new(START.into()), move |request| match request {
+        Request::Submit { id, .. } => {
+            let verdict = verdicts.next().unwrap_or(Verdict::Refused(Refusal::Unavailable));
+            Reply::Copy { id, arrived: Height(1), verdict }
+        }
+        Request::Query { id, query, .. } => {
+            let answer = match query {
+                Query::Fate { .. } => Answer::Fate(tidewater_types::Fate::Unseen),
+                Query::Header { .. } => {
+                    Answer::Header(BlockHeader { time: sealed, ..BlockHeader::default() })
+                }
+                query => without_past(None, false, query),
+            };
+            Reply::Answer { id, answer }
+        }
         _ => unreachable!(),
     }))
-    .await;
-    let (channel, keys) = (&account.link.channel, Keys::new(START, &[1; 32], Address::default()).unwrap());
-    let signed = Signed { channel, keys, agent: None, expires_after: None, is_exact: false };
-    let action = keys.tagged(0, Placement { order: order(), after: None, deadline: None }, Some(cloid(1).0));
-    assert!(signed.claim(keys.of_order(0, 0), &[action]).await.is_err_and(|it| it.is_in_doubt()));
-    let answer = account.order_status(OrderName::Cloid(cloid(1))).await;
-    assert!(
-        !answer.is_ok_and(|it| it["status"] == "unknownOid"),
-        "known issue: an order in doubt is called unknown"
-    );
+    .await
 }
 
-#[test]
-#[should_panic(expected = "known issue: two requests share an order")]
-fn known_issue_requests_with_one_nonce_deadline_and_cloid_or_old_order_share_no_order() {
-    let replacing = Some(Predecessor::Replace(Key::new(START, 0)));
-    // There are more requests than a millisecond has keys.
-    let requests =
-        (0..5_000u32).map(|it| Keys::new(START, &keccak(&[&it.to_le_bytes()]), Address::default()).unwrap());
-    for (after, label) in [(None, Some(cloid(1).0)), (replacing, None)] {
-        let (placement, mut sent) =
-            (Placement { order: order(), after, deadline: Some(START + 1_000) }, HashMap::new());
-        for keys in requests.clone() {
-            let action = keys.tagged(0, placement, label);
-            let earlier = sent.insert(keys.of_order(0, 0), action.clone());
-            assert!(earlier != Some(action), "known issue: two requests share an order");
-        }
+async fn place_with_cloid(account: &Account, expires_after: Option<UnixMillis>) -> Result<Effect, Failure> {
+    let (channel, keys) = (&account.link.channel, Keys::new(START, &[1; 32], Address::default()).unwrap());
+    let signed = Signed { channel, keys, agent: None, expires_after, is_exact: false };
+    let action =
+        Placement { order: order(), after: None, deadline: Some(keys.tag()) }.labelled(Some(cloid(1).0));
+    Ok(signed.send([keys.of_order(0, 0)], &[action]).await?.effect)
+}
+
+async fn is_unknown(account: &Account, cloid: Cloid) -> bool {
+    account.order_status(OrderName::Cloid(cloid)).await.is_ok_and(|it| it["status"] == "unknownOid")
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_with_a_cloid_is_called_in_doubt_only_once_it_can_no_longer_run() {
+    for (expires_after, lifetime_s) in [(None, 10), (Some(START + 2_000), 2)] {
+        let (account, began) = (doubting(START, vec![Verdict::InDoubt]).await, Instant::now());
+        assert!(place_with_cloid(&account, expires_after).await.unwrap_err().is_in_doubt());
+        assert_eq!(began.elapsed().as_secs(), lifetime_s + 1);
     }
+    let ran =
+        Verdict::Outcome { outcome: Outcome { height: Height(2), effect: Effect::Done }, duplicate: true };
+    let account = doubting(START, vec![Verdict::InDoubt, Verdict::Refused(Refusal::Unavailable), ran]).await;
+    assert_eq!(place_with_cloid(&account, None).await.unwrap(), Effect::Done);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_in_doubt_is_not_unknown_by_its_cloid() {
+    let account = doubting(START, vec![Verdict::InDoubt]).await;
+    // Its client gives up.
+    assert!(timeout(Duration::from_secs(1), place_with_cloid(&account, None)).await.is_err());
+    assert!(!is_unknown(&account, cloid(1)).await && is_unknown(&account, cloid(2)).await);
+    tokio::time::sleep(Duration::from_secs(11)).await;
+    assert!(is_unknown(&account, cloid(1)).await);
+    // At another gateway, which has yet to see the block in which it may have run.
+    assert!(!is_unknown(&doubting(START - 1, Vec::new()).await, cloid(1)).await);
 }

@@ -20,7 +20,7 @@ use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result, phrase};
 use crate::markets::Coins;
 use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
-use crate::submit::{Ran, Signed, nonce_is_taken};
+use crate::submit::{Ran, Signed, expired, nonce_is_taken};
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -96,7 +96,8 @@ impl<'a> Trader<'a> {
         Ok(trader)
     }
 
-    fn order(&self, asked: &actions::Order) -> Result<Order> {
+    /// `is_exact` says that the price is the one that was meant.
+    fn order(&self, asked: &actions::Order, is_exact: bool) -> Result<Order> {
         let (coin, side) =
             (self.coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
         let time_in_force = match asked.kind {
@@ -104,9 +105,8 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
         };
-        if !self.signed.is_exact {
-            coin.check_uncut(&asked.price)?;
-        }
+        let price =
+            if is_exact { asked.price.clone() } else { coin.safe_limit(&asked.price, side, time_in_force)? };
         Ok(Order {
             account: self.account.link.token.account,
             market: coin.id,
@@ -114,22 +114,26 @@ impl<'a> Trader<'a> {
             time_in_force,
             reduce_only: asked.reduce_only,
             self_trade: SelfTrade::CancelResting,
-            price: coin.limit(&asked.price, side, time_in_force)?,
+            price: coin.limit(&price, side, time_in_force)?,
             size: coin.spec.parse_size(&asked.size)?,
         })
     }
 
     /// The item's action, and then the untagged form in which an earlier release may have run it.
-    fn forms(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
-        let (order, after) = (self.order(asked)?, old.map(Predecessor::Replace));
-        let placement = Placement { order, after, deadline: self.signed.expires_after };
-        let label = asked.cloid.map(|it| it.0);
-        Ok([self.signed.keys.tagged(item, placement, label), placement.labelled(label)])
+    fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
+        let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
+        let form = |is_exact, deadline| -> Result<_> {
+            Ok(Placement { order: self.order(asked, is_exact)?, after, deadline }.labelled(label))
+        };
+        Ok([
+            form(self.signed.is_exact, Some(self.signed.keys.tag()))?,
+            form(true, self.signed.expires_after)?,
+        ])
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, &self.forms(item, asked, old)?).await?, asked).await
+        self.status(self.signed.send(keys, &self.forms(asked, old)?).await?, asked).await
     }
 
     async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
@@ -149,6 +153,9 @@ impl<'a> Trader<'a> {
                 "duplicate cloid: an order that has it is open, or was placed in the last {} s and has traded",
                 LABEL_HOLD_MS / 1000
             ))),
+            Effect::Rejected(Rejection::Late) => Err(Failure::declined(
+                "the action has expired, so the order was not placed. An order that it modifies may still be open",
+            )),
             Effect::Rejected(rejection) => Err(rejection.into()),
             _ => Err(Failure::declined(phrase::NO_MATCH)),
         }
@@ -187,14 +194,15 @@ impl<'a> Trader<'a> {
     /// Each copy looks for the old order by itself, and may find another, or none. So all copies have one key to
     /// share, and the first to take it decides.
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
-        let (key, order) = (self.signed.keys.of_order(item, 0), self.order(asked)?);
+        let key = self.signed.keys.of_order(item, 0);
+        self.order(asked, self.signed.is_exact)?;
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
-            Some(old) => self.signed.claim(key, &self.forms(item, asked, Some(old))?).await?.map(Some),
+            Some(old) => self.signed.claim(key, &self.forms(asked, Some(old))?).await?.map(Some),
             None => self.signed.claim(key, &[self.signed.keys.void(Void::Gone)]).await?.map(|_| None),
         };
         let ran = match ran {
             Some(ran) => ran,
-            None => self.first_outcome(key, order, asked.cloid.map_or(label, |it| it.0)).await?,
+            None => self.first_outcome(key, asked).await?,
         };
         match ran {
             None
@@ -206,7 +214,7 @@ impl<'a> Trader<'a> {
     }
 
     /// What another copy of a modify did with the key that it took. `None` if it found no order.
-    async fn first_outcome(&self, key: Key, order: Order, label: Label) -> Result<Option<Ran>> {
+    async fn first_outcome(&self, key: Key, asked: &actions::Order) -> Result<Option<Ran>> {
         let _turn = self.queries.acquire().await;
         let Ok(Some((content, outcome))) = self.signed.channel.outcome_of(key).await else {
             return Err(Failure::in_doubt());
@@ -219,14 +227,12 @@ impl<'a> Trader<'a> {
             self.account.order(OrderRef { sender: self.account.sender(), key }).await
         };
         let first = first.await.map_err(|_| Failure::in_doubt())?;
-        // A rejected order may have been denied its label.
-        let is_rejected = matches!(outcome.effect, Effect::Rejected(_));
-        match first {
-            Some(first) if first.order.order == order && (is_rejected || first.label == Some(label)) => {
-                Ok(Some(Ran { key, effect: outcome.effect, traded: None }))
-            }
-            _ => Err(nonce_is_taken()),
+        let old = first.and_then(|first| first.after).map(Predecessor::key);
+        if old.is_some() && self.forms(asked, old)?.iter().any(|form| form.fingerprint() == content) {
+            return Ok(Some(Ran { key, effect: outcome.effect, traded: None }));
         }
+        // One that came too late is in no account's history.
+        Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })
     }
 
     /// A cloid passes from order to order, so a modify can miss one that is open all along. It can also miss one that is

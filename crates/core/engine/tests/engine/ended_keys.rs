@@ -4,7 +4,9 @@ use tidewater_types::action::Operation;
 use tidewater_types::admin::{Admin, Logout};
 use tidewater_types::batch::Routed;
 use tidewater_types::link::Signer;
-use tidewater_types::login::{Generation, Signatory};
+use tidewater_types::login::{Generation, LinkTerms, Signatory};
+use tidewater_types::orders::Placement;
+use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
@@ -35,7 +37,7 @@ fn run_by(venue: &mut Venue, sender: SenderId, signatory: Signatory, action: Act
 }
 
 fn key_number(generation: u32) -> Signatory {
-    Signatory { generation: Generation(generation), agent: None }
+    Signatory { generation: Generation(generation), ..Signatory::default() }
 }
 
 #[test]
@@ -107,7 +109,10 @@ fn a_links_agent_trades_until_it_is_replaced_or_expires() {
     let mut venue = Venue::new();
     let (link, account) = add_link(&mut venue);
     let trades = |venue: &mut Venue, agent: Option<u8>| {
-        let signatory = Signatory { agent: agent.map(|it| [it; 20]), ..Signatory::default() };
+        let signatory = Signatory {
+            link: LinkTerms { agent: agent.map(|it| [it; 20]), expires: None },
+            ..Signatory::default()
+        };
         run_by(venue, link, signatory, Action::Place(order(account, Side::Buy, 1, 9_900))) != VOID
     };
     for agent in [1, 2] {
@@ -117,6 +122,57 @@ fn a_links_agent_trades_until_it_is_replaced_or_expires() {
     }
     venue.wait(1_000);
     assert_eq!([Some(2), None].map(|it| trades(&mut venue, it)), [false, true]);
+}
+
+fn until(expires: UnixMillis) -> Signatory {
+    Signatory { link: LinkTerms { agent: None, expires: Some(expires) }, ..Signatory::default() }
+}
+
+#[test]
+fn a_links_message_that_has_expired_does_nothing() {
+    let mut venue = Venue::new();
+    let (link, account) = add_link(&mut venue);
+    let (bid, label) = (order(account, Side::Buy, 1, 9_900), "mine".parse().unwrap());
+    let old = venue.send(link, Placement { order: bid, after: None, deadline: None }.labelled(Some(label)));
+    venue.wait(100);
+    for action in [
+        Action::Cancel { order: old },
+        Action::CancelLabelled(Box::new(label)),
+        Action::Replace { old, order: bid },
+        Action::DeadMan { at: Some(venue.now + 1) },
+    ] {
+        let passed = until(venue.now - 50);
+        assert_eq!(run_by(&mut venue, link, passed, action), Effect::Rejected(Rejection::Late));
+        assert_eq!(venue.engine.resting_orders(), 1);
+    }
+    let in_time = until(venue.now + 1_000);
+    run_by(&mut venue, link, in_time, Action::Cancel { order: old });
+    assert_eq!(venue.engine.resting_orders(), 0);
+}
+
+#[test]
+fn a_links_order_expires_while_it_waits_for_a_seal() {
+    for (lifetime_ms, resting) in [(100, 0), (1_000, 1)] {
+        let mut venue = Venue::new();
+        let (link, account) = add_link(&mut venue);
+        let bid =
+            Order { time_in_force: TimeInForce::GoodTillCancelled, ..order(account, Side::Buy, 1, 9_900) };
+        let (key, signatory) =
+            (Key::new(venue.now, 1 << 63), until(venue.now + lifetime_ms).unless_default());
+        let routed = Routed::new(
+            GatewayId(0),
+            Stamp::at(venue.now),
+            Entry { sender: link, key, action: Action::Place(bid) },
+        );
+        venue.engine.apply(&[Routed { signatory, ..routed }], &mut |_, _| {});
+        venue.seal_on(Seal { complete: venue.now - 1, ..Seal::default() });
+        assert!(matches!(venue.engine.fate(link, key), Fate::Committed { .. }));
+        venue.engine = restored(&venue.engine.snapshot());
+        venue.wait(500);
+        venue.seal();
+        assert_eq!(venue.engine.resting_orders(), resting);
+        assert_eq!(venue.effect(link, key) == Effect::Rejected(Rejection::Late), resting == 0);
+    }
 }
 
 #[test]

@@ -166,7 +166,8 @@ impl Venue {
     pub fn commit_from(&mut self, gateway: GatewayId, arrived: u64, entry: Entry) -> Key {
         let key = entry.key;
         let signatory =
-            Signatory { generation: self.engine.generation(entry.sender), agent: None }.unless_default();
+            Signatory { generation: self.engine.generation(entry.sender), ..Signatory::default() }
+                .unless_default();
         self.engine.apply(&[Routed { gateway, stamp: Stamp::at(arrived), entry, signatory }], &mut |_, _| {});
         key
     }

@@ -4,7 +4,7 @@ use ed25519_dalek::Signer;
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::client::*;
-use tidewater_types::login::{Generation, Signatory};
+use tidewater_types::login::{Generation, LinkTerms, Signatory};
 use tidewater_types::machine::{Command, Machine, Outbox};
 use tidewater_types::peer::{Message, ToExecutor, ToGateway};
 use tidewater_types::venue::Identity;
@@ -352,9 +352,10 @@ fn a_copy_says_which_key_and_which_agent_it_came_by() {
     rig.submit_order(1);
     assert_eq!(rig.submission().1.signatory, None);
     let entry = rig.cancel();
-    rig.gateway.submit_as_agent(rig.now, OTHER, 2, entry, [7; 20]);
+    let link = LinkTerms { agent: Some([7; 20]), expires: Some(9) };
+    rig.gateway.submit_for_link(rig.now, OTHER, 2, entry, link);
     rig.settle();
-    let signatory = Signatory { generation: Generation(2), agent: Some([7; 20]) };
+    let signatory = Signatory { generation: Generation(2), link };
     assert_eq!(rig.submission().1.signatory, Some(Box::new(signatory)));
 }
 

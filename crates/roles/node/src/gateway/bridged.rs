@@ -49,8 +49,8 @@ impl Bridged {
             Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
             Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
             Event::CatchUp(height) => gateway.catch_up(connection_id(id), height),
-            Event::SubmittedByAgent { id: copy, entry, agent } => {
-                gateway.submit_as_agent(now, connection_id(id), copy, entry, agent)
+            Event::SubmittedForLink { id: copy, entry, link } => {
+                gateway.submit_for_link(now, connection_id(id), copy, entry, link)
             }
             Event::Closed => {
                 self.open.remove(&id);

@@ -1,0 +1,21 @@
+# `orderStatus` by cloid said `unknownOid` of an order that was in doubt, and then ran
+
+**Found by** a review of the fixes to Hyperliquid's API, by a model that had not written them.
+
+**How it showed.** In a scripted test, an order got HTTP 504, and its cloid was unknown while its key could still run.
+
+**Cause.** A cloid does not give the key, so the question went to the history alone.
+
+**Fix.** The gateway that took the order remembers it until it is settled, and waits for it. No other gateway can know of
+it, so the 504 waits until it can no longer run, and the order is sent again meanwhile. `unknownOid` is given only by a
+block from after the question.
+
+A client that gives up sooner, and asks another gateway, can still hear `unknownOid` before its order runs. No answer can
+rule that out, since the request may still be in the network, except by waiting 11 s, which is longer than ccxt does, or
+by letting an unsigned question stop orders.
+
+**Cost.** An order with a cloid that stays in doubt is answered up to 11 s after its nonce. `unknownOid` by cloid waits
+for one block.
+
+**Test.** `an_order_in_doubt_is_not_unknown_by_its_cloid` and
+`an_order_with_a_cloid_is_called_in_doubt_only_once_it_can_no_longer_run`, in `crates/roles/hyperliquid/src/tests.rs`.
