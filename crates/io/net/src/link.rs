@@ -17,7 +17,8 @@ pub(crate) const URGENT: usize = 0;
 pub(crate) const BULK: usize = 1;
 
 const MAX_FRAME_BYTES: usize = 256 << 20;
-/// A peer that falls this far behind loses its link, and catches up as after any other break.
+/// A peer that falls this far behind loses its link, and catches up as after any other break. The largest message
+/// does not count, or one that is larger than this could never be sent.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
 
 struct Channel {
@@ -26,6 +27,8 @@ struct Channel {
     delay_line: Option<DelayLine>,
     /// When the queued messages must leave. 0 is at once.
     flush_us: Micros,
+    /// Of the messages that have been queued since there was no backlog.
+    largest_bytes: usize,
 }
 
 pub(crate) struct Link {
@@ -52,6 +55,7 @@ impl Link {
             stream,
             delay_line: credentials.emulates.then(DelayLine::default),
             flush_us: 0,
+            largest_bytes: 0,
         });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
         Self { peer: credentials.node, dialled, holder, path, deaf_since_us: 0, end: None, channels }
@@ -84,12 +88,13 @@ impl Link {
         now_us: Micros,
         wait_us: Micros,
     ) -> io::Result<()> {
-        let Channel { stream, flush_us, .. } = &mut self.channels[channel];
+        let Channel { stream, flush_us, largest_bytes, .. } = &mut self.channels[channel];
         let due = self.path.due_us(now_us).map(Micros::to_le_bytes);
         let length = due.map_or(0, |due| due.len()) + message.len();
-        if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES {
+        if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES + *largest_bytes {
             return Err(io::Error::other("more is waiting to be sent than a link may hold"));
         }
+        *largest_bytes = length.max(if stream.backlog_bytes() > 0 { *largest_bytes } else { 0 });
         let others_us = if stream.backlog_bytes() > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
         let outbound = stream.outbound();

@@ -108,6 +108,15 @@ fn a_peer_that_never_reads_loses_its_link() {
 }
 
 #[test]
+fn one_message_that_is_larger_than_the_backlog_costs_no_link() {
+    let (mut a, mut b) = linked(&Venue::new(false));
+    let messages = [urgent(0, 80 << 20), urgent(1, 1)];
+    messages.iter().for_each(|message| a.command(Send(B, message.clone())));
+    assert_eq!(a.net.link_count(), 1);
+    assert!(next_events(2, &mut [&mut b, &mut a]) == messages.map(|message| Event::Message(A, message)));
+}
+
+#[test]
 fn only_a_node_of_this_venue_with_its_own_certificate_gets_a_link() {
     let (venue, other) = (Venue::new(false), Venue::new(false));
     let (folder, mut a) = (&venue.file.folder, venue.start(A));
