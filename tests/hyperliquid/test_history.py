@@ -85,7 +85,24 @@ def test_an_option_that_is_not_offered_is_refused(link: Link) -> None:
         assert raised.value.error_code == 422 and "not offered" in raised.value.error_message
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: the venue does not publish how many orders make up a level")
-def test_known_issue_a_level_counts_its_orders(link: Link) -> None:
+def test_a_level_counts_its_orders(link: Link, other: Link) -> None:
+    sockets = {kind: link.socket() for kind in ("l2Book", "bbo")}
+    for kind, socket in sockets.items():
+        socket.send(json.dumps({"method": "subscribe", "subscription": {"type": kind, "coin": "BTC"}}))
+
+    def assert_best(size: str, count: int) -> None:
+        level = {"px": "49900", "sz": size, "n": count}
+        assert link.info.l2_snapshot("BTC")["levels"][0][0] == level
+        for socket in sockets.values():
+            while json.dumps(level, sort_keys=True) not in json.dumps(json.loads(socket.recv()), sort_keys=True):
+                pass
+
     rest_many(link, 2, 49_900)
-    assert link.info.l2_snapshot("BTC")["levels"][0][0]["n"] == 2
+    oid = link.rest(True, 0.003, 49_900)
+    assert_best("0.005", 3)
+    other.exchange.order("BTC", False, 0.003, 49_900, IOC)
+    other.rest(True, 0.001, 49_900)
+    link.exchange.cancel("BTC", oid)
+    assert_best("0.001", 1)
+    for socket in sockets.values():
+        socket.close()

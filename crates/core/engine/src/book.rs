@@ -45,6 +45,8 @@ pub struct Level {
     id: LevelId,
     pub orders: Queue,
     pub lots: u64,
+    /// How many orders those are in.
+    pub count: u32,
     /// No order here has a greater priority.
     newest: Priority,
     /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
@@ -54,6 +56,8 @@ pub struct Level {
     /// It is in `Books::changed`.
     changed: bool,
 }
+
+const _: () = assert!(size_of::<Level>() == 64);
 
 impl Keyed for Level {
     type Id = LevelId;
@@ -193,6 +197,7 @@ impl Books {
         let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
         self.change(at, |level, queues| {
             level.lots += u64::from(order.remaining.0);
+            level.count += 1;
             if order.priority < level.newest {
                 level.unsorted_from =
                     Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
@@ -211,6 +216,7 @@ impl Books {
         }
         self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);
+            level.count -= 1;
             queues.leave(&mut level.orders, place);
         });
     }
@@ -218,6 +224,7 @@ impl Books {
     #[cold]
     fn remove_straggler(&mut self, order: &Resting) {
         self.stragglers.remove(&(level_id(order.market, order.side, order.price), order.priority));
+        self.slab[order.place().0].count -= 1;
         self.reduce(order, order.remaining);
     }
 
@@ -254,6 +261,7 @@ impl Books {
             id,
             orders: Queue::default(),
             lots: 0,
+            count: 0,
             newest: Priority::default(),
             unsorted_from: None,
             unsorted: 0,

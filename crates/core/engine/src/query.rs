@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
-use tidewater_types::query::market::MarketQuery;
+use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
 };
@@ -45,6 +45,7 @@ impl Engine {
             Query::Status => Ok(Answer::Status(self.status())),
             Query::Risk => Ok(Answer::Risk(self.market_risks())),
             Query::Market(MarketQuery::Tickers { market }) => self.tickers(market).map(Answer::Market),
+            Query::Market(MarketQuery::Depth { market }) => self.depth(market).map(Answer::Market),
             Query::Fate { .. }
             | Query::Market(_)
             | Query::Details { .. }
@@ -95,6 +96,17 @@ impl Engine {
             return Err(QueryError::Busy);
         }
         Ok(BookView { market, height: self.header.height, bids, asks })
+    }
+
+    fn depth(&self, market: MarketId) -> Result<MarketAnswer, QueryError> {
+        self.markets.get(market).map_err(|_| QueryError::NotFound)?;
+        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
+            let levels = self.books.levels(market, side).take(COUNTED_LEVELS);
+            levels
+                .map(|(price, level)| CountedLevel { price, lots: level.lots, orders: level.count })
+                .collect()
+        });
+        Ok(MarketAnswer::Depth(Depth { height: self.header.height, bids, asks }))
     }
 
     fn position_views(&self, account: AccountId) -> Vec<PositionView> {

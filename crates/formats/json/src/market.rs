@@ -102,6 +102,7 @@ pub(crate) fn describe_any(market: Option<MarketId>, catalog: &Catalog) -> Resul
 pub(crate) fn describe_query(query: MarketQuery, catalog: &Catalog) -> Result<Query> {
     Ok(match query {
         MarketQuery::Tickers { market } => Query::Tickers { market: describe_any(market, catalog)? },
+        MarketQuery::Depth { .. } => return Err(Invalid::Shape("only the binary protocol has this query")),
         MarketQuery::Days { market } => Query::Days { market: describe_any(market, catalog)? },
         MarketQuery::Trades { market, span } => {
             Query::Trades { market: catalog.symbol(market)?, span: span.into() }
@@ -126,6 +127,7 @@ pub(crate) fn describe_answer(answer: &MarketAnswer, catalog: &Catalog) -> Resul
             time_ms: *time,
             tickers: each(tickers, |ticker| Ticker::describe(ticker, catalog))?,
         },
+        MarketAnswer::Depth(_) => return Err(Invalid::Shape("only the binary protocol has this answer")),
         MarketAnswer::Days(days) => Answer::Days {
             days: each(days, |(market, day)| catalog.spec(*market).map(|spec| Candle::describe(day, spec)))?,
         },

@@ -2,7 +2,7 @@
 
 use serde_json::{Map, Value, json};
 use tidewater_types::query::market::{
-    Candle, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery, Trade,
+    Candle, Depth, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery, Trade,
 };
 use tidewater_types::query::past::{Row, Span};
 use tidewater_types::query::{Answer, Query};
@@ -11,7 +11,7 @@ use tidewater_types::{MarketId, UnixMillis};
 use crate::channel::{Channel, unpack};
 use crate::failure::{Failure, Result};
 use crate::markets::{Coin, Markets, size_decimals};
-use crate::shapes::{DEPTH, text};
+use crate::shapes::text;
 
 /// As at Hyperliquid.
 const MOST_CANDLES_SHOWN: usize = 5_000;
@@ -85,9 +85,12 @@ impl MarketData<'_> {
     pub async fn book(&self, name: &str) -> Result<String> {
         let coins = self.markets.coins_named(self.channel, name).await?;
         let coin = coins.named(name)?;
-        let answer = self.channel.query(Query::Book { market: coin.id, depth: DEPTH }).await?;
-        let book = unpack!(answer, Answer::Book(it) => it);
-        Ok(text(&coin.book(self.channel.now(), book.height, [&book.bids, &book.asks])))
+        Ok(text(&coin.book(self.channel.now(), &self.depth(coin.id).await?)))
+    }
+
+    pub async fn depth(&self, market: MarketId) -> Result<Depth> {
+        let answer = self.channel.query(Query::Market(MarketQuery::Depth { market })).await?;
+        Ok(unpack!(answer, Answer::Market(MarketAnswer::Depth(it)) => it))
     }
 
     /// Newest first.

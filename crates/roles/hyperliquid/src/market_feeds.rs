@@ -1,18 +1,20 @@
 //! The public channels. Each is followed and written once, by one task, for all of its subscribers.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::convert::Infallible;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use axum::extract::ws::Utf8Bytes;
+use axum::http::StatusCode;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::{Height, MarketId, Price, UnixMillis};
+use tidewater_types::query::market::{COUNTED_LEVELS, Depth};
+use tidewater_types::{Height, MarketId, Side, UnixMillis};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::task::AbortHandle;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
@@ -20,11 +22,13 @@ use crate::feed::Feed;
 use crate::market_data::MarketData;
 use crate::markets::{Coin, Coins};
 use crate::pages::of_blocks;
-use crate::shapes::DEPTH;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
 use crate::{Service, lock};
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
+/// A channel reads its book within the rate of one public connection, and all of them within 40% of the public's.
+const CHANNEL_READS_EVERY: Duration = Duration::from_millis(10);
+const HUB_READS_EVERY: Duration = Duration::from_micros(500);
 /// How many messages of trades or candles a subscriber may fall behind.
 const MESSAGES_KEPT: usize = 1024;
 
@@ -63,9 +67,23 @@ impl Drop for Source {
     }
 }
 
-/// At most one entry for each channel of each market.
 #[derive(Default)]
-pub struct Hub(Mutex<HashMap<Public, Weak<Source>>>);
+pub struct Hub {
+    /// At most one entry for each channel of each market.
+    sources: Mutex<HashMap<Public, Weak<Source>>>,
+    /// When the next book may be read.
+    next_read: Mutex<Option<Instant>>,
+}
+
+impl Hub {
+    /// Takes a turn to read a book, and gives its time, which is `earliest` or later.
+    fn turn_from(&self, earliest: Instant) -> Instant {
+        let mut next = lock(&self.next_read);
+        let turn = next.map_or(Instant::now(), |next| next.max(Instant::now()));
+        *next = Some(turn + HUB_READS_EVERY);
+        turn.max(earliest)
+    }
+}
 
 /// Sends the channel to one subscriber, who is given only the newest state if it reads slowly. The trades are sent
 /// from block `from`, if this is their first subscriber.
@@ -77,7 +95,7 @@ pub fn follow(
     out: Outbox,
 ) -> impl Future<Output = Failure> + use<> {
     let is_series = matches!(public, Public::Trades(_) | Public::Candle(..));
-    let mut sources = lock(&service.feeds.0);
+    let mut sources = lock(&service.feeds.sources);
     let source = sources.get(&public).and_then(Weak::upgrade).unwrap_or_else(|| {
         let messages = broadcast::Sender::new(if is_series { MESSAGES_KEPT } else { 1 });
         let board = Arc::new(Board { newest: Mutex::default(), messages });
@@ -136,34 +154,49 @@ async fn publish(
     }
 }
 
+/// The feed says when the book has changed. It does not count orders, so the book itself is then read.
 async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) -> Result<Infallible> {
     let mut feed = Feed::open(&service.bridge, None, Topic::Book(coin.id), None).await?;
-    let (mut sides, mut shown): ([BTreeMap<Price, u64>; 2], _) = (Default::default(), None);
-    let depth = if best_only { 1 } else { DEPTH.into() };
+    let (most, mut channel) = (if best_only { 1 } else { COUNTED_LEVELS }, None);
+    let (mut shown, mut turn): (Option<Depth>, _) = (None, Instant::now());
     loop {
-        let (height, update) = feed.next().await?;
-        match update {
-            Update::BookSnapshot(view) => sides = [view.bids, view.asks].map(BTreeMap::from_iter),
-            Update::Levels(levels) => levels.iter().for_each(|&(side, price, lots)| match lots {
-                0 => _ = sides[side as usize].remove(&price),
-                _ => _ = sides[side as usize].insert(price, lots),
-            }),
-            _ => {}
-        }
-        let level = |(&price, &lots): (&Price, &u64)| (price, lots);
-        let top: [Vec<_>; 2] = [
-            sides[0].iter().rev().take(depth).map(level).collect(),
-            sides[1].iter().take(depth).map(level).collect(),
-        ];
-        if shown.as_ref() == Some(&top) {
+        let is_shown = |side, price| {
+            let Some(Depth { bids, asks, .. }) = &shown else { return true };
+            match side {
+                Side::Buy => bids.get(most - 1).is_none_or(|last| price >= last.price),
+                Side::Sell => asks.get(most - 1).is_none_or(|last| price <= last.price),
+            }
+        };
+        let matters = |update| match update {
+            Update::Levels(levels) => levels.iter().any(|&(side, price, _)| is_shown(side, price)).into(),
+            _ => 1,
+        };
+        let (heights, 1..) = feed.next_run(matters).await? else { continue };
+        let mut depth = loop {
+            turn = service.feeds.turn_from(turn + CHANNEL_READS_EVERY);
+            sleep_until(turn).await;
+            let data =
+                MarketData { markets: &service.markets, channel: usable(service, &mut channel).await? };
+            match data.depth(coin.id).await {
+                Err(failure) if failure.status == StatusCode::TOO_MANY_REQUESTS => {}
+                Ok(depth) if depth.height < *heights.end() => {}
+                depth => break depth?,
+            }
+        };
+        depth.bids.truncate(most);
+        depth.asks.truncate(most);
+        if shown.as_ref().is_some_and(|shown| (&shown.bids, &shown.asks) == (&depth.bids, &depth.asks)) {
             continue;
         }
-        let ([bids, asks], time) = (shown.insert(top), feed.now());
+        let (depth, time) = (shown.insert(depth), feed.now());
         if best_only {
-            let best = [bids, asks].map(|side| side.first().map(|&level| coin.level(level)));
-            board.replace("bbo", &json!({ "coin": coin.name, "time": time, "height": height, "bbo": best }));
+            let best = [&depth.bids, &depth.asks].map(|side| side.first().map(|level| coin.level(level)));
+            board.replace(
+                "bbo",
+                &json!({ "coin": coin.name, "time": time, "height": depth.height, "bbo": best }),
+            );
         } else {
-            board.replace("l2Book", &coin.book(time, height, [bids, asks]));
+            board.replace("l2Book", &coin.book(time, depth));
         }
     }
 }

@@ -8,7 +8,7 @@ use tidewater_types::balance::FillKind;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::label::{Label, LabelledOrder};
 use tidewater_types::query::OpenOrder;
-use tidewater_types::query::market::{self, Candle, Ticker};
+use tidewater_types::query::market::{self, Candle, CountedLevel, Depth, Ticker};
 use tidewater_types::query::past::{OrderStatus, PastFill, Row};
 use tidewater_types::units::format_fixed;
 use tidewater_types::{Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce, UnixMillis};
@@ -17,8 +17,6 @@ use crate::Address;
 use crate::markets::Coin;
 use crate::names::{Cloid, oid, tid};
 
-/// Hyperliquid shows this many levels a side.
-pub const DEPTH: u16 = 20;
 /// What its clients call the quote currency.
 pub const CURRENCY: &str = "USDC";
 /// The venue has no hash for a single trade.
@@ -36,8 +34,7 @@ fn side(side: Side) -> &'static str {
 pub struct Level {
     px: String,
     sz: String,
-    /// The venue does not publish how many orders make up a level.
-    n: u8,
+    n: u32,
 }
 
 #[derive(Serialize)]
@@ -159,13 +156,13 @@ pub fn status(status: OrderStatus) -> &'static str {
 }
 
 impl Coin {
-    pub fn level(&self, (price, lots): (Price, u64)) -> Level {
-        Level { px: self.spec.format_price(price), sz: self.spec.format_lots(lots), n: 1 }
+    pub fn level(&self, &CountedLevel { price, lots, orders }: &CountedLevel) -> Level {
+        Level { px: self.spec.format_price(price), sz: self.spec.format_lots(lots), n: orders }
     }
 
-    pub fn book(&self, time: UnixMillis, height: Height, sides: [&[(Price, u64)]; 2]) -> Book<'_> {
-        let levels = sides.map(|side| side.iter().map(|&level| self.level(level)).collect());
-        Book { coin: &self.name, time, height, levels }
+    pub fn book(&self, time: UnixMillis, Depth { height, bids, asks }: &Depth) -> Book<'_> {
+        let levels = [bids, asks].map(|side| side.iter().map(|level| self.level(level)).collect());
+        Book { coin: &self.name, time, height: *height, levels }
     }
 
     pub fn mid(&self, ticker: &Ticker) -> Option<String> {

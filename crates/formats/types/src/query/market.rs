@@ -7,6 +7,7 @@ use crate::balance::FillKind;
 use crate::{Height, MarketId, Price, Side, Size, UnixMillis};
 
 pub const MOST_CANDLES: u16 = 1_000;
+pub const COUNTED_LEVELS: usize = 20;
 pub const MINUTE_MS: u64 = 60_000;
 /// The lengths that a candle may have, by name and in minutes.
 pub const INTERVALS: [(&str, u32); 13] = [
@@ -48,13 +49,19 @@ pub enum MarketQuery {
         until: Option<UnixMillis>,
         limit: u16,
     },
+    /// The best [`COUNTED_LEVELS`] of each side of the book, with how many orders make up each.
+    Depth {
+        market: MarketId,
+    },
 }
 
 impl MarketQuery {
     pub fn market(self) -> Option<MarketId> {
         match self {
             Self::Tickers { market } | Self::Days { market } => market,
-            Self::Trades { market, .. } | Self::Candles { market, .. } => Some(market),
+            Self::Trades { market, .. } | Self::Candles { market, .. } | Self::Depth { market } => {
+                Some(market)
+            }
         }
     }
 }
@@ -65,6 +72,22 @@ pub enum MarketAnswer {
     Days(Vec<(MarketId, Candle)>),
     Trades(Page<Trade>),
     Candles { market: MarketId, candles: Vec<Candle> },
+    Depth(Depth),
+}
+
+/// Levels from the best price outwards. It holds all of block `height`, and may hold cancels and post-only orders of the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Depth {
+    pub height: Height,
+    pub bids: Vec<CountedLevel>,
+    pub asks: Vec<CountedLevel>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct CountedLevel {
+    pub price: Price,
+    pub lots: u64,
+    pub orders: u32,
 }
 
 /// A market as it stands.

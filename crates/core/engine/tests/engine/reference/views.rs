@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::*;
 use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
@@ -28,6 +29,7 @@ impl Reference {
         ];
         for market in exchange.market_ids() {
             answers.push((Query::Book { market, depth: u16::MAX }, Answer::Book(self.book(market))));
+            answers.push((Query::Market(MarketQuery::Depth { market }), Answer::Market(self.depth(market))));
         }
         for account in exchange.account_ids() {
             let if_allowed =
@@ -74,6 +76,23 @@ impl Reference {
         };
         let (bids, asks) = (levels(Side::Buy).rev().collect(), levels(Side::Sell).collect());
         BookView { market, height: Height(self.height), bids, asks }
+    }
+
+    fn depth(&self, market: MarketId) -> MarketAnswer {
+        let BookView { height, bids, asks, .. } = self.book(market);
+        let [bids, asks] = [(Side::Buy, bids), (Side::Sell, asks)].map(|(side, levels)| {
+            let counted = levels.into_iter().take(COUNTED_LEVELS).map(|(price, lots)| {
+                let is_there =
+                    |it: &&Open| (it.order.market, it.order.side, it.order.price) == (market, side, price);
+                CountedLevel {
+                    price,
+                    lots,
+                    orders: self.exchange.open.iter().filter(is_there).count() as u32,
+                }
+            });
+            counted.collect()
+        });
+        MarketAnswer::Depth(Depth { height, bids, asks })
     }
 
     fn orders(&self, account: AccountId) -> Vec<OpenOrder> {
