@@ -8,7 +8,10 @@
 for neither deleveraging nor funding, and allowed any amount and direction.
 
 **Fix.** The fill must be deleveraging, and each fee must be what the market's last funding rate leaves after whole ticks.
+A second test found that this still passed such fees for ever after a rate, and at any price. So price and fees together
+must now be an oracle's price from before the rate plus its payment, and open interest must not have grown since.
 
 **Cost.** None.
 
-**Test.** The audit's plant `a_forced_fill_moves_money_between_its_sides`.
+**Test.** The audit's plants `a_forced_fill_moves_money_between_its_sides`,
+`deleveraging_pays_funding_that_was_settled_long_ago` and `deleveraging_pays_funding_on_a_price_that_never_was`.

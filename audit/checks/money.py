@@ -127,41 +127,68 @@ def _negative_equity(audit: Value) -> Iterator[str]:
             yield f"after the drain, at block {audit.height}, account {account} has {equity}"
 
 
+class SettledValues:
+    """What a lot of one market may be settled at, if funding has left that between two ticks."""
+
+    def __init__(self, spec: Value) -> None:
+        self._tick = spec.tick_micros * spec.lot_micros // 10**6 * 10**9
+        self.prices: set[int] = set()
+        self._lots: Counter[int] = Counter()
+        self._values: set[int] = set()
+        """In billionths: a price from before the last rate, plus that rate's payment."""
+
+    def fund(self, price: int, rate_ppb: int) -> None:
+        owed = price * self._tick // 10**9 * rate_ppb
+        self._values = {mark * self._tick + owed for mark in self.prices | {price}}
+
+    def trade(self, fill: Value) -> None:
+        """Open interest grows only in a settled market, whose value is then a whole price."""
+        lots, grown = fill.size if fill.taker_side.kind == "Buy" else -fill.size, 0
+        for account, bought in ((fill.taker.account, lots), (fill.maker.account, -lots)):
+            grown += max(self._lots[account] + bought, 0) - max(self._lots[account], 0)
+            self._lots[account] += bought
+        if grown > 0:
+            self._values = set()
+
+    def explain(self, fill: Value) -> bool:
+        """Whether the winner pays the loser just what such a value leaves after whole ticks."""
+        sold = 1 if fill.taker_side.kind == "Sell" else -1
+        rests = (sold * (value - fill.price * self._tick) for value in self._values)
+        paid = fill.maker.fee * 10**9, -fill.taker.fee * 10**9
+        return any(
+            0 < rest < self._tick and all(abs(amount - fill.size * rest) < 10**9 for amount in paid)
+            for rest in rests
+        )
+
+
 def fees(history: History) -> Iterator[str]:
     specs = {
         record.effect.market: record.entry.action.value.value
         for _, record in history.records("Ran")
         if record.effect.kind == "Listed"
     }
-    funding: Counter[int] = Counter()
+    settled = {market: SettledValues(spec) for market, spec in specs.items()}
     for height, block in history.blocks.items():
         for place, record in enumerate(block.records):
-            if record.kind == "FundingRate":
-                funding[record.market] = (
-                    record.price * _tick(specs[record.market]) * record.rate_ppb
-                )
+            if record.kind == "Ran" and record.effect.kind == "Listed":
+                settled[record.effect.market].prices.add(specs[record.effect.market].price)
+            elif record.kind == "Ran" and record.entry.action.kind == "Prices":
+                for market, price in record.entry.action.value:
+                    if market in settled:
+                        settled[market].prices.add(price)
+            elif record.kind == "FundingRate":
+                settled[record.market].fund(record.price, record.rate_ppb)
             elif record.kind == "Fill":
-                fill, spec = record.value, specs[record.value.market]
-                following = block.records[place + 1 :][:1]
-                if not _ends_between_ticks(fill, following, funding[fill.market], _tick(spec)):
-                    yield from (f"in block {height}, {how}" for how in _wrong_fees(fill, spec))
+                fill, values = record.value, settled[record.value.market]
+                if not (_deleverages(block.records[place + 1 :][:1]) and values.explain(fill)):
+                    wrong = _wrong_fees(fill, specs[fill.market])
+                    yield from (f"in block {height}, {how}" for how in wrong)
+                values.trade(fill)
 
 
-def _tick(spec: Value) -> int:
-    return int(spec.tick_micros * spec.lot_micros // 10**6)
-
-
-def _ends_between_ticks(fill: Value, following: list[Value], funding: int, tick: int) -> bool:
-    """Whether it deleverages at a price plus `funding`, which is in billionths for a long lot.
-
-    The winner then pays the loser what is left of that after whole ticks.
-    """
+def _deleverages(following: list[Value]) -> bool:
     kinds = [vars(it.value.cause).get("its_kind") for it in following if it.kind == "Balance"]
-    is_deleveraging = any(kind and kind.kind == "Deleveraging" for kind in kinds)
-    sold = 1 if fill.taker_side.kind == "Sell" else -1
-    due = fill.size * (sold * funding % (tick * 10**9))
-    paid = fill.maker.fee, -fill.taker.fee
-    return is_deleveraging and all(abs(amount * 10**9 - due) < 10**9 for amount in paid)
+    return any(kind and kind.kind == "Deleveraging" for kind in kinds)
 
 
 def _wrong_fees(fill: Value, spec: Value) -> Iterator[str]:

@@ -29,6 +29,35 @@ def a_forced_fill_moves_money_between_its_sides(history: History) -> None:
     fill.maker.fee, fill.taker.fee = 1, -1
 
 
+def _deleverage_after_funding(history: History, height: int, fill: Value, rate_height: int) -> None:
+    """Makes the fill pay what a rate of a millionth at its own price would leave between ticks."""
+    records = history.blocks[height].records
+    place = next(at for at, it in enumerate(records) if it.kind == "Fill" and it.value is fill)
+    records[place + 1].value.cause.its_kind = variant("Deleveraging")
+    listings = (it for _, it in history.records("Ran") if it.effect.kind == "Listed")
+    spec = next(it.entry.action.value.value for it in listings if it.effect.market == fill.market)
+    value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
+    fill.maker.order = fill.taker.order = None
+    fill.maker.fee, fill.taker.fee = value // 10**6, -(value // 10**6)
+    rate_ppb = 1_000 if fill.taker_side.kind == "Sell" else -1_000
+    rate = variant("FundingRate", market=fill.market, price=fill.price, rate_ppb=rate_ppb)
+    history.blocks[rate_height].records.insert(0, rate)
+
+
+@breaks(money.fees)
+def deleveraging_pays_funding_that_was_settled_long_ago(history: History) -> None:
+    first_height, first = first_fill(history)
+    fills = [(h, r.value) for h, r in history.records("Fill") if r.value.market == first.market]
+    _deleverage_after_funding(history, *fills[1], first_height)
+
+
+@breaks(money.fees)
+def deleveraging_pays_funding_on_a_price_that_never_was(history: History) -> None:
+    height, fill = first_fill(history)
+    _deleverage_after_funding(history, height, fill, height)
+    fill.price *= 100
+
+
 @breaks(readers.mirror)
 def a_snapshot_has_a_level_too_many(history: History) -> None:
     next(history.updates("BookSnapshot"))[1].update.value.bids.append((1, 1))
