@@ -87,9 +87,10 @@ fn a_pledge_ends_with_the_loss_that_it_was_for() {
     assert!(gain <= 0, "a pledge outlives its loss: the group gains {gain}");
 }
 
-/// Each link is short one market and long the next. All fall while trading is stopped for an upgrade.
+/// Each link is short one market and long the next. All fall while trading is stopped for an upgrade. The first
+/// also holds a lot against a bystander, in a market that never moves. Returns what the fund and the bystander pay.
 fn paid_after_an_upgrade(links: u16) -> i128 {
-    let (mut venue, [dee, tom]) = set_up(Rules::V2, links + 1, [5_600; 2]);
+    let (mut venue, [dee, tom, bystander]) = set_up(Rules::V2, links + 2, [5_600; 3]);
     let markets = || (0..=links).map(MarketId);
     markets().for_each(|it| venue.operate(terms(it, Terms { max_leverage: Some(200), ..Terms::default() })));
     let mut chain = vec![dee];
@@ -100,18 +101,17 @@ fn paid_after_an_upgrade(links: u16) -> i128 {
         venue.trade(market, pair[0], pair[1], LOTS);
         assert_eq!(venue.lots(pair[0], market), LOTS.into());
     }
+    venue.trade(MarketId(links + 1), chain[1], bystander, 1);
     venue.operate(Operation::Control(Control::StopTrading));
     venue.move_marks(&Vec::from_iter(markets().map(|market| (market, 7_000))));
     venue.engine.adopt(Rules::V3);
     venue.seal();
     venue.operate(Operation::Control(Control::StartTrading));
     (0..50).for_each(|_| drop(venue.seal()));
-    fund_pays(&mut venue) / DOLLAR
+    fund_pays(&mut venue) + 5_600 * DOLLAR - venue.account(bystander).equity.0
 }
 
 #[test]
 fn an_upgrade_in_a_crash_follows_a_chain_of_any_length() {
-    assert!(paid_after_an_upgrade(12) <= 0);
-    let paid = paid_after_an_upgrade(25);
-    assert!(paid <= 0, "an upgrade in a crash gives up on a long chain: the fund pays {paid}");
+    assert_eq!([12, 25, 148].map(paid_after_an_upgrade), [0; 3]);
 }

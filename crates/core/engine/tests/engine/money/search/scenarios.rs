@@ -68,6 +68,8 @@ impl Search {
     pub(super) fn run_long_chain(&mut self) -> Verdict {
         self.level()?;
         self.hedge(self.moving)?;
+        let (calm, link) = (MarketId(self.moving), self.pick(&self.gang.clone()));
+        self.cross(calm, [link, self.outsider], 1, 0)?;
         let is_upgrade = self.venue.engine.rules() < Rules::CURRENT;
         for _ in 0..self.pick(&[1, 1, 3]) {
             let market = MarketId(self.rng.random_range(0..self.moving));
@@ -81,6 +83,10 @@ impl Search {
         (0..self.moving).for_each(|market| self.move_price(MarketId(market), thousandths));
         let verdict = self.let_prices_act();
         if is_upgrade { self.upgrade() } else { verdict }?;
+        ensure(
+            self.watch.deleveraged[usize::from(calm.0)] == 0 && !self.watch.is_unsettled(calm),
+            "a market that never moved bears a deficit",
+        )?;
         (0..8).try_for_each(|_| self.step())?;
         self.finish()
     }
