@@ -187,13 +187,7 @@ impl Ledger {
         self.keep_guarded(markets, account);
     }
 
-    /// Follows a pledge to the account, or one by it if `amount` is negative.
-    pub fn pledge(&mut self, markets: &Markets, account: AccountId, amount: i128) {
-        self.count_pledge(markets, account, amount);
-        self.keep_guarded(markets, account);
-    }
-
-    /// The same for a pledge that the account's triggers already allow for.
+    /// Follows a pledge to the account, or one by it if `amount` is negative. Call [`Self::keep_guarded`] after the last.
     pub fn count_pledge(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         let before = self.pledged(account);
         self.bankrupt -= u32::from(self.is_negative(account));
@@ -209,8 +203,9 @@ impl Ledger {
         self.holdings[account.0].slack_at_triggers += amount;
     }
 
+    /// Reviews the account if its triggers no longer vouch for it, or it is no longer bankrupt.
     #[inline(always)]
-    fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
+    pub fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
         let is_unguarded = self.holdings[account.0].slack_at_triggers < 0;
         let needs_review = match self.accounts[account.0].is_bankrupt() {
             true => self.standing(markets, account).equity >= 0,

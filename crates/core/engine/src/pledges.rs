@@ -10,7 +10,7 @@
 mod backing;
 mod release;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId};
@@ -87,6 +87,9 @@ pub struct Pledges {
     debts: Amounts<(AccountId, MarketId)>,
     #[borsh(skip)]
     covers: Amounts<MarketId>,
+    /// The accounts whose triggers have yet to follow their pledges. One account may back thousands.
+    #[borsh(skip)]
+    unguarded: BTreeSet<AccountId>,
     /// The debtor with which the next block goes on.
     next: AccountId,
 }
@@ -179,10 +182,18 @@ impl Engine {
     }
 
     fn shift_equity(&mut self, Pledge { debtor, backer, .. }: Pledge, amount: i128) {
-        if amount != 0 {
-            self.ledger.pledge(&self.markets, debtor, amount);
-            backer.inspect(|&backer| self.ledger.pledge(&self.markets, backer, -amount));
+        let sides = backer.map(|backer| (backer, -amount)).into_iter().chain([(debtor, amount)]);
+        for (account, gain) in sides.filter(|_| amount != 0) {
+            self.ledger.count_pledge(&self.markets, account, gain);
+            self.pledges.unguarded.insert(account);
         }
+    }
+
+    /// Ends a run of changes to pledges. Returns the accounts whose equity they changed.
+    fn guard_accounts(&mut self) -> BTreeSet<AccountId> {
+        let accounts = std::mem::take(&mut self.pledges.unguarded);
+        accounts.iter().for_each(|&account| self.ledger.keep_guarded(&self.markets, account));
+        accounts
     }
 
     /// What the account's position has gained since its market was settled, after provisional pledges.
@@ -200,14 +211,15 @@ impl Engine {
     }
 
     /// In the markets that `counts` picks. Returns the accounts whose equity changes.
-    pub(crate) fn undo_provisional_pledges(&mut self, counts: fn(&Self, MarketId) -> bool) -> Vec<AccountId> {
-        let mut accounts = Vec::new();
+    pub(crate) fn undo_provisional_pledges(
+        &mut self,
+        counts: fn(&Self, MarketId) -> bool,
+    ) -> BTreeSet<AccountId> {
         for (pledge, amount) in self.pledges.provisional.0.clone() {
             if counts(self, pledge.market) {
                 self.pledge_provisionally(pledge, -amount);
-                accounts.extend(pledge.backer.into_iter().chain([pledge.debtor]));
             }
         }
-        accounts
+        self.guard_accounts()
     }
 }

@@ -58,7 +58,7 @@ impl Engine {
     pub(crate) fn back_deficits(&mut self) -> BTreeSet<AccountId> {
         let mut visits = BTreeMap::new();
         self.with_settling_steps(|engine, steps| engine.visit_losers(&mut visits, steps));
-        visits.into_keys().collect()
+        self.guard_accounts().into_iter().chain(visits.into_keys()).collect()
     }
 
     fn visit_losers(&mut self, visits: &mut BTreeMap<AccountId, usize>, steps: &mut Steps) -> Option<()> {
@@ -81,7 +81,7 @@ impl Engine {
         while let Some(debtor) = turns.pop_front() {
             let visit = visits.entry(debtor).or_insert(0);
             *visit += 1;
-            steps.take(self.ledger.open_positions(debtor).count())?;
+            steps.take(if *visit > 1 { self.ledger.open_positions(debtor).count() } else { 0 })?;
             if *visit > PLEDGING_VISITS {
                 continue;
             }
@@ -96,7 +96,6 @@ impl Engine {
                 if share > 0 && waiting.contains(&market) {
                     let queue = winners.entry(market).or_default();
                     for backer in self.find_backers(market, debtor, share, queue, steps)? {
-                        visits.entry(backer).or_insert(0);
                         turns.extend(
                             (self.ledger.standing(&self.markets, backer).equity < 0).then_some(backer),
                         );
@@ -120,8 +119,8 @@ impl Engine {
         let mut backers = Vec::new();
         let mut take = |engine: &mut Self, steps: &mut Steps, wanted: &mut i128, backer, most: i128| {
             let (amount, pledges) = (most.min(*wanted), &engine.pledges);
-            steps.take(1)?;
             if amount > 0 {
+                steps.take(1)?;
                 (pledges.each.0.len() + pledges.provisional.0.len() < engine.budget(MAX_PLEDGES))
                     .then_some(())?;
                 engine.pledge_provisionally(Pledge { market, debtor, backer }, amount);
@@ -134,6 +133,7 @@ impl Engine {
         let owner = self.ledger.owner(debtor).expect("it has a position");
         for other in Vec::from_iter(self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS)) {
             if self.ledger.positions.by_id((other, market)).is_some_and(|it| it.side() == Some(side)) {
+                steps.take(1)?;
                 take(self, steps, &mut wanted, Some(other), self.net_gain(other, market))?;
             }
         }
@@ -146,7 +146,9 @@ impl Engine {
                     winners.listed = self.ledger.risk_index.by_entry(market, side, 2 * at + 1);
                 }
                 let Some(&other) = winners.listed.get(at) else { break };
-                steps.take(self.ledger.open_positions(other).count())?;
+                if !self.pledges.unguarded.contains(&other) {
+                    steps.take(self.ledger.open_positions(other).count())?;
+                }
                 let equity = self.ledger.standing(&self.markets, other).equity;
                 let most = self.net_gain(other, market).min(if may_bankrupt { i128::MAX } else { equity });
                 winners.passed[pass] += usize::from(most <= wanted);

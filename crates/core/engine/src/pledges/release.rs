@@ -38,6 +38,7 @@ impl Engine {
                 }
             }
         });
+        self.guard_accounts();
         behind
     }
 
@@ -60,7 +61,7 @@ impl Engine {
         loop {
             let next = self.pledges.debts.0.range((self.pledges.next, MarketId(0))..).next().map(|it| it.0.0);
             self.pledges.next = next.unwrap_or(AccountId(0));
-            let Some(debtor) = next.filter(|_| steps < self.budget(QUICK_SETTLING_STEPS / 4)) else { return };
+            let Some(debtor) = next.filter(|_| steps < self.budget(QUICK_SETTLING_STEPS / 4)) else { break };
             steps += self.ledger.open_positions(debtor).count();
             let mut spare = self.settled_equity(debtor, |_| true).min(self.settled_equity(debtor, |_| false));
             for (market, _) in Vec::from_iter(self.pledges.debts.by_market(debtor)) {
@@ -75,6 +76,7 @@ impl Engine {
             }
             self.pledges.next = AccountId(debtor.0 + 1);
         }
+        self.guard_accounts();
     }
 
     fn pay_pledges(&mut self, market: MarketId, debtor: AccountId) {
