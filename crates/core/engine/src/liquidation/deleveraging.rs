@@ -54,8 +54,7 @@ impl Engine {
         }
         let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
         for slot in closable {
-            let own = self.loss_of(slot);
-            let deficit = self.pledges.provisionally_to(account, |_| true) - self.standing(account).equity;
+            let (own, deficit) = (self.loss_of(slot), -self.standing(account).equity);
             let is_done = match own {
                 0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
                 _ => self.close_loss(turn, slot, part_of(deficit, own, all).clamp(0, own)),
@@ -105,10 +104,12 @@ impl Engine {
         }
     }
 
-    /// What the position has lost since its market was settled, less what that has freed of its own pledges.
+    /// What the position has lost since its market was settled, less what that has freed of its own pledges. One whose
+    /// share has just been pledged bears no more.
     fn loss_of(&self, slot: Slot) -> i128 {
         let Position { account, market, .. } = self.ledger.positions[slot];
-        (self.pledges.provisionally_to(account, |it| it == market) - self.net_gain(account, market)).max(0)
+        let is_backed = self.pledges.provisionally_to(account, |it| it == market) > 0;
+        if is_backed { 0 } else { (-self.net_gain(account, market)).max(0) }
     }
 
     pub(super) fn has_doubt(&self, account: AccountId) -> bool {

@@ -45,8 +45,9 @@ pub struct Watch {
     owed: BTreeMap<(AccountId, MarketId), i128>,
     /// What the operator put into the fund.
     fund: i128,
-    /// What of that one market may draw on, beyond what its traders pay in.
-    pub granted: i128,
+    /// The cover that it gave one market, and what liquidations have added to the fund.
+    cover: i128,
+    penalties: i128,
     pub pledges: Pledges,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
@@ -57,13 +58,27 @@ impl Watch {
         let audit = audit(engine);
         let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
         let (fund, deleveraged) = (audit.insurance.0, vec![0; audit.markets.len()]);
-        Self { fund, audit, bases, owed: BTreeMap::new(), granted: 0, pledges: Pledges::new(), deleveraged }
+        Self {
+            fund,
+            audit,
+            bases,
+            owed: BTreeMap::new(),
+            cover: 0,
+            penalties: 0,
+            pledges: Pledges::new(),
+            deleveraged,
+        }
     }
 
-    /// The operator adds `more` to the fund, and gives one market a cover. It may take at most a quarter.
+    /// The operator adds `more` to the fund, and gives one market a cover.
     pub fn grant(&mut self, more: i128, cover: i128) {
         self.fund += more;
-        self.granted = cover.min(self.fund / 4);
+        self.cover = cover;
+    }
+
+    /// What that market may draw, beyond what its traders pay in.
+    pub fn granted(&self) -> i128 {
+        self.cover.min((self.fund + self.penalties) / 4)
     }
 
     pub fn mark(&self, market: MarketId) -> Price {
@@ -110,6 +125,9 @@ impl Watch {
                     let owed = self.owed.remove(&(change.account, market));
                     ensure(owed == Some(-change.amount.0), "funding is not what was owed")?;
                 }
+                Record::Balance(change) if change.cause == Cause::Penalty => {
+                    self.penalties -= change.amount.0
+                }
                 Record::Fill(fill) if fill.maker.order.is_none() => {
                     self.check_forced(fill)?;
                     self.deleveraged[usize::from(fill.market.0)] += self.gains(record)[0].1;
@@ -142,7 +160,7 @@ impl Watch {
         let pledged = sum(&self.pledges, |it| it.backer.is_none());
         ensure(pledged <= self.audit.insurance.0, "the fund pledges more than it has")?;
         let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked - pledged;
-        ensure(kept >= self.fund - self.granted, "the fund pays or pledges more than its markets' cover")
+        ensure(kept >= self.fund - self.granted(), "the fund pays or pledges more than its markets' cover")
     }
 
     fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {

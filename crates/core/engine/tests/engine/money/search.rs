@@ -386,7 +386,7 @@ impl Search {
         self.drain()?;
         assert_conserved(&self.venue.engine, self.venue.deposits);
         let kept: i128 = self.gang.iter().map(|trader| self.watch.equity(trader.1)).sum();
-        ensure(self.is_exposed || kept + self.taken <= self.watch.granted, "the gang gains")?;
+        ensure(self.is_exposed || kept + self.taken <= self.watch.granted(), "the gang gains")?;
         let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
         ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")
     }
@@ -453,6 +453,12 @@ fn no_gang_gains_by_a_long_chain_in_an_upgrade() {
 #[test]
 fn no_gang_takes_more_than_a_market_s_cover_in_many_crashes() {
     assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_crashes);
+}
+
+/// Two accounts back each other in two halted markets, and one of them is deleveraged in a third.
+#[test]
+fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
+    assert_eq!(Search::new(Rules::CURRENT, &FEW, 31_518).run_crashes(), Ok(()));
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub fn add(pledges: &mut Pledges, pledge: Pledge, amount: i128) {
 }
 
 /// The sum of the positive amounts that `counts`.
-pub fn sum(pledges: &Pledges, counts: impl Fn(Pledge) -> bool) -> i128 {
+fn sum(pledges: &Pledges, counts: impl Fn(Pledge) -> bool) -> i128 {
     pledges.iter().filter(|(pledge, _)| counts(**pledge)).map(|(_, &amount)| amount.max(0)).sum()
 }
 
@@ -51,10 +51,10 @@ impl Exchange {
         sum(&self.pledges, |it| (it.0, it.2) == (market, None)) + self.provisional_cover(market).max(0)
     }
 
-    /// The position's loss, after what it gets back of its own pledges and before those to it.
+    /// The position's loss, after what it gets back of its own pledges, unless its share has just been pledged.
     pub fn net_loss(&self, account: AccountId, market: MarketId) -> i128 {
-        (sum(&self.provisional, |it| (it.0, it.1) == (market, account)) - self.net_gain(account, market))
-            .max(0)
+        let is_backed = sum(&self.provisional, |it| (it.0, it.1) == (market, account)) > 0;
+        if is_backed { 0 } else { (-self.net_gain(account, market)).max(0) }
     }
 
     fn is_provisional(&self, market: MarketId) -> bool {

@@ -8,7 +8,7 @@ use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Party, Record, Removal};
 use tidewater_types::*;
 
-use super::pledges::{add, net, sum};
+use super::pledges::{add, net};
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
 
@@ -326,7 +326,7 @@ impl Exchange {
         let mut bankrupted = vec![];
         for market in markets {
             let loss = -self.gain(account, market);
-            let deficit = sum(&self.provisional, |(_, debtor, _)| debtor == account) - self.equity(account);
+            let deficit = -self.equity(account);
             bankrupted.extend(self.deleverage(account, market, split(deficit, loss, losses)));
             losses -= loss;
         }
