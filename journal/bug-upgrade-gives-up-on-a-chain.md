@@ -16,6 +16,10 @@ five markets, too few for such a chain.
 **Fix.** A pass that finds a new mover is free, once for each market. So a chain is followed to its end, however many
 markets it has.
 
+That left the bystander paying 4,600. Links undid each other's moves, so the search fell back on any price in any market,
+and its rounding moved the one with a single lot. Values now first move only away from the marks, and within the prices at
+which positions were opened before they may take any.
+
 **Cost.** Such an upgrade reads all accounts once for each link.
 
 **Test.** `money::halts::an_upgrade_in_a_crash_follows_a_chain_of_any_length` and

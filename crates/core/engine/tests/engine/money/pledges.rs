@@ -100,3 +100,20 @@ fn a_debtor_cannot_spend_a_pledge_that_it_has_yet_to_give_back() {
     let withdraw = Action::Withdraw { account: bob.1, amount: Money(DOLLAR) };
     assert_eq!((venue.run(bob.0, withdraw), pledged(&venue)), (Effect::Rejected(Rejection::Margin), [0, 56]));
 }
+
+/// A search has 64 steps here. With its real budget this takes tens of thousands of bankrupt accounts.
+#[test]
+#[should_panic(expected = "known issue: a halt with too many deficits holds back an open market")]
+fn known_issue_no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
+    let (mut venue, [tom, wes]) = set_up(Rules::CURRENT, 2, [160, 80]);
+    for _ in 0..40 {
+        let debtor = venue.open(2 * DOLLAR);
+        venue.trade(A, debtor, tom, 1);
+    }
+    venue.trade(B, tom, wes, 40);
+    venue.engine.halve_budgets(12);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 7_000), (B, 7_000)]);
+    (0..500).for_each(|_| drop(venue.seal()));
+    assert!(!holds_back(&venue, B), "known issue: a halt with too many deficits holds back an open market");
+}
