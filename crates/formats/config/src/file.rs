@@ -62,11 +62,9 @@ pub struct ClusterFile {
 #[serde(deny_unknown_fields)]
 pub struct Restore {
     pub epoch: Epoch,
-    /// The hash of the one backup that hosts may restore in that epoch.
+    /// The hash of the one backup that hosts may restore in that epoch. A dash and a random tag follow, so that two
+    /// restores that chose one epoch never link. Programs built with commit 4d97630 would refuse another key.
     pub backup: String,
-    /// Drawn at random, so that two restores that chose one epoch never link. Commit 4d97630 wrote none.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub attempt: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -100,7 +100,7 @@ impl Height {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
     pub epoch: Epoch,
-    /// Part of the hash of the backup that was last restored, or 0.
+    /// The tag of the last restore, or 0.
     pub backup: u32,
     /// The node's data is good from this epoch on. It is lower than `epoch` if the node took part in a
     /// forced start, and so holds nothing that the start discarded.

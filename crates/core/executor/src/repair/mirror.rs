@@ -66,7 +66,7 @@ impl Mirror {
 
     /// Whether the store has been seen to hold a sound copy of one of the oldest pieces. If not, the next turn looks.
     pub fn confirm(&mut self, piece: Piece) -> bool {
-        self.must_confirm = !self.remote.confirmed.contains(&piece);
+        self.must_confirm = !(self.remote.confirmed.contains(&piece) && self.remote.catalog.covers(piece));
         !self.must_confirm
     }
 

@@ -128,7 +128,7 @@ impl Remote {
 
     /// A listing may be an hour old, and shows no damage. So the store's copy is read while it can still be replaced.
     fn confirm_oldest(&mut self, turn: &Turn) -> io::Result<()> {
-        self.confirmed.retain(|&piece| turn.local.catalog.contains(piece));
+        self.confirmed.retain(|&piece| turn.local.catalog.contains(piece) && self.catalog.covers(piece));
         let oldest =
             Kind::ALL.into_iter().flat_map(|kind| turn.local.catalog.pieces(kind).take(CONFIRMED_AHEAD));
         let mut sound = Catalog::default();

@@ -111,8 +111,9 @@ pub fn restore(
 }
 
 /// Where a node stands that has been given this restore. `None` if the backup's hash is malformed.
-pub(crate) fn lineage_of(Restore { epoch, backup, attempt }: &Restore) -> Option<Lineage> {
-    let backup = u32::from_str_radix(backup.get(..8)?, 16).ok()? ^ attempt.unwrap_or(0);
+pub(crate) fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
+    let tag = backup.rsplit('-').next()?;
+    let backup = u32::from_str_radix(tag.get(..8)?, 16).ok()?;
     Some(Lineage { epoch: *epoch, backup, since: *epoch, begun: false })
 }
 
@@ -140,7 +141,8 @@ fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> 
     let last = cluster.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
     let noted = get_name(backup, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch);
     let epoch = last.max(noted).max(known).max(source.epoch).after_restore();
-    let restore = Restore { epoch, backup: source.digest.to_string(), attempt: Some(rand::random()) };
+    let restore =
+        Restore { epoch, backup: format!("{}-{:08x}", source.digest, rand::random_range(1..=u32::MAX)) };
     let cluster = ClusterFile { restore: Some(restore.clone()), ..cluster.clone() };
     cluster.save(&cluster.folder)?;
     // A backup may be read-only.
@@ -154,7 +156,7 @@ fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> 
 fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<Restore> {
     let advice = "Run `tidewater restore` in the operator's folder first, and copy its cluster.toml here";
     let path = cluster.folder.cluster_file();
-    let Some(restore @ Restore { epoch, backup, .. }) = &cluster.restore else {
+    let Some(restore @ Restore { epoch, backup }) = &cluster.restore else {
         bail!("{} names no restore. {advice}", path.display())
     };
     ensure!(
@@ -163,6 +165,10 @@ fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<
         path.display(),
         known.epoch
     );
-    ensure!(*backup == source.digest.to_string(), "{} names another backup. {advice}", path.display());
+    ensure!(
+        backup.starts_with(&source.digest.to_string()),
+        "{} names another backup. {advice}",
+        path.display()
+    );
     Ok(restore.clone())
 }
