@@ -9,5 +9,7 @@
   all that lies before the fork. If the engine's count of set-backs accounts for every epoch since, nothing was undone,
   and all comes back with no such proof. A survivor of a forced start removes the undone blocks from its archive and its
   index.
-- **Cost:** A folder stays aside if no node has the blocks around the fork of a restore or a forced start.
+  That left a folder aside if no node had the blocks around the fork any more, so the engine's state now also records
+  the last block of each epoch.
+- **Cost:** Eight bytes of state for each epoch. Those that began under rules 2 are not recorded.
 - **Test:** `an_archive_takes_back_what_a_restore_did_not_undo` and the others in the executor's `epochs.rs`.

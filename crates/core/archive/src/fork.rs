@@ -36,6 +36,27 @@ impl Archive {
         self.numbers().last().map_or(Ok(None), |last| self.any_header(last.end - 1))
     }
 
+    /// The number of the newest block here that is of the epoch of `end`, and not after it, or 0. An epoch has one
+    /// chain, so any chain that holds `end` holds that block too.
+    pub fn last_leading_to(&self, end: Height) -> Result<u64, ReadError> {
+        let epoch = |number| Ok(self.any_header(number)?.map(|header| header.height.epoch()));
+        for run in self.numbers().overlapping(0..end.number() + 1).rev() {
+            let (mut last, mut later) = (run.start - 1, run.end.min(end.number() + 1));
+            while later - last > 1 {
+                let middle = last.midpoint(later);
+                if epoch(middle)?.is_some_and(|it| it <= end.epoch()) {
+                    last = middle
+                } else {
+                    later = middle
+                }
+            }
+            if last >= run.start && epoch(last)? == Some(end.epoch()) {
+                return Ok(last);
+            }
+        }
+        Ok(0)
+    }
+
     /// The number of the newest block of `other` that is shown to be on this archive's chain, or 0. All of its
     /// earlier blocks then are too.
     pub fn last_shared_with(&self, other: &Self) -> Result<u64, ReadError> {

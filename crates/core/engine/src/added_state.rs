@@ -1,6 +1,7 @@
 //! The state that rules 3 added. Under rules 2 it is neither hashed nor stored, so it must not reach a block.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::Height;
 use tidewater_types::seal::Rules;
 
 use crate::Engine;
@@ -13,6 +14,7 @@ use crate::stranded::Stranded;
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenAddedState {
     rules: Rules,
+    epoch_ends: Vec<Height>,
     pledges: Pledges,
     settling: SettlingBudget,
     stranded: FrozenTable<Stranded>,
@@ -23,6 +25,7 @@ pub struct FrozenAddedState {
 #[derive(BorshDeserialize)]
 pub struct AddedState {
     rules: Rules,
+    epoch_ends: Vec<Height>,
     pledges: Pledges,
     settling: SettlingBudget,
     stranded: Table<Stranded>,
@@ -31,21 +34,23 @@ pub struct AddedState {
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        let Self { rules, pledges, settling, stranded, kept_places } = self;
-        Sum::of(&(rules, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
+        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places } = self;
+        Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
     }
 }
 
 impl Engine {
     pub(crate) fn added_state_sum(&self) -> Option<Sum> {
-        let Self { rules, pledges, settling, stranded, kept_places, .. } = self;
-        (self.rules >= Rules::V3)
-            .then(|| Sum::of(&(rules, pledges.sum(), settling, stranded.sum(), kept_places.sum())))
+        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places, .. } = self;
+        (self.rules >= Rules::V3).then(|| {
+            Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
+        })
     }
 
     pub(crate) fn freeze_added_state(&mut self) -> Option<FrozenAddedState> {
         (self.rules >= Rules::V3).then(|| FrozenAddedState {
             rules: self.rules,
+            epoch_ends: self.epoch_ends.clone(),
             pledges: self.pledges.clone(),
             settling: self.settling,
             stranded: self.stranded.freeze(),
@@ -55,8 +60,9 @@ impl Engine {
 
     /// Comes before the orders go back on the books.
     pub(crate) fn restore_added_state(&mut self, added: AddedState) {
-        let AddedState { rules, pledges, settling, stranded, kept_places } = added;
+        let AddedState { rules, epoch_ends, pledges, settling, stranded, kept_places } = added;
         self.rules = rules;
+        self.epoch_ends = epoch_ends;
         self.restore_pledges(pledges);
         self.settling = settling;
         self.stranded = stranded;

@@ -100,6 +100,8 @@ pub struct Engine {
     pub(crate) policy_version: u64,
     pub(crate) keys: Keys,
     pub(crate) pledges: Pledges,
+    /// See [`Self::epoch_ends`].
+    pub(crate) epoch_ends: Vec<Height>,
     pub(crate) settling: SettlingBudget,
     pub(crate) stranded: Table<Stranded>,
     pub(crate) senders: Senders,
@@ -165,6 +167,7 @@ impl Engine {
             policy_version: 0,
             keys: Keys::default(),
             pledges: Pledges::default(),
+            epoch_ends: Vec::new(),
             settling: SettlingBudget::default(),
             stranded: Table::default(),
             senders: Senders::default(),
@@ -215,6 +218,7 @@ impl Engine {
         if self.skipped_heights > 0 && self.rules >= Rules::V3 {
             // After a restore or a forced start, what has run in this block was given a height that no block has.
             self.keys.renumber(Height(self.header.height.0 + 1), self.open_height());
+            self.epoch_ends.push(self.header.height);
         }
         let set_back = self.set_back_due();
         // No take may wait for a time that will not come.
@@ -298,6 +302,12 @@ impl Engine {
     #[inline]
     pub(crate) fn open_height(&self) -> Height {
         Height(self.header.height.0 + 1 + self.skipped_heights)
+    }
+
+    /// The last block of each epoch that this chain has left under rules 3. An archive that was away learns from them
+    /// which of its blocks are still true, even if no node has those around the fork.
+    pub fn epoch_ends(&self) -> &[Height] {
+        &self.epoch_ends
     }
 
     /// Moves the open block to the epoch of `height`. Call it before each seal.

@@ -81,7 +81,7 @@ fn traded_under(rules: Rules) -> Venue {
 fn the_state_hash_is_pinned() {
     let hash = |rules| traded_under(rules).engine.header().state.to_string();
     assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "bfb832d353d95de0e72a25a0afe1ced56f2a32b3d43ad25d657775775e2651e5");
+    assert_eq!(hash(Rules::V3), "1a92735fd86ff436652e0401fc0d49be0d2607a577e7d37377268d712dfb801a");
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Takes back what this node set aside, as far as the new chain shows it to be true.
 //!
 //! Setting the clock back undoes no block. So if every epoch since a folder's was begun that way, all of the folder
-//! is true, even when no node has the blocks that would join the two.
+//! is true, even when no node has the blocks that would join the two. Otherwise the engine says where each epoch ended.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -38,6 +38,7 @@ struct Own {
     gaps: Vec<Piece>,
     height: Height,
     undoings: i64,
+    epoch_ends: Vec<Height>,
     newest_snapshot: Option<Name>,
 }
 
@@ -75,6 +76,7 @@ impl Reclaim {
                 gaps: history.gaps(height.number()),
                 height,
                 undoings: undoings(engine),
+                epoch_ends: engine.epoch_ends().to_vec(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
             };
             if own.gaps.is_empty() {
@@ -109,6 +111,13 @@ impl Folder {
         }
         let mut last = own.archive.last_shared_with(&former.archive).map_err(io::Error::other)?;
         let common = &own.archive.numbers() & &former.archive.numbers();
+        // Hashes overrule an epoch's number, which two restores may have chosen.
+        let parted =
+            common.overlapping(last + 1..u64::MAX).next().map_or(u64::MAX, |run| run.start.max(last + 1));
+        for &end in &own.epoch_ends {
+            let leading = former.archive.last_leading_to(end).map_err(io::Error::other)?;
+            last = last.max(if leading < parted { leading } else { 0 });
+        }
         let newest = former.archive.newest_header().map_err(io::Error::other)?;
         if *undoings == own.undoings
             && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())

@@ -3,6 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
+use tidewater_archive::Archive;
 use tidewater_executor::{Retention, Role, SetAside, join_epochs, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::disk::Files;
@@ -131,28 +132,33 @@ fn an_archive_that_was_long_away_takes_all_back_if_only_the_clock_was_set() {
     assert!(matches!(told, query::Answer::Block(_)), "{told:?}");
 }
 
-/// The oldest block of an archive that stayed away after a restore, until no node had the blocks around the fork.
-fn oldest_after_a_long_absence() -> u64 {
-    let (mut world, _) = venue_with_an_archive();
+/// It stays away until no node has the blocks around the fork, and meanwhile there is a second restore.
+#[test]
+fn an_archive_that_was_long_away_takes_back_what_a_restore_did_not_undo_and_no_more() {
+    let (mut world, old) = venue_with_an_archive();
     let backup = back_up(&mut world);
-    world.trade_ms(2_000, 1);
+    let undone = world.junk(1, 1);
+    world.trade_ms(14_000, 1);
     let former = world.kill(ARCHIVE);
     restore(&mut world, discarding(), backup);
-    world.trade_ms(30_000, 20);
+    world.trade_ms(2_000, 1);
+    let (disk, index) = back_up(&mut world);
+    let restored = Archive::open(Arc::new(disk.copy())).unwrap();
+    let is_new =
+        |&number: &u64| restored.any_header(number).unwrap().is_some_and(|it| it.height.epoch() > Epoch(0));
+    let fork = restored.numbers().last().unwrap().clone().find(is_new).unwrap();
+    world.kill(NODE);
+    world.begin_epoch(index, 20);
+    world.start_replica(0, discarding(), disk);
+    world.trade_ms(40_000, 20);
+    assert!(oldest_input(&world, NODE) > fork + 1_500);
     start_archive(&mut world, Some(former));
     world.run_ms(3_000);
-    oldest_input(&world, ARCHIVE)
-}
-
-#[test]
-fn what_cannot_be_shown_to_be_true_stays_aside() {
-    assert!(oldest_after_a_long_absence() > 2_700);
-}
-
-#[test]
-#[should_panic(expected = "known issue: nothing records where a restore forked")]
-fn known_issue_an_archive_that_was_long_away_takes_back_what_a_restore_did_not_undo() {
-    assert_eq!(oldest_after_a_long_absence(), 1, "known issue: nothing records where a restore forked");
+    assert_eq!(oldest_input(&world, ARCHIVE), 1);
+    let taken = Archive::open(Arc::new(world.node(ARCHIVE).disk.copy())).unwrap();
+    assert_eq!(taken.numbers().first(), Some(&(1..fork)));
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
 }
 
 #[test]
