@@ -43,6 +43,8 @@ struct Search {
     /// Whether it also quotes them in every block, so that liquidation finds a book.
     is_quoting: bool,
     halvings: u32,
+    /// Whether the engine is restored from a snapshot after every block.
+    always_restores: bool,
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
     /// Withdrawals, less deposits and the funding that the outsider paid.
@@ -91,6 +93,7 @@ impl Search {
             is_exposed,
             is_quoting,
             halvings,
+            always_restores: false,
             prices,
             taken,
         }
@@ -120,6 +123,9 @@ impl Search {
                 }
                 _ => {}
             }
+        }
+        if self.always_restores {
+            self.restore();
         }
         self.watch.follow(&self.venue.engine, &records)
     }
@@ -262,11 +268,13 @@ impl Search {
                 let terms = Terms { max_leverage: Some(self.pick(&[5, 20, 200])), ..Terms::default() };
                 self.control(Control::SetTerms { market, terms });
             }
-            _ => {
-                self.venue.engine = restored(&self.venue.engine.snapshot());
-                self.venue.engine.halve_budgets(self.halvings);
-            }
+            _ => self.restore(),
         }
+    }
+
+    fn restore(&mut self) {
+        self.venue.engine = restored(&self.venue.engine.snapshot());
+        self.venue.engine.halve_budgets(self.halvings);
     }
 
     fn step(&mut self) -> Verdict {
@@ -453,6 +461,17 @@ fn no_gang_gains_by_a_long_chain_in_an_upgrade() {
 #[test]
 fn no_gang_takes_more_than_a_market_s_cover_in_many_crashes() {
     assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_crashes);
+}
+
+#[test]
+fn restores_change_nothing_in_many_crashes() {
+    for seed in 0..40 {
+        let [plain, restored] = [false, true].map(|always_restores| {
+            let mut search = Search { always_restores, ..Search::new(Rules::CURRENT, &FEW, seed) };
+            (search.run_crashes(), search.venue.engine.seal(Venue::SEAL, &mut |_, _| {}))
+        });
+        assert_eq!(plain, restored, "seed {seed}");
+    }
 }
 
 /// Two accounts back each other in two halted markets, and one of them is deleveraged in a third.
