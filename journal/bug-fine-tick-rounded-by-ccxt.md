@@ -8,10 +8,13 @@
 
 **Fix.** The gateway never sees the price that was meant, and no description of the market changes that: ccxt keeps
 6 decimals less those of a size, and counts none for a size step of 1,000. So an `Ioc` limit that may have been cut is
-moved to the strictest that can have been meant, and an order that may rest is refused. The SDK does not round limits,
-and its requests, which always have `vaultAddress`, are taken as they are.
+moved to the strictest that can have been meant, and an order that may rest is refused. The SDK rounds only the `Ioc`
+limits of its market orders, as another test showed, so its other orders, whose requests always have `vaultAddress`, are
+taken as they are.
 
 **Cost.** ccxt can take and close positions in such a market, but can rest orders only if it is listed in a larger unit.
+An `Ioc` limit that is meant to be round there is taken half a step stricter, and the reply says so if nothing fills.
 
 **Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded` and
 `test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit`, in `tests/hyperliquid/test_markets.py`.
+`test_known_issue_ccxt_rests_an_order_at_a_fine_tick` shows what is left.

@@ -19,3 +19,4 @@ for one block.
 
 **Test.** `an_order_in_doubt_is_not_unknown_by_its_cloid` and
 `an_order_with_a_cloid_is_called_in_doubt_only_once_it_can_no_longer_run`, in `crates/roles/hyperliquid/src/tests.rs`.
+`known_issue_an_unanswered_order_is_not_unknown_at_another_gateway` shows what is left.

@@ -52,14 +52,17 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
     browser.open(&format!("file://{}/sdk/browser/index.html?gateway={gateway}", env!("CARGO_MANIFEST_DIR")));
     browser.await_text("#ticker", "mark 50000");
 
-    // The form is sent twice, and the first answer to the order is lost.
+    // The form is sent twice, and the order first gets the refusal of a copy that the browser sent by itself, and then no answer.
     let secret = hex::encode(venue.key("alice").to_bytes());
     browser.run(&format!(
         "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.001';
          it.price.value = '49999'; const real = fetch; let lost = 0;
          window.fetch = async (url, how) => {{
              const response = await real(url, how);
-             if (url.pathname === '/v1/actions' && !lost++) throw new TypeError('Failed to fetch');
+             if (url.pathname === '/v1/actions' && lost++ < 2) {{
+                 if (lost === 2) throw new TypeError('Failed to fetch');
+                 return Response.json({{ error: {{ code: 'unavailable', message: 'not here' }} }}, {{ status: 503 }});
+             }}
              return response;
          }};
          document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"

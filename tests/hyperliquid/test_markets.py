@@ -37,6 +37,14 @@ def test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded(link: Link) -> None:
     assert "0.00001251" in link.as_owner("orders", "--account", link.account)
 
 
+@pytest.mark.xfail(strict=True, raises=ccxt.ExchangeError, reason="known issue: ccxt never sends the price that was meant")
+def test_known_issue_ccxt_rests_an_order_at_a_fine_tick(link: Link) -> None:
+    name, venue = listed("SHIB", "0.00001251", "0.00000001", "1000"), client(link)
+    tidewater("operator", "price", name, "0.00001251")
+    venue.create_order("SHIB/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"postOnly": True})
+    assert link.open_prices() == ["0.00001251"]
+
+
 def test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit(link: Link, other: Link) -> None:
     name, venue = listed("FLOKI", "0.00001251", "0.00000001", "1000"), client(link)
     exchange = other.sdk(other.key)
@@ -45,6 +53,7 @@ def test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit(link
     with pytest.raises(ccxt.InvalidOrder, match="could not immediately match"):
         venue.create_order("FLOKI/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"timeInForce": "Ioc"})
     tidewater("operator", "price", name, "0.00001251")
+    assert "taken as 0.0000125" in status(link.sdk(link.key).market_open("FLOKI", True, 1_000_000, 0.00001251, 0.001))["error"]
     assert venue.create_order("FLOKI/USDC:USDC", "market", "buy", 1_000_000, 0.00001299)["average"] == 0.00001299
 
 

@@ -1,6 +1,7 @@
 """What a request is told of itself is true, and stays true."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import ccxt
@@ -83,6 +84,16 @@ def test_a_modify_by_cloid_takes_an_order_with_a_later_nonce_unless_it_was_told_
     link.rest(True, 0.001, 49_000, cloid=cloid)
     assert "error" in status(link.post(missed, 1).json()) and link.open_prices() == ["49000"]
     assert "resting" in status(link.post(earlier).json()) and link.open_prices() == ["48001"]
+
+
+def test_modifies_that_overlap_leave_their_order_live(link: Link) -> None:
+    cloid = Cloid.from_int(1)
+    link.rest(True, 0.001, 49_000, cloid=cloid)
+    with ThreadPoolExecutor() as pool:
+        for turn in range(30):
+            requests = [link.signed(modifies((cloid.to_raw(), 48_000 + 2 * turn + at)), now_ms() + at) for at in range(2)]
+            list(pool.map(link.post, requests))
+            assert len(link.open_prices()) == 1
 
 
 def test_an_order_that_a_modify_has_called_gone_does_not_rest(link: Link) -> None:

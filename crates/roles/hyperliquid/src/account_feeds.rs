@@ -4,9 +4,11 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use axum::extract::ws::Utf8Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
+use tidewater_types::label::LabelledOrder;
 use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
@@ -14,7 +16,7 @@ use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
 use tokio::time::sleep;
 
 use crate::accounts::Account;
-use crate::channel::unpack;
+use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::history::shown;
@@ -59,12 +61,12 @@ impl Private {
     pub async fn start(self, account: Account, height: Height) -> Result<Follower> {
         let (mut open, mut snapshot) = (Open::default(), None);
         let mut gap = Gap { after: height, ..Gap::default() };
+        account.link.channel.catch_up(height).await?;
         match self {
             Self::Orders => {
                 for (as_of, orders) in account.open_pages().await? {
                     gap.last = gap.last.max(as_of);
-                    open.0
-                        .extend(orders.into_iter().map(|it| (it.open.order, (Standing::of_open(it), as_of))));
+                    open.read(as_of, orders);
                 }
             }
             Self::Fills => {
@@ -124,13 +126,15 @@ impl Follower {
         }
     }
 
-    async fn orders(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
+    /// The channel's message for one block.
+    pub async fn orders(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
         // What can fail comes first, since a block must not be applied twice. A rejected order may name any market.
         let traded = records.iter().filter_map(|record| match *record {
             Record::Ran { effect: Effect::Placed { market, .. }, .. } => Some(market),
             Record::Quoted(Quoted { order, .. }) => Some(order.market),
             _ => None,
         });
+        self.read_cut_again(height, records).await?;
         let ended = self.ended_in_gap(height, records).await?;
         let known = ended.iter().map(|(order, ..)| order.market);
         let coins = self.account.coins(traded.chain(known).max().into_iter()).await?;
@@ -158,17 +162,38 @@ impl Follower {
         Ok((!updates.is_empty()).then(|| message("orderUpdates", &updates)))
     }
 
+    /// A post-only order cuts others at its commit. So an order that was read while this block was open may show its cut
+    /// already, or not.
+    async fn read_cut_again(&mut self, height: Height, records: &[Record]) -> Result<()> {
+        let is_unsure = |name: &OrderRef| {
+            self.open.0.get(name).is_some_and(|(_, as_of)| as_of.number() + 1 == height.number())
+        };
+        let cut = records
+            .iter()
+            .filter_map(|it| if let Record::Reduced { order, .. } = *it { Some(order) } else { None });
+        let unsure: HashSet<_> = cut.filter(is_unsure).collect();
+        if !unsure.is_empty() {
+            self.account.link.channel.catch_up(height).await?;
+            let pages = self.account.open_pages().await?;
+            self.open.0.retain(|name, _| !unsure.contains(name));
+            for (as_of, mut orders) in pages {
+                orders.retain(|it| unsure.contains(&it.open.order));
+                self.gap.last = self.gap.last.max(as_of);
+                self.open.read(as_of, orders);
+            }
+        }
+        Ok(())
+    }
+
     /// What became of the orders that this block changes, and that had ended when the open ones were read.
     async fn ended_in_gap(
         &self,
         height: Height,
         records: &[Record],
     ) -> Result<Vec<(Standing, OrderStatus, UnixMillis)>> {
-        let (mut seen, mut ended) = (HashSet::new(), Vec::new());
+        let (mut seen, mut missing) = (HashSet::new(), Vec::new());
         // Cancels take effect at once, so the open orders also lacked those of the block that was open.
-        if height.number() > self.gap.last.number() + 1 {
-            return Ok(ended);
-        }
+        let is_in_gap = height.number() <= self.gap.last.number() + 1;
         for record in records {
             let (name, is_new) = match *record {
                 Record::Ran { ref entry, effect: Effect::Cancelled { size: Size(1..), .. }, .. }
@@ -187,29 +212,30 @@ impl Follower {
                 }
                 _ => continue,
             };
-            if !seen.insert(name)
-                || is_new
-                || self.open.0.contains_key(&name)
-                || self.gap.told.contains(&name)
-            {
-                continue;
+            // And those of a large sweep, whose records may come many blocks later.
+            let may_be_missing = is_in_gap || matches!(record, Record::Removed { size: Size(1..), .. });
+            let is_known = is_new || self.open.0.contains_key(&name) || self.gap.told.contains(&name);
+            if seen.insert(name) && may_be_missing && !is_known {
+                missing.push(name);
             }
-            if ended.is_empty() {
-                self.account.link.channel.sealed().await?;
-            }
-            // To try again could be to search in vain for ever. A client that subscribes again has no such gap.
-            let state = self.account.order_at(name, self.gap.after).await.map_err(|failure| {
-                Failure::declined(format!(
-                    "an order's update is missing, so subscribe again: {}",
-                    failure.message
-                ))
-            })?;
-            if state.is_some_and(|it| it.order.status == OrderStatus::Open) {
-                return Err(Failure::unavailable());
-            }
-            ended.extend(state.map(shown));
         }
-        Ok(ended)
+        if missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.account.link.channel.catch_up(height).await?;
+        self.account.link.channel.sealed().await?;
+        let found = stream::iter(missing).map(|name| self.account.order_at(name, self.gap.after));
+        // To try again could be to search in vain for ever. A client that subscribes again has no such gap.
+        let states: Vec<_> = found.buffered(QUERIES_AT_ONCE).try_collect().await.map_err(|failure| {
+            Failure::declined(format!(
+                "an order's update is missing, so subscribe again: {}",
+                failure.message
+            ))
+        })?;
+        if states.iter().flatten().any(|it| it.order.status == OrderStatus::Open) {
+            return Err(Failure::unavailable());
+        }
+        Ok(states.into_iter().flatten().map(shown).collect())
     }
 
     async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
@@ -227,6 +253,10 @@ impl Follower {
 }
 
 impl Open {
+    fn read(&mut self, as_of: Height, orders: Vec<LabelledOrder>) {
+        self.0.extend(orders.into_iter().map(|it| (it.open.order, (Standing::of_open(it), as_of))));
+    }
+
     /// Each change that a block makes to an order.
     fn apply(&mut self, height: Height, records: &[Record]) -> Vec<(Standing, OrderStatus)> {
         let (mut changes, mut labelled) = (Vec::new(), None);

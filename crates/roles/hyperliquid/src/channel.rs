@@ -322,6 +322,12 @@ impl Channel {
         self.wait_for_block(|header| header.height >= wanted).await
     }
 
+    /// Makes later queries reflect this block, and all that the gateway has published. Otherwise they may be answered by a
+    /// node that is a little behind.
+    pub async fn catch_up(&self, height: Height) -> Result<()> {
+        self.requests.catch_up(height).await.map_err(|_| Failure::unavailable())
+    }
+
     /// Waits a while until the newest block `is_wanted`.
     pub async fn wait_for_block(&self, is_wanted: impl Fn(BlockHeader) -> bool) -> Result<()> {
         for wait_ms in WAITS_MS {

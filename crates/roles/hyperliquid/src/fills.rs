@@ -36,14 +36,25 @@ impl Account {
 
     /// Both times are included. A client goes on from the last time that it got, so the answer has all of that time.
     pub async fn fills_between(&self, since: UnixMillis, last: Option<UnixMillis>) -> Result<Vec<FillRow>> {
-        let span =
-            Span { since: Some(since), until: last.map(|last| last.saturating_add(1)), ..oldest_first() };
-        let enough = |rows: &mut Vec<FillRow>| {
-            let end = (MOST_SHOWN..rows.len()).find(|&at| rows[at].time != rows[at - 1].time);
-            end.inspect(|&end| rows.truncate(end)).is_some()
-        };
-        let page = pages(span, |span| self.fills(span), enough).await?;
-        if page.incomplete { Err(not_all_kept()) } else { Ok(page.rows) }
+        let until = last.map(|last| last.saturating_add(1));
+        let (mut span, mut rows) = (Span { since: Some(since), until, ..oldest_first() }, Vec::new());
+        loop {
+            let page = self.fills(span).await?;
+            if page.incomplete {
+                return Err(not_all_kept());
+            }
+            span.after = page.rows.last().map(|row| row.cursor).or(span.after);
+            rows.extend(page.rows);
+            // After the clock has been set back, later blocks may have earlier times.
+            rows.sort_by_key(|row| row.time);
+            if let Some(last) = rows.get(MOST_SHOWN - 1).map(|row| row.time) {
+                rows.retain(|row| row.time <= last);
+                span.until = Some(last + 1);
+            }
+            if !page.more {
+                return Ok(rows);
+            }
+        }
     }
 
     /// The `count` fills of one block.

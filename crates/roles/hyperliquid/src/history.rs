@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use axum::http::StatusCode;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use tidewater_types::block::OrderRef;
+use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
@@ -71,12 +71,29 @@ impl Account {
         self.search(Which::Named(name), newest_first(), |_| true).await
     }
 
-    async fn order_by_cloid(&self, label: Label) -> Result<Option<OrderState>> {
+    async fn newest_with(&self, label: Label) -> Result<Option<OrderState>> {
         let (which, span) = (
             Which::Labelled { sender: self.sender(), label },
             Span { limit: LABELLED_ROWS, ..newest_first() },
         );
-        let mut found = self.search(which, span, |it| !is_missed_modify(it)).await?;
+        self.search(which, span, |it| !is_missed_modify(it)).await
+    }
+
+    /// Whether the newest order with this cloid, if there is one, has ended without handing it on. Between the end of an
+    /// order and the seal that runs its modify, no open order has the cloid.
+    pub async fn has_let_go(&self, label: Label) -> Result<bool> {
+        Ok(match self.newest_with(label).await?.map(|it| it.order.status) {
+            Some(OrderStatus::Open) => false,
+            Some(OrderStatus::Removed(Removal::Replaced { by })) => {
+                let next = self.order(OrderRef { sender: self.sender(), key: by }).await?;
+                next.is_some_and(|next| next.label != Some(label))
+            }
+            _ => true,
+        })
+    }
+
+    async fn order_by_cloid(&self, label: Label) -> Result<Option<OrderState>> {
+        let mut found = self.newest_with(label).await?;
         // A modify that is rejected ends its order, and what that had filled is what the client must hear of.
         while let Some(OrderState { order, after: Some(old), .. }) = found
             && matches!(order.status, OrderStatus::Rejected(_))
@@ -100,6 +117,7 @@ impl Account {
             return Ok(Some(order));
         }
         channel.wait_for_block(|header| header.time >= asked).await?;
+        channel.catch_up(Height(0)).await?;
         self.order_by_cloid(label).await
     }
 

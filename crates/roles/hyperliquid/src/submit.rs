@@ -29,7 +29,7 @@ pub struct Signed<'a> {
     /// Who signed it, unless the wallet did.
     pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
-    /// Its client is known to send prices as it was given them.
+    /// Its client is known to send prices as it was given them, except the `Ioc` limit that it works out for a market order.
     pub is_exact: bool,
 }
 

@@ -1,5 +1,7 @@
 //! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
 
+mod order_updates;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -14,7 +16,7 @@ use tidewater_types::label::LabelledOrder;
 use tidewater_types::orders::Placement;
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
-    OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
+    Cursor, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
 use tidewater_types::query::{Answer, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
@@ -39,7 +41,16 @@ const LINK: SenderId = SenderId(3);
 const START: UnixMillis = 30_000_000 * MINUTE_MS;
 
 /// A gateway whose clock is `time`, and which has `reply` answer each copy and query.
-fn gateway(time: Arc<AtomicU64>, mut reply: impl FnMut(Request) -> Reply + Send + 'static) -> Bridge {
+fn gateway(time: Arc<AtomicU64>, reply: impl FnMut(Request) -> Reply + Send + 'static) -> Bridge {
+    catching_up(time, Arc::default(), reply)
+}
+
+/// Likewise. It sets `least` to the block that answers must reflect.
+fn catching_up(
+    time: Arc<AtomicU64>,
+    least: Arc<AtomicU64>,
+    mut reply: impl FnMut(Request) -> Reply + Send + 'static,
+) -> Bridge {
     let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
     let waker = woken.clone();
     let (bridge, mut port) = tidewater_bridge::new(move || waker.notify_one());
@@ -60,6 +71,10 @@ fn gateway(time: Arc<AtomicU64>, mut reply: impl FnMut(Request) -> Reply + Send 
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
                     Event::SubmittedForLink { id, entry, .. } => reply(Request::Submit { id, entry }),
                     Event::Request(request @ Request::Query { .. }) => reply(request),
+                    Event::CatchUp(height) => {
+                        least.fetch_max(height.0, Relaxed);
+                        return;
+                    }
                     _ => return,
                 };
                 _ = connections[&connection].try_send(said);
@@ -377,4 +392,50 @@ async fn an_order_in_doubt_is_not_unknown_by_its_cloid() {
     assert!(is_unknown(&account, cloid(1)).await);
     // At another gateway, which has yet to see the block in which it may have run.
     assert!(!is_unknown(&doubting(START - 1, Vec::new()).await, cloid(1)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_are_paged_by_time_across_a_set_back() {
+    let Order { market, side, price, size, .. } = order();
+    let item = PastFill {
+        market,
+        side,
+        price,
+        size,
+        is_maker: true,
+        kind: FillKind::Trade,
+        order: None,
+        fee: Money(0),
+        realised: None,
+    };
+    let times = (START + 3_600_000..).take(2_500).chain(START..START + 20);
+    let all: Vec<_> = (1..)
+        .zip(times)
+        .map(|(at, time)| Row { cursor: Cursor { height: Height(at), place: 0 }, time, item })
+        .collect();
+    let account = account(answering(Arc::new(START.into()), move |query| {
+        let Query::Past(PastQuery::Fills { span, .. }) = query else { unreachable!() };
+        let is_within = |row: &&Row<_>| {
+            Some(row.cursor) > span.after
+                && (span.since.unwrap()..span.until.unwrap_or(u64::MAX)).contains(&row.time)
+        };
+        let mut within = all.iter().filter(is_within).copied();
+        let rows = within.by_ref().take(span.limit.into()).collect();
+        Answer::Past(PastAnswer::Fills(Page { rows, more: within.next().is_some(), incomplete: false }))
+    }))
+    .await;
+    let first = account.fills_between(0, None).await.unwrap();
+    let rest = account.fills_between(first.last().unwrap().time + 1, None).await.unwrap();
+    assert_eq!((first.len(), rest.len()), (2_000, 520));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: another gateway calls an unanswered order unknown")]
+async fn known_issue_an_unanswered_order_is_not_unknown_at_another_gateway() {
+    let (first, other) = (doubting(START, vec![Verdict::InDoubt]).await, doubting(START, Vec::new()).await);
+    assert!(timeout(Duration::from_secs(1), place_with_cloid(&first, None)).await.is_err());
+    assert!(
+        !is_unknown(&other, cloid(1)).await,
+        "known issue: another gateway calls an unanswered order unknown"
+    );
 }

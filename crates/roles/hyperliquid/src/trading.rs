@@ -96,8 +96,8 @@ impl<'a> Trader<'a> {
         Ok(trader)
     }
 
-    /// `is_exact` says that the price is the one that was meant.
-    fn order(&self, asked: &actions::Order, is_exact: bool) -> Result<Order> {
+    /// Unless it `is_tagged`, this is the order as an earlier release read it.
+    fn order(&self, asked: &actions::Order, is_tagged: bool) -> Result<Order> {
         let (coin, side) =
             (self.coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
         let time_in_force = match asked.kind {
@@ -105,8 +105,13 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
         };
-        let price =
-            if is_exact { asked.price.clone() } else { coin.safe_limit(&asked.price, side, time_in_force)? };
+        let may_be_cut =
+            is_tagged && (!self.signed.is_exact || time_in_force == TimeInForce::ImmediateOrCancel);
+        let price = if may_be_cut {
+            coin.safe_limit(&asked.price, side, time_in_force)?
+        } else {
+            asked.price.clone()
+        };
         Ok(Order {
             account: self.account.link.token.account,
             market: coin.id,
@@ -122,13 +127,10 @@ impl<'a> Trader<'a> {
     /// The item's action, and then the untagged form in which an earlier release may have run it.
     fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
         let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
-        let form = |is_exact, deadline| -> Result<_> {
-            Ok(Placement { order: self.order(asked, is_exact)?, after, deadline }.labelled(label))
+        let form = |is_tagged, deadline| -> Result<_> {
+            Ok(Placement { order: self.order(asked, is_tagged)?, after, deadline }.labelled(label))
         };
-        Ok([
-            form(self.signed.is_exact, Some(self.signed.keys.tag()))?,
-            form(true, self.signed.expires_after)?,
-        ])
+        Ok([form(true, Some(self.signed.keys.tag()))?, form(false, self.signed.expires_after)?])
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
@@ -157,6 +159,15 @@ impl<'a> Trader<'a> {
                 "the action has expired, so the order was not placed. An order that it modifies may still be open",
             )),
             Effect::Rejected(rejection) => Err(rejection.into()),
+            _ if let Ok(sent) = self.order(asked, true)
+                && self.order(asked, false).is_ok_and(|read| read != sent) =>
+            {
+                Err(Failure::declined(format!(
+                    "{} Its limit was taken as {}, since it may have been rounded. One with more digits is taken as it is",
+                    phrase::NO_MATCH,
+                    self.coins.asset(asked.asset)?.spec.format_price(sent.price)
+                )))
+            }
             _ => Err(Failure::declined(phrase::NO_MATCH)),
         }
     }
@@ -195,7 +206,7 @@ impl<'a> Trader<'a> {
     /// share, and the first to take it decides.
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
-        self.order(asked, self.signed.is_exact)?;
+        self.order(asked, true)?;
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
             Some(old) => self.signed.claim(key, &self.forms(asked, Some(old))?).await?.map(Some),
             None => self.signed.claim(key, &[self.signed.keys.void(Void::Gone)]).await?.map(|_| None),
@@ -242,9 +253,19 @@ impl<'a> Trader<'a> {
             self.signed.channel.sealed().await.ok()?;
             labelled(self.account).await.ok()
         };
-        if self.open_after.get_or_init(read).await.as_ref().is_some_and(|open| !open.contains_key(&label)) {
+        let has_let_go = async {
+            let _turn = self.queries.acquire().await;
+            self.account.has_let_go(label).await.unwrap_or(false)
+        };
+        let open = self.open_after.get_or_init(read).await;
+        if open.as_ref().is_some_and(|open| !open.contains_key(&label)) && Box::pin(has_let_go).await {
             match Box::pin(self.signed.other(item, Action::CancelLabelled(Box::new(label)))).await {
-                Ok(_) => return gone(),
+                Ok(Effect::Swept { orders: 0 }) => return gone(),
+                Ok(_) => {
+                    return Failure::declined(
+                        "this modify missed its order, which came later, and has cancelled it",
+                    );
+                }
                 Err(failure) if failure.is_in_doubt() => return failure,
                 Err(_) => {}
             }
