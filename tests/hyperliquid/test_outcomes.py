@@ -1,6 +1,8 @@
 """What a request is told of itself is true, and stays true."""
 
 import json
+import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -18,13 +20,16 @@ def modifies(*pairs: tuple[int | str, int]) -> dict[str, object]:
     return {"type": "batchModify", "modifies": [{"oid": old, "order": bid(price)["orders"][0]} for old, price in pairs]}
 
 
-def same_key(link: Link, action: Any) -> tuple[tuple[int, int], tuple[int, int]]:
-    """Two pairs of one nonce and a near `expiresAfter`, with which the action's first order has the same key."""
-    nonce, seen = now_ms(), {}
-    for expires in range(nonce + 10_000, nonce + 15_000):
-        salt = keccak(action_hash(action, None, nonce, expires) + bytes.fromhex(link.address[2:]))
-        if (earlier := seen.setdefault(int.from_bytes(salt[:2], "little") % 4_096, expires)) != expires:
-            return (nonce, earlier), (nonce, expires)
+def with_one_key(link: Link, action_of: Callable[[Any], Any]) -> list[Any]:
+    """Two requests with one nonce and `expiresAfter`, whose orders are equal, spelt differently, and have the same key."""
+    spellings = [{"p": "48000.0" + "0" * price, "s": "0.001" + "0" * size} for price in range(5) for size in range(4)]
+    actions = [action_of({**bid(0)["orders"][0], **it}) for it in spellings]
+    for nonce in range(now_ms(), 0, -1):
+        seen: dict[int, Any] = {}
+        for action in actions:
+            salt = keccak(action_hash(action, None, nonce, nonce + 15_000) + bytes.fromhex(link.address[2:]))
+            if (earlier := seen.setdefault(int.from_bytes(salt[:2], "little") % 4_096, action)) is not action:
+                return [link.signed(it, nonce, nonce + 15_000) for it in (earlier, action)]
     raise AssertionError("a millisecond has only 4,096 keys")
 
 
@@ -41,12 +46,12 @@ def test_no_two_requests_share_an_order(link: Link, lifetime_ms: int | None) -> 
 def test_no_two_requests_share_an_order_that_has_a_cloid_or_an_old_order(link: Link, kind: str) -> None:
     cloid = Cloid.from_int(1)
     if kind == "order":
-        action: Any = {**bid(0), "orders": [{**bid(48_000)["orders"][0], "c": cloid.to_raw()}]}
+        first, second = with_one_key(link, lambda it: {**bid(0), "orders": [{**it, "c": cloid.to_raw()}]})
     else:
         oid = link.rest(True, 0.001, 49_000, cloid=cloid)
-        action = modifies((oid if kind == "by oid" else cloid.to_raw(), 48_000))
-    first, second = same_key(link, action)
-    told = [status(link.post(link.signed(action, *it)).json()) for it in (first, second, first)]
+        old = oid if kind == "by oid" else cloid.to_raw()
+        first, second = with_one_key(link, lambda it: {"type": "batchModify", "modifies": [{"oid": old, "order": it}]})
+    told = [status(link.post(it).json()) for it in (first, second, first)]
     assert "resting" in told[0] and "error" in told[1] and told[2] == told[0]
 
 
@@ -90,9 +95,12 @@ def test_modifies_that_overlap_leave_their_order_live(link: Link) -> None:
     cloid = Cloid.from_int(1)
     link.rest(True, 0.001, 49_000, cloid=cloid)
     with ThreadPoolExecutor() as pool:
-        for turn in range(30):
+        for turn in range(60):
             requests = [link.signed(modifies((cloid.to_raw(), 48_000 + 2 * turn + at)), now_ms() + at) for at in range(2)]
-            list(pool.map(link.post, requests))
+            first = pool.submit(link.post, requests[0])
+            time.sleep(turn % 15 / 1_000)
+            link.post(requests[1])
+            first.result()
             assert len(link.open_prices()) == 1
 
 
