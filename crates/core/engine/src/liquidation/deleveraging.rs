@@ -50,7 +50,11 @@ impl Engine {
         if self.has_doubt(account) {
             turn.sequel.unfinished.insert(account);
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
-            closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
+            // A debtor may pass what it gives straight back, so its rounding must not use up other positions' shares.
+            closable.sort_by_cached_key(|&slot| {
+                let other = self.first_opposite(slot);
+                (self.ledger.pledged(other) > 0, Reverse(self.loss_of(slot)))
+            });
         }
         let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
         for slot in closable {

@@ -474,6 +474,12 @@ fn restores_change_nothing_in_many_crashes() {
     }
 }
 
+/// A backer is deleveraged against its own debtor, who passes that deficit back.
+#[test]
+fn a_deficit_that_goes_round_holds_back_no_open_market() {
+    assert_eq!(Search::new(Rules::V2, &FEW, 20_671).run_with_upgrade(), Ok(()));
+}
+
 /// Two accounts back each other in two halted markets, and one of them is deleveraged in a third.
 #[test]
 fn a_ring_of_pledges_adds_nothing_to_a_deficit() {

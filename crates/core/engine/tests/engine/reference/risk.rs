@@ -319,7 +319,8 @@ impl Exchange {
         }
         if self.has_doubt(account) {
             unfinished.insert(account);
-            markets.sort_by_key(|&id| self.gain(account, id));
+            let first = |id| self.most_profitable(id, -self.size(account, id).signum()).unwrap();
+            markets.sort_by_key(|&id| (self.net_pledged(first(id)) > 0, self.gain(account, id)));
         }
         markets.retain(|&id| !self.is_winner(account, id));
         let mut losses: i128 = self.market_ids().into_iter().map(|id| self.net_loss(account, id)).sum();
