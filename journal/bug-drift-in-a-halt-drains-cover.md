@@ -24,6 +24,11 @@ Three simpler rules were set aside:
 - Counting no profit in doubt towards maintenance margin. One bankrupt lot would then get every hedged account closed.
 - Paying the deficit at once. A wrong price in a halt would then move money for good.
 
+The search used to trust pledges. It now ties each to its market's moves, keeps a market's cover to a quarter of the fund,
+and has long chains, long halts and repeated crashes. On the old rules it finds this bug and the others that involve
+pledges. On the new ones it found two more, both in rings of accounts that back each other: a deficit was counted again on
+each round, and one that went round kept a third market unsettled. Their seeds are now tests.
+
 **Cost.** An account that is sound at the marks is liquidated in open markets if its pledges leave it too little. If the
 deficit is then paid by a deposit, that is not undone, just as it would not be without the halt. A pledged deficit is
 paid through the fund, and not by a fill's price.
