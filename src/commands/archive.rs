@@ -45,9 +45,13 @@ impl Blocks {
     }
 }
 
+pub fn is_store(source: &str) -> bool {
+    source.starts_with("s3://")
+}
+
 /// The archive in a folder or a store.
 pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
-    if !source.starts_with("s3://") {
+    if !is_store(source) {
         return Ok(Arc::new(Folder(source.into())));
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;

@@ -57,9 +57,19 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
     if let Some(from) = from {
         Manifest::check_finished(Path::new(&from))?;
-        let manifest = backup::back_up_archive(&cluster, &*super::archive::open(&from)?, &to)?;
+        // The store may be all that is left of the venue.
+        let mut has_left_out = false;
+        let manifest = backup::back_up_archive(&cluster, &*super::archive::open(&from)?, &to, |damage| {
+            if !super::archive::is_store(&from) {
+                return Err(damage);
+            }
+            has_left_out = true;
+            remark(format_args!("{damage:#}. It is left out."));
+            Ok(())
+        })?;
         print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
-        return Ok(report_gaps(&to));
+        let verdict = report_gaps(&to);
+        return Ok(if has_left_out { ExitCode::FAILURE } else { verdict });
     }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);

@@ -1,15 +1,12 @@
 //! Archive followers, which keep what the replicas discard.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
-use std::net::TcpListener;
-use std::sync::mpsc;
-use std::thread;
 
 use tidewater_config::{ClusterFile, Store};
 use tidewater_types::{FollowerId, NodeId};
 
 use crate::deployment::{Deployment, host};
+use crate::mock_store;
 use crate::support::{
     PATIENCE, Running, all_agree, await_status, command, eventually, one_venue_at_a_time, succeed,
 };
@@ -70,33 +67,12 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
     assert!(verified.contains("blocks 1 to 2 "), "{verified}");
 }
 
-/// A store that is empty and forgets what it is sent. Gives its endpoint, and the head of each request.
-fn empty_store() -> (String, mpsc::Receiver<String>) {
-    let (listener, (heard, requests)) = (TcpListener::bind("127.0.0.1:0").unwrap(), mpsc::channel());
-    let endpoint = format!("http://{}", listener.local_addr().unwrap());
-    thread::spawn(move || {
-        for stream in listener.incoming().flatten() {
-            let lines = BufReader::new(&stream).lines().map_while(Result::ok);
-            let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
-            let body = "<ListBucketResult></ListBucketResult>";
-            let length = body.len();
-            let _ = write!(
-                &stream,
-                "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}"
-            );
-            if heard.send(head.join("\n")).is_err() {
-                return;
-            }
-        }
-    });
-    (endpoint, requests)
-}
-
 #[test]
 fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
     let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
-    let (endpoint, requests) = empty_store();
-    let store = Some(Store { url: "s3://record/live".into(), endpoint, region: "us-east-1".into() });
+    let empty = tempfile::tempdir().unwrap();
+    let (endpoint, requests) = mock_store::serve(empty.path().into());
+    let store = Some(Store { url: mock_store::URL.into(), endpoint, region: "us-east-1".into() });
     venue.stop(|node| node == OLD);
     ClusterFile { store, ..venue.cluster.clone() }.save(&venue.folder_of(OLD)).unwrap();
     let log = venue.dir.path().join("keyless.log");

@@ -8,6 +8,7 @@ use std::process::Command;
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, in_replicas};
+use crate::mock_store;
 use crate::support::{all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed};
 
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(4));
@@ -151,6 +152,27 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
     let plan = fs::read(dir.join("cluster.toml")).unwrap();
     assert!(fail(&dir, "restore useless").contains("no sound snapshot"));
     assert!(fs::read(dir.join("cluster.toml")).unwrap() == plan);
+}
+
+#[test]
+fn a_store_with_a_damaged_file_still_gives_a_backup() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    succeed(venue.folder_of(PRIMARY).path(), "backup ../../stored");
+    venue.stop(|_| true);
+    let whole = number_after("blocks 1 to ", &succeed(&dir, "verify stored"));
+    let is_records = |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().starts_with("records-");
+    fs::write(files_in(&dir.join("stored")).into_iter().filter(is_records).min().unwrap(), "damaged")
+        .unwrap();
+
+    let (endpoint, _requests) = mock_store::serve(dir.join("stored"));
+    let mut backup = command(&dir, &format!("backup rest --from {}", mock_store::URL));
+    backup.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("NO_PROXY", "*")]);
+    let output = backup.env("AWS_ENDPOINT_URL", endpoint).output().unwrap();
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(output.status.code() == Some(1) && said.contains("It is left out"), "{said}");
+    assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify rest")), whole);
+    assert_eq!(number_after("reaches block ", &succeed(&dir, "restore rest")), whole);
 }
 
 /// The epochs of restores that are each planned from a saved cluster file, with these words.

@@ -7,6 +7,7 @@ mod deployment;
 mod faults;
 mod files;
 mod history;
+mod mock_store;
 mod power;
 mod shards;
 mod store;

@@ -6,6 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
+use tidewater_archive::Fault;
 use tidewater_config::ClusterFile;
 use tidewater_executor::{check_file, newest_snapshot};
 use tidewater_store::Folder;
@@ -73,17 +74,34 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     finish(cluster, epoch, names, to)
 }
 
-/// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's.
-pub fn back_up_archive(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<Manifest> {
-    fill(to, || copy_files(cluster, archive, to))
+/// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's. A file that is damaged
+/// is left out if `on_damage` lets it be.
+pub fn back_up_archive(
+    cluster: &ClusterFile,
+    archive: &dyn Files,
+    to: &Path,
+    on_damage: impl FnMut(anyhow::Error) -> Result<()>,
+) -> Result<Manifest> {
+    fill(to, || copy_files(cluster, archive, to, on_damage))
 }
 
-fn copy_files(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<Manifest> {
+fn copy_files(
+    cluster: &ClusterFile,
+    archive: &dyn Files,
+    to: &Path,
+    mut on_damage: impl FnMut(anyhow::Error) -> Result<()>,
+) -> Result<Manifest> {
     for (name, _) in archive.list()?.into_iter().filter(|(name, _)| source::is_archived(name)) {
         let mut file = File::create(to.join(&name))?;
         let copied = archive.open(&name).and_then(|mut from| io::copy(&mut from, &mut file));
         copied.and_then(|_| file.sync_all()).with_context(|| format!("cannot copy {name}"))?;
-        check_file(&Folder(to.to_owned()), &name).with_context(|| format!("{name} is damaged"))?;
+        match check_file(&Folder(to.to_owned()), &name) {
+            Err(error) if Fault::of(&error).needs_another_copy() => {
+                on_damage(anyhow::Error::from(error).context(format!("{name} is damaged")))?;
+                fs::remove_file(to.join(&name))?;
+            }
+            checked => checked.with_context(|| format!("cannot check {name}"))?,
+        }
     }
     let anchor = settle_archive(cluster, to, None).context("the archive is of no use as a backup")?;
     finish(cluster, anchor.height.epoch(), data::names(to)?, to)
