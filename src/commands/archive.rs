@@ -56,5 +56,6 @@ pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
     let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;
-    Ok(tidewater_executor::join_epochs(&stored.folders, stored.is_named)?)
+    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
+    Ok(tidewater_executor::join_epochs(&stored.folders, stored.is_named, now)?)
 }

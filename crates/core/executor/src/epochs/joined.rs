@@ -5,18 +5,26 @@ use std::io::{self, Read};
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Whole};
-use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
+use tidewater_types::{Epoch, UnixMillis};
 
 use super::Former;
+
+/// How far the reader's clock may be behind that of a venue that is still running.
+const CLOCK_ERROR_MS: u64 = 60_000;
 
 /// Each file's folder and length.
 #[derive(Clone, Default)]
 struct Joined(BTreeMap<String, (Arc<dyn Files>, u64)>);
 
 /// `folders` come newest first. Unless the caller `has_named` the newest, it must be clear that it is the venue's
-/// present: it has a block of its own epoch, and those that it overrules have none that are later.
-pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::Result<Arc<dyn Files>> {
+/// present: it has a block of its own epoch, and those that it overrules have none that are later. Blocks that are dated
+/// well after `now` were made on a wrong clock, and do not count.
+pub fn join_epochs(
+    folders: &[(Epoch, Arc<dyn Files>)],
+    has_named: bool,
+    now: UnixMillis,
+) -> io::Result<Arc<dyn Files>> {
     let ((epoch, newest), older) =
         folders.split_first().ok_or_else(|| io::Error::other("it holds no archive"))?;
     let listing = newest.list()?.into_iter().map(|(name, length)| (name, (newest.clone(), length)));
@@ -31,7 +39,9 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::
         let other_end =
             former.archive.newest_header().map_err(io::Error::other)?.filter(|it| it.height.number() > last);
         let went_on = is_comparable
-            && other_end.zip(newest_block).is_some_and(|(other, newest)| other.time > newest.time);
+            && other_end.zip(newest_block).is_some_and(|(other, newest)| {
+                other.time > newest.time && other.time <= now.saturating_add(CLOCK_ERROR_MS)
+            });
         if !has_named && other_end.is_some() && (!has_begun || went_on) {
             let doubt = match has_begun {
                 true => format!("epoch {ended} has later blocks than epoch {epoch}, which may be a drill's"),
@@ -40,8 +50,9 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::
                 }
             };
             let advice = format!(
-                "Wait for the upload, or end the path with the one to read, as in venue-ID/epoch-{:04}",
-                ended.0
+                "Wait for the upload, or end the path with the one to read: venue-ID/epoch-{:04} if the venue has \
+                 gone on in that, or venue-ID/epoch-{:04} if it has not",
+                epoch.0, ended.0
             );
             return Err(io::Error::other(format!("{doubt}. {advice}")));
         }

@@ -3,8 +3,31 @@
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use tidewater_archive::Store;
+use tidewater_archive::{Archive, Catalog, Store, attempt_prefix};
 use tidewater_types::Epoch;
+
+use super::chain::{header_in, is_on_chain, newest_comparable};
+
+/// The history of `epoch` that a node takes up when it starts: the latest that agrees with its own blocks, or else the
+/// latest of all. The first may be long abandoned, and have no block left to compare.
+pub fn choose(store: &dyn Store, epoch: Epoch, local: &Archive) -> io::Result<u32> {
+    let mut latest = 0;
+    while !store.list(epoch, &attempt_prefix(latest + 1), None)?.is_empty() {
+        latest += 1;
+    }
+    for attempt in (0..=latest).rev().filter(|_| latest > 0) {
+        let prefix = attempt_prefix(attempt);
+        let listing = store.list(epoch, &prefix, None)?.into_iter();
+        let listing: Vec<_> =
+            listing.map(|(mut name, length)| (name.split_off(prefix.len()), length)).collect();
+        let Some((piece, number)) = newest_comparable(&Catalog::of(&listing), local) else { continue };
+        let theirs = header_in(piece, &store.get(epoch, &format!("{prefix}{piece}"))?, number);
+        if theirs.and_then(|theirs| is_on_chain(local, theirs)) == Some(true) {
+            return Ok(attempt);
+        }
+    }
+    Ok(latest)
+}
 
 pub struct Attempt {
     pub store: Arc<dyn Store>,

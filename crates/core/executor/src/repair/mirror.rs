@@ -70,7 +70,7 @@ impl Mirror {
         !self.must_confirm
     }
 
-    /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have.
+    /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have, even if it is down.
     pub(super) fn want(&mut self, gaps: &[Piece], local: &Archive) -> bool {
         let offered = gaps.iter().flat_map(|&gap| self.remote.catalog.reaching_into(gap).rev());
         self.wanted =
@@ -82,7 +82,11 @@ impl Mirror {
         if may_have && self.is_reachable == Some(true) {
             self.turn_us = 0;
         }
-        !gaps.is_empty() && self.is_reachable.is_none_or(|is_reachable| is_reachable && may_have)
+        !gaps.is_empty() && (may_have || self.remote.listed_us.is_none())
+    }
+
+    pub(super) fn is_down(&self) -> bool {
+        self.is_reachable == Some(false)
     }
 
     pub(super) fn take_fetched(&mut self) -> Option<(Piece, Vec<u8>)> {
@@ -118,13 +122,13 @@ impl Mirror {
         let store =
             Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });
         let (local, wanted) = (history.archive(), self.wanted.take());
-        let sought = self.sought.take().map(|sought| (sought, self.store.clone()));
         let turn = Turn {
             store,
             local,
             snapshots: snapshots.names(),
             wanted,
-            sought,
+            sought: self.sought.take(),
+            whole_store: self.store.clone(),
             must_confirm: std::mem::take(&mut self.must_confirm),
             wait_us: self.wait_us,
             now_us,
@@ -139,7 +143,7 @@ impl Mirror {
     }
 
     pub fn describe(&self, status: &mut Status) {
-        status.add("archive_store_up", &[], f64::from(u8::from(self.is_reachable != Some(false))));
+        status.add("archive_store_up", &[], f64::from(u8::from(!self.is_down())));
         status.add("archive_store_lag_seconds", &[], self.lag_us as f64 / 1e6);
     }
 }

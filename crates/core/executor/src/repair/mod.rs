@@ -7,6 +7,7 @@
 //! and one snapshot every half hour, and replaces what is damaged. One that discards first reads the store's copy.
 
 mod attempt;
+mod chain;
 mod kept;
 mod mirror;
 mod peers;
@@ -194,7 +195,8 @@ impl Repairs {
     fn end_round(&mut self, history: &mut History, snapshots: &Snapshots, newest: u64, now_us: Micros) {
         let gaps = history.gaps(newest);
         let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps, &history.archive()));
-        let may_replay = !is_fetching && now_us >= self.replay_us;
+        let is_getting = is_fetching && self.mirror.as_ref().is_some_and(|mirror| !mirror.is_down());
+        let may_replay = !is_getting && now_us >= self.replay_us;
         let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
         history.fates_sought_below = self.round_fates_end;
         history.may_get_more = self.peers.has_unanswered();

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, Whole, check};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
 use super::streams::{Exact, check_snapshot};
+use super::{attempt, chain};
 use crate::epochs::{EndedEpochs, Sought};
 use crate::history::FailedRead;
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
@@ -30,6 +31,7 @@ pub struct Remote {
     pub epoch: Epoch,
     /// How many other histories have this epoch.
     pub attempt: u32,
+    has_chosen: bool,
     pub catalog: Catalog,
     pub snapshots: BTreeSet<Name>,
     /// Found damaged there, and not uploaded again since.
@@ -43,7 +45,9 @@ pub struct Remote {
     is_ours: bool,
     first_end: Option<u64>,
     compared: Option<u64>,
-    listed_us: Option<Micros>,
+    /// Pieces to compare with this node's, from the last. `None` until the files are known to be its own.
+    suspects: Option<Vec<Piece>>,
+    pub listed_us: Option<Micros>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
     scrubbed_snapshot: Option<Name>,
@@ -64,8 +68,10 @@ pub struct Turn {
     pub local: Archive,
     pub snapshots: Vec<Name>,
     pub wanted: Option<Piece>,
-    /// What the folders of earlier epochs are asked for, and the store that has them.
-    pub sought: Option<(Sought, Arc<dyn Store>)>,
+    /// What the folders of earlier epochs are asked for.
+    pub sought: Option<Sought>,
+    /// With every attempt's files.
+    pub whole_store: Arc<dyn Store>,
     /// The node is waiting to discard a piece.
     pub must_confirm: bool,
     pub wait_us: Micros,
@@ -79,6 +85,14 @@ impl Remote {
 
     pub fn take_turn(&mut self, turn: &Turn) -> io::Result<()> {
         self.has_more = false;
+        if !self.has_chosen {
+            (self.attempt, self.has_chosen) =
+                (attempt::choose(&*turn.whole_store, self.epoch, &turn.local)?, true);
+            if self.attempt > 0 {
+                self.has_more = true;
+                return Ok(());
+            }
+        }
         self.find_lacking(turn);
         let is_due = |since_us: &Micros| turn.now_us >= since_us + turn.wait_us;
         if self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US) {
@@ -88,17 +102,30 @@ impl Remote {
         }
         if self.is_anothers(turn)? {
             tracing::warn!(epoch = %self.epoch, "the store holds another history of this epoch; this one goes beside it");
-            *self = Self { attempt: self.attempt + 1, has_more: true, ..Self::of(self.epoch) };
+            *self =
+                Self { attempt: self.attempt + 1, has_chosen: true, has_more: true, ..Self::of(self.epoch) };
             return Ok(());
         }
-        self.find_lacking(turn);
         if let Some(piece) = turn.wanted {
-            self.fetched = self.fetch(turn, piece)?.map(|file| (piece, file));
+            self.fetched = self.fetch_ours(turn, piece)?.map(|file| (piece, file));
         }
+        // Neither holds up the other: an earlier folder may be unreadable, and the keys may be only for reading.
+        let tended = self.tend(turn);
+        if let Some(sought) = &turn.sought {
+            self.fetched = self.ended.fetch(&turn.whole_store, self.epoch, &turn.local, sought)?;
+        }
+        tended
+    }
+
+    /// Checks and uploads.
+    fn tend(&mut self, turn: &Turn) -> io::Result<()> {
+        let has_suspects = self.check_suspects(turn)?;
+        self.find_lacking(turn);
+        let is_due = |since_us: &Micros| turn.now_us >= since_us + turn.wait_us;
         let mut due: Vec<Piece> =
             self.since_us.iter().filter(|(_, at)| is_due(at)).map(|(&piece, _)| piece).collect();
         self.sort_uploads(&mut due, &turn.local);
-        self.has_more = due.len() > UPLOADS_PER_TURN;
+        self.has_more = has_suspects || due.len() > UPLOADS_PER_TURN;
         due.into_iter().take(UPLOADS_PER_TURN).try_for_each(|piece| self.upload(turn, piece))?;
         self.upload_snapshots(turn)?;
         if turn.must_confirm {
@@ -107,17 +134,54 @@ impl Remote {
         if turn.now_us >= self.scrub_us {
             let last = self.scrubbed.or_else(|| self.any_piece(turn.now_us));
             (self.scrubbed, self.scrub_us) = (self.catalog.before(last), turn.now_us + SCRUB_EVERY_US);
-            self.scrubbed.map(|piece| self.fetch(turn, piece)).transpose()?;
+            self.scrubbed.map(|piece| self.fetch_ours(turn, piece)).transpose()?;
         }
         if turn.now_us >= self.snapshot_scrub_us {
             self.snapshot_scrub_us = turn.now_us + SNAPSHOT_SCRUB_EVERY_US;
             self.scrub_snapshot(turn)?;
         }
-        // Last, so that an earlier folder that cannot be read holds up no upload.
-        if let Some((sought, store)) = &turn.sought {
-            self.fetched = self.ended.fetch(store, self.epoch, &turn.local, sought)?;
-        }
         Ok(())
+    }
+
+    /// Says whether more are left.
+    fn check_suspects(&mut self, turn: &Turn) -> io::Result<bool> {
+        if self.is_ours && self.suspects.is_none() {
+            self.suspects = Some(chain::suspects(&self.catalog, &turn.local));
+        }
+        for _ in 0..UPLOADS_PER_TURN {
+            let Some(piece) = self.suspects.as_mut().and_then(Vec::pop) else { return Ok(false) };
+            if self.catalog.contains(piece) {
+                self.fetch_ours(turn, piece)
+                    .inspect_err(|_| self.suspects.get_or_insert_default().push(piece))?;
+            }
+        }
+        Ok(true)
+    }
+
+    /// As [`Self::fetch`], and `None` if it is of an abandoned history. That is moved out of readers' sight, with the
+    /// pieces around it to be checked next.
+    fn fetch_ours(&mut self, turn: &Turn, piece: Piece) -> io::Result<Option<Vec<u8>>> {
+        let file = self.fetch(turn, piece)?;
+        if file.as_ref().is_some_and(|file| !chain::is_off_chain(&turn.local, piece, file)) {
+            return Ok(file);
+        }
+        if let Some(file) = file.filter(|_| self.is_ours) {
+            tracing::warn!(%piece, "the store's piece is of an abandoned history, and is set aside");
+            for name in
+                self.snapshots.clone().into_iter().filter(|it| piece.range().contains(&it.height.number()))
+            {
+                turn.store.delete(self.epoch, &name.file())?;
+                self.snapshots.remove(&name);
+            }
+            turn.store.put(self.epoch, &format!("abandoned-{piece}"), &mut &file[..])?;
+            turn.store.delete(self.epoch, &piece.name())?;
+            self.catalog.remove(piece);
+            let around =
+                [Kind::Input, Kind::Records].map(|kind| Piece::new(kind, piece.start - 1..piece.end + 1));
+            let around = around.into_iter().flat_map(|range| self.catalog.reaching_into(range));
+            self.suspects.get_or_insert_default().extend(around.map(|(piece, _)| piece));
+        }
+        Ok(None)
     }
 
     /// Where the scrub begins. Nodes that all began at the newest would check the same pieces, after every restart.
@@ -137,7 +201,7 @@ impl Remote {
                 continue;
             }
             for (copy, bytes) in self.catalog.reaching_into(piece).collect::<Vec<_>>() {
-                if !sound.contains(copy) && self.fetch(turn, copy)?.is_some() {
+                if !sound.contains(copy) && self.fetch_ours(turn, copy)?.is_some() {
                     sound.insert(copy, bytes);
                 }
             }
@@ -170,20 +234,17 @@ impl Remote {
         }
         let held = self.catalog.held(Kind::Input) | self.catalog.held(Kind::Records);
         let first_end = *self.first_end.get_or_insert(held.last().map_or(0, |last| last.end));
-        let common = (&held & &turn.local.numbers()).last().map(|common| common.end - 1);
-        let Some(number) = common.filter(|&number| Some(number) != self.compared) else { return Ok(false) };
-        let piece =
-            [Kind::Records, Kind::Input].into_iter().find_map(|kind| self.catalog.covering(kind, number));
-        let piece = piece.expect("it holds that block");
-        let Some(file) = self.fetch(turn, piece)? else { return Ok(false) };
-        self.compared = Some(number);
-        let stored = Archive { files: Arc::new(Whole(file)), catalog: Catalog::of(&[(piece.name(), 0)]) };
-        let [Ok(Some(theirs)), Ok(Some(ours))] = [&stored, &turn.local].map(|it| it.any_header(number))
-        else {
+        let comparable = chain::newest_comparable(&self.catalog, &turn.local);
+        let Some((piece, number)) = comparable.filter(|it| Some(it.1) != self.compared) else {
             return Ok(false);
         };
-        self.is_ours = theirs == ours && ours.height.epoch() == self.epoch && number + 1 >= first_end;
-        Ok(theirs != ours)
+        let Some(file) = self.fetch(turn, piece)? else { return Ok(false) };
+        self.compared = Some(number);
+        let Some(theirs) = chain::header_in(piece, &file, number) else { return Ok(false) };
+        let is_on_chain = chain::is_on_chain(&turn.local, theirs);
+        self.is_ours =
+            is_on_chain == Some(true) && theirs.height.epoch() == self.epoch && number + 1 >= first_end;
+        Ok(is_on_chain == Some(false))
     }
 
     /// Deletes the next of the store's snapshots if it is damaged, so that a node uploads one in its place.

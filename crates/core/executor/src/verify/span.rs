@@ -20,9 +20,24 @@ pub struct Span {
     pub numbers: RangeInclusive<u64>,
 }
 
-/// Fails if the archive has a gap, or lacks its start or its end.
+/// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
 pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
-    Span::find(files, None, None).map(drop)
+    let Span { archive, .. } = Span::find(files, None, None)?;
+    for kind in [Kind::Input, Kind::Records] {
+        let header = |number| match kind {
+            Kind::Input => archive.replay(Height(number)).map(|replay| replay.header),
+            _ => archive.header(Height(number)),
+        };
+        let starts = archive.catalog.pieces(kind).map(|(piece, _)| piece.start);
+        for start in starts.filter(|start| archive.catalog.held(kind).contains(&(start - 1))) {
+            if header(start)?.parent != header(start - 1)?.digest() {
+                return Err(VerifyError::Mismatch(format!(
+                    "block {start} does not follow from the block before"
+                )));
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Whether the snapshot is of a state under the rules of release 0.1.0.

@@ -206,7 +206,7 @@ fn the_stores_folders_are_read_as_one_archive_without_what_was_undone() {
     world.trade_ms(2_000, 1);
     let older: Arc<dyn Files> = Arc::new(world.kill(ARCHIVE));
     let join = |newer: FakeDisk, has_named| {
-        join_epochs(&[(Epoch(10), Arc::new(newer)), (Epoch(0), older.clone())], has_named)
+        join_epochs(&[(Epoch(10), Arc::new(newer)), (Epoch(0), older.clone())], has_named, u64::MAX)
     };
     let error = join(backup.0.copy(), false).err().unwrap();
     assert!(error.to_string().contains("no block of epoch 10"), "{error}");
@@ -216,7 +216,7 @@ fn the_stores_folders_are_read_as_one_archive_without_what_was_undone() {
     world.run_ms(2_000);
     let newer = world.kill(NODE);
     assert_all_verifies(join(newer.copy(), false).unwrap(), 10);
-    let drill = join_epochs(&[(Epoch(0), older.clone()), (Epoch(0), Arc::new(newer))], false);
+    let drill = join_epochs(&[(Epoch(0), older.clone()), (Epoch(0), Arc::new(newer))], false, u64::MAX);
     assert!(drill.err().unwrap().to_string().contains("has later blocks"));
 }
 
@@ -234,7 +234,11 @@ fn a_second_drill_in_the_store_is_not_taken_for_the_venue_either() {
         world.trade_ms(ms, 1);
         (Epoch(epoch), Arc::new(world.kill(NODE)))
     };
-    let join = |venue_ms| join_epochs(&[folder(20, 4_000), folder(10, 2_000), folder(0, venue_ms)], false);
+    let join_at =
+        |venue_ms, now| join_epochs(&[folder(20, 4_000), folder(10, 2_000), folder(0, venue_ms)], false, now);
+    let join = |venue_ms| join_at(venue_ms, u64::MAX);
+    // Blocks from the future show only that the clock was wrong.
+    assert_all_verifies(join_at(7_000, 0).unwrap(), 20);
     assert_all_verifies(join(1_000).unwrap(), 20);
     let error = join(7_000).err().expect("a drill was taken for the venue");
     assert!(error.to_string().contains("epoch 0 has later blocks"), "{error}");

@@ -5,10 +5,10 @@ use std::io::{self, Read};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use tidewater_archive::Store;
-use tidewater_executor::Retention;
+use tidewater_archive::{Kind, Piece, Store};
+use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
-use tidewater_types::epoch::Epoch;
+use tidewater_types::{Epoch, FollowerId, NodeId};
 
 use crate::history::remove;
 use crate::venue::frequent;
@@ -191,4 +191,69 @@ fn another_history_of_the_same_epoch_is_neither_changed_nor_counted_on() {
     *store.reach().unwrap() =
         beside.into_iter().map(|(name, file)| (name.replace("attempt-1-", ""), file)).collect();
     assert!(store.verified() > 400);
+}
+
+/// What another history, with the same first blocks, left in a store.
+fn abandoned_files() -> BTreeMap<String, Vec<u8>> {
+    let (mut abandoned, store) = venue(1, frequent());
+    abandoned.trade_ms(4_000, 1);
+    store.reach().unwrap().clone()
+}
+
+#[test]
+fn a_restart_does_not_return_to_an_abandoned_attempt_whose_numbers_are_discarded() {
+    let (before, retention) = (abandoned_files(), Retention { discard_beyond_mb: Some(1), ..frequent() });
+    let (mut world, store) = (World::with_venue(1, retention), Arc::new(InMemory::default()));
+    world.trade_ms(5_000, 2);
+    *store.reach().unwrap() = before.clone();
+    world.store = Some(store.clone());
+    for ms in [25_000, 3_000] {
+        let disk = world.kill(executor(0));
+        world.start_replica(0, retention, disk);
+        world.trade_ms(ms, 20);
+        assert!(Piece::parse(&world.files(executor(0), "input")[0]).unwrap().start > 500);
+    }
+    store.reach().unwrap().retain(|name, _| !name.starts_with("attempt-1-"));
+    assert!(*store.reach().unwrap() == before);
+}
+
+#[test]
+fn abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced() {
+    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
+    world.trade_ms(7_000, 2);
+    let is_in_the_middle = |name: &String| {
+        Piece::parse(name).is_some_and(|piece| piece.kind != Kind::Fates && (100..300).contains(&piece.start))
+    };
+    store.reach().unwrap().retain(|name, _| !is_in_the_middle(name));
+    store.reach().unwrap().extend(abandoned_files().into_iter().filter(|(name, _)| is_in_the_middle(name)));
+    let copy = FakeDisk::default();
+    store
+        .reach()
+        .unwrap()
+        .iter()
+        .for_each(|(name, file)| crate::failed_reads::store(&copy, name, file.clone()));
+    let flaw = tidewater_executor::check_span(Arc::new(copy)).unwrap_err();
+    assert!(flaw.to_string().contains("does not follow"), "{flaw}");
+    world.trade_ms(25_000, 20);
+    assert!(Piece::parse(&world.files(executor(0), "input")[0]).unwrap().start > 500);
+    assert!(store.verified() > 2_000);
+}
+
+#[test]
+fn a_node_is_still_fetching_while_the_store_that_may_have_its_gap_is_down() {
+    let (mut world, store) = venue(1, frequent());
+    world.trade_ms(5_000, 2);
+    world.wait_ms(2_000);
+    let disk = world.kill(executor(0));
+    remove(&disk, "input-0000000000000001");
+    store.is_down.store(true, Ordering::Relaxed);
+    world.start_replica(0, frequent(), disk);
+    const ARCHIVE: NodeId = NodeId::Follower(FollowerId(0));
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![executor(0)] }, frequent(), FakeDisk::default());
+    world.run_ms(8_000);
+    assert_eq!(world.metric(ARCHIVE, "archive_fetching"), 1.0);
+    store.is_down.store(false, Ordering::Relaxed);
+    world.run_ms(8_000);
+    assert_eq!(world.metric(ARCHIVE, "archive_fetching"), 0.0);
+    world.assert_whole(executor(0));
 }

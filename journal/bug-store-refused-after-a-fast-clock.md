@@ -1,0 +1,8 @@
+# After a restore that undid a clock that was ahead, the store was taken for a drill's
+
+- **Found by:** an independent test of the operator's tools, by a model that had not written them.
+- **How it showed:** `verify` and `backup --from` refused it, and advised the path of the history that was undone.
+- **Cause:** The undone blocks had later times than the new epoch's.
+- **Fix:** Blocks that are dated over a minute ahead of the reader's clock do not count, and the advice names both paths.
+- **Cost:** A drill in the live prefix of a venue whose clock is that far ahead is not noticed.
+- **Test:** `a_second_drill_in_the_store_is_not_taken_for_the_venue_either`.
