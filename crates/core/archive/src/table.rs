@@ -10,14 +10,14 @@
 //! The CRC covers the file's name, the number of parts, the part's number and its bytes, so a part
 //! that is whole but is not the one asked for fails too.
 //!
-//! It does not cover the version, so every later version must keep this table and compute another CRC. A file with a
-//! greater version is then one of three:
+//! It does not cover the version. So every later version must keep this table, and store each CRC XORed with its
+//! version. A file that names one is then judged by its first and last parts:
 //!
-//! | its table | its parts | it is |
-//! |---|---|---|
-//! | any | some pass this CRC | of version 1, and read as such |
-//! | in order | none does | of a later version |
-//! | out of order | neither the first nor the last does | damaged |
+//! | which pass | it is |
+//! |---|---|
+//! | Either, as it stands | of version 1, and read as such |
+//! | Both, XORed | of that later version |
+//! | Otherwise | damaged |
 
 use std::io::{self, ErrorKind, Write};
 
@@ -41,7 +41,7 @@ struct Slot {
 
 /// The damage of a file that names a later version, with all of that file.
 #[derive(Debug, thiserror::Error)]
-#[error("its version and its table are damaged")]
+#[error("its version and its parts are damaged")]
 pub struct UnknownLayout(pub Vec<u8>);
 
 pub fn invalid(cause: impl Into<String>) -> io::Error {
@@ -86,12 +86,10 @@ impl<'a> Table<'a> {
         let (magic, count): ([u8; 8], u32) = borsh::from_slice(&files.read(&name, 0, HEADER_BYTES)?)?;
         let (table, version) = (Self { files, name, count }, magic[VERSION_AT]);
         let is_later = magic[..VERSION_AT] == MAGIC[..VERSION_AT] && version > MAGIC[VERSION_AT];
-        if is_later && !table.has_a_sound_part([0, count.saturating_sub(1)])? {
-            if !table.is_in_order()? {
+        if is_later && !table.ends_pass(0)?.contains(&true) {
+            if table.ends_pass(version.into())?.contains(&false) {
                 let file = files.read(&table.name, 0, usize::MAX)?;
                 return Err(io::Error::new(ErrorKind::InvalidData, UnknownLayout(file)));
-            } else if table.has_a_sound_part(0..count)? {
-                return Ok(table);
             }
             let cause = format!("it has version {version}, and this build reads 1");
             return Err(io::Error::new(ErrorKind::Unsupported, cause));
@@ -101,29 +99,13 @@ impl<'a> Table<'a> {
         Ok(table)
     }
 
-    /// Whether the parts follow the table and each other, as no damage would leave them.
-    fn is_in_order(&self) -> io::Result<bool> {
-        let mut next = HEADER_BYTES as u64 + u64::from(self.count) * SLOT_BYTES as u64;
-        for number in 0..self.count {
-            match self.slot(number.into()) {
-                Ok(slot) if slot.offset == next => next += u64::from(slot.length),
-                Err(error) if !Fault::of(&error).needs_another_copy() => return Err(error),
-                _ => return Ok(false),
-            }
-        }
-        Ok(self.count > 0 && self.files.read(&self.name, next - 1, 2)?.len() == 1)
-    }
-
-    /// Whether one of these passes its checksum.
-    fn has_a_sound_part(&self, numbers: impl IntoIterator<Item = u32>) -> io::Result<bool> {
-        for number in numbers {
-            match self.part(number.into()) {
-                Ok(_) => return Ok(true),
-                Err(error) if Fault::of(&error).needs_another_copy() => {}
-                Err(error) => return Err(error),
-            }
-        }
-        Ok(false)
+    /// Whether the first and the last part pass their checksums, XORed with `mask`.
+    fn ends_pass(&self, mask: u32) -> io::Result<[bool; 2]> {
+        let passes = |number: u32| match self.masked_part(number.into(), mask) {
+            Err(error) if !Fault::of(&error).needs_another_copy() => Err(error),
+            part => Ok(part.is_ok()),
+        };
+        Ok([passes(0)?, passes(self.count.saturating_sub(1))?])
     }
 
     fn slot(&self, number: u64) -> io::Result<Slot> {
@@ -137,10 +119,14 @@ impl<'a> Table<'a> {
     }
 
     pub fn part(&self, number: u64) -> io::Result<Vec<u8>> {
+        self.masked_part(number, 0)
+    }
+
+    fn masked_part(&self, number: u64, mask: u32) -> io::Result<Vec<u8>> {
         let slot = self.slot(number)?;
         let part = self.files.read(&self.name, slot.offset, slot.length as usize)?;
         let is_whole = part.len() == slot.length as usize;
-        if !is_whole || checksum(&self.name, self.count, number as u32, &part) != slot.checksum {
+        if !is_whole || checksum(&self.name, self.count, number as u32, &part) != slot.checksum ^ mask {
             return Err(invalid(format!("part {number} has the wrong checksum")));
         }
         Ok(part)

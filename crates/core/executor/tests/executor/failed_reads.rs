@@ -131,13 +131,15 @@ fn damage_to_a_pieces_version_and_table_stops_nothing_and_the_bytes_are_kept() {
     let mut world = World::with_venue(2, frequent());
     world.trade_ms(4_500, 1);
     let (disk, names) = (world.node(NODE).disk.clone(), world.files(NODE, "input"));
-    let damage = |(name, end): (&String, usize)| {
+    let damage = |(name, hit): (&String, fn(usize, usize) -> bool)| {
         let mut bytes = disk.read(name, 0, usize::MAX).unwrap();
-        bytes.iter_mut().take(end).skip(7).for_each(|byte| *byte ^= 4);
+        let table_end = 12 + 16 * usize::from(u16::from_le_bytes([bytes[8], bytes[9]]));
+        (0..bytes.len()).filter(|&at| at == 7 || at > 7 && hit(at, table_end)).for_each(|at| bytes[at] ^= 4);
         store(&disk, name, bytes.clone());
         (format!("unknown-{name}"), bytes)
     };
-    let damaged: Vec<_> = names.iter().zip([9, 40, usize::MAX]).map(damage).collect();
+    let hits = [|at, _| at == 8, |at, table_end| at < table_end, |at, table_end| at >= table_end];
+    let damaged: Vec<_> = names.iter().zip(hits).map(damage).collect();
     assert_eq!(damaged.len(), 3);
     world.wait_ms(60_000);
     assert_eq!(world.node(NODE).halted, None);
