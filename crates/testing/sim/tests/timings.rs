@@ -76,5 +76,5 @@ fn a_cold_start_on_slow_clocks_takes_the_gateways_back_with_it_and_reopens() {
 
 #[test]
 fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step() {
-    (0..3).for_each(|seed| tidewater_sim::page_through_clock_steps(seed).unwrap());
+    (0..4).for_each(|seed| tidewater_sim::page_through_clock_steps(seed).unwrap());
 }

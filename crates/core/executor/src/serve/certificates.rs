@@ -7,7 +7,6 @@ use tidewater_dag::{HistoryReader, certificates_of_block};
 use tidewater_past::Blocks;
 use tidewater_types::batch::Routed;
 use tidewater_types::dag::Anchor;
-use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::peer::{Replay, Step};
 use tidewater_types::query::QueryError;
 use tidewater_types::query::certificate::{Certificate, KeyCertificate};
@@ -50,7 +49,8 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
     each_of_block(view, height)?.into_iter().map(complete).collect()
 }
 
-/// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait.
+/// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait. Times cannot
+/// say how far back: the key may have been ahead of the clock, or the clock set back since.
 pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<KeyCertificate, QueryError> {
     let last = match fate {
         Fate::Ran { outcome, .. } if outcome.height.number() <= view.newest().height.number() => {
@@ -80,9 +80,6 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
             let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
             let stamp = stamp.time(replay.header.time);
             return Ok(KeyCertificate { certificate: complete(certificate.clone())?, batch, gateway, stamp });
-        }
-        if replay.header.time + KEY_FUTURE_MS < key.created() {
-            break;
         }
     }
     Err(QueryError::NotFound)

@@ -2,6 +2,7 @@
 //! SDKs do, and must go on trading.
 
 use rand::SeedableRng;
+use tidewater_types::query::past::PastQuery;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Entry, Height, Key, MarketId, NodeId, Price, SenderId};
 
@@ -59,8 +60,28 @@ pub fn page_through_clock_steps(seed: u64) -> Result<(), Failure> {
             story.stop_trading();
         }
         story.world.run_for(1_000 * MS)?;
-        story.check_pages()
+        story.check_pages()?;
+        certify_across_a_set_back(story)
     })
+}
+
+/// A take that waits as the clock goes back gets its outcome in a block that is older than its key.
+fn certify_across_a_set_back(story: &mut Story) -> Result<(), Failure> {
+    let first = story.world.clients.intents.len();
+    story.world.nodes.iter_mut().for_each(|node| node.clock_error_ms -= 60_000);
+    story.start_trading();
+    story.set_clock()?;
+    story.stop_trading();
+    for ticket in first..story.world.clients.intents.len() {
+        let Entry { sender, key, .. } = story.world.clients.intents[ticket].entry;
+        let query = Query::Past(PastQuery::Certificate { sender: Some(sender), key });
+        if story.world.clients.intents[ticket].effect.is_some()
+            && let Answer::Error(error) = story.ask(query)?
+        {
+            return Err(format!("key {key} ran, and its certificate is {error}"));
+        }
+    }
+    Ok(())
 }
 
 fn restart(story: &mut Story, traders: &mut Traders) -> Result<(), Failure> {
