@@ -3,7 +3,7 @@
 //!
 //! | the leader seals nothing | because |
 //! |---|---|
-//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers |
+//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers, so that its makers cannot cancel |
 //! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
 //! | While a committed seal waits, and no executor has made a block for a long block's time | So would those |
 //! | After a cold start on slow wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
@@ -17,7 +17,10 @@ use crate::view::View;
 
 pub struct Outage {
     /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
+    /// It starts again if a shard lacks them for a long block's time.
     pub is_starting: bool,
+    /// Since when some shard has had fewer than four workers in reach.
+    short_since_us: Option<Micros>,
     /// The venue's clock is ahead of the wall clocks.
     pub is_unmeasured: bool,
     /// The newest block that this replica's executor has made.
@@ -30,7 +33,14 @@ pub struct Outage {
 
 impl Default for Outage {
     fn default() -> Self {
-        Self { is_starting: true, is_unmeasured: false, executed: Height(0), newest: None, last: (0, 0) }
+        Self {
+            is_starting: true,
+            short_since_us: None,
+            is_unmeasured: false,
+            executed: Height(0),
+            newest: None,
+            last: (0, 0),
+        }
     }
 }
 
@@ -43,19 +53,22 @@ impl Primary {
     pub(crate) fn watch_for_outages(&mut self, now_us: Micros) {
         let view = &self.view;
         let has_quorum = |shard: usize| {
-            let own = view.holdings.heard_since(0).any(|it| usize::from(it.0) == shard);
+            let mut own = view.holdings.heard_since(now_us.saturating_sub(view.timers.absence_us));
+            let own = own.any(|it| usize::from(it.0) == shard);
             view.peers.heard(now_us).filter(|it| it.workers[shard].0 != 0).count() + usize::from(own)
                 >= QUORUM
         };
-        let is_starting = view.outage.is_starting
-            && !(view.standing == Standing::Active
-                && self.has_replayed()
-                && (0..view.layout.shards.into()).all(has_quorum));
+        let has_workers = (0..view.layout.shards.into()).all(has_quorum);
+        let is_short =
+            view.outage.short_since_us.is_some_and(|it| now_us > it + view.timers.longest_block_us);
+        let is_starting = (view.outage.is_starting || is_short)
+            && !(view.standing == Standing::Active && self.has_replayed() && has_workers);
         let executed = view.peers.all().map(|it| it.gossip.executed).fold(view.outage.executed, Height::max);
         let known = view.outage.newest.map_or(executed, |(newest, _)| newest.max(executed));
         let height = known.min(view.chain.committed().height);
         let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
         outage.is_starting = is_starting;
+        outage.short_since_us = outage.short_since_us.or(Some(now_us)).filter(|_| !has_workers);
         if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
             && now_us - at_us > limit_us
         {

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tidewater_types::timers::Timers;
-use tidewater_types::{Height, Micros, NodeId, ReplicaId};
+use tidewater_types::{Height, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use super::{Disk, Nemesis, Target};
 use crate::MS;
@@ -13,7 +13,7 @@ const SLACK_US: Micros = 30 * MS;
 
 impl Nemesis {
     /// All replicas lose power, and the primaries come back long before the workers. No executor may serve from the past
-    /// meanwhile.
+    /// meanwhile. Later four workers of one shard are away, which is an outage for its makers.
     pub(super) fn start_every_worker_late(
         &mut self,
         world: &mut World,
@@ -32,7 +32,15 @@ impl Nemesis {
                 }
             }
             Ok(())
-        })
+        })?;
+        let workers = Target::workers(world, &order[..QUORUM], Shard(0));
+        if world.random.random() {
+            self.kill(world, &workers, Disk::Kept, false, late_us);
+        } else {
+            self.pause(world, &workers, late_us);
+        }
+        let is_shown = self.compare_gaps(world, |_| Ok(()))? > Timers::of(&world.scenario.layout).outage_us();
+        if is_shown { Ok(()) } else { Err("blocks went on while a shard could not cancel".into()) }
     }
 
     /// The leader loses its quorum for just over the length of an outage, and may go on writing seals.
@@ -45,7 +53,7 @@ impl Nemesis {
         let followers = Vec::from_iter(order.iter().copied().filter(|&it| it != world.witness.leader()));
         let span_us = world.random.random_range(1000 * MS..1400 * MS);
         self.pause(world, &Target::replicas(world, &followers[..4]), span_us);
-        self.compare_gaps(world, |_| Ok(()))
+        self.compare_gaps(world, |_| Ok(())).map(drop)
     }
 
     /// The primaries go on committing anchors that nobody runs: for long, and then for just over the length of an outage.
@@ -60,12 +68,12 @@ impl Nemesis {
     }
 
     /// Runs until well after the faults, with `check` at each step. The longest gap in which no executor made a block,
-    /// if it is an outage, must show in the blocks' times.
+    /// if it is an outage, must show in the blocks' times. Returns the longest gap in those.
     fn compare_gaps(
         &mut self,
         world: &mut World,
         check: impl Fn(&mut World) -> Result<(), Failure>,
-    ) -> Result<(), Failure> {
+    ) -> Result<Micros, Failure> {
         let (mut last, mut seen_us, mut shown_us) = ((world.witness.newest, world.now_us()), 0, 0);
         while world.now_us() < self.clear_us + 8 * world.scenario.beat_us() {
             world.run_for(2 * MS)?;
@@ -82,6 +90,6 @@ impl Nemesis {
             let (seen_ms, shown_ms) = (seen_us / MS, shown_us / MS);
             return Err(format!("no block came for {seen_ms} ms, and their times show only {shown_ms}"));
         }
-        Ok(())
+        Ok(shown_us)
     }
 }
