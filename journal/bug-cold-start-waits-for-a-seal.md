@@ -16,3 +16,5 @@ stores it without loading it.
 
 **Tests.** `a_snapshot_that_is_needed_while_nothing_is_sealed_comes_from_a_peer` in the executor. The simulator's cold starts now bring
 workers up late.
+
+Seed 22655 of commit 4d97630 ends in this state too: after a cold start with two old disks, four primaries wait for a snapshot.

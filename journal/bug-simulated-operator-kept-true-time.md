@@ -3,6 +3,7 @@
 **Found by** a sweep of the simulator's seeds.
 
 **How it showed.** A storm that left four clocks far behind ended with "no progress: waited for the end of the reopening".
+Seed 15588 of commit 4d97630 is such a storm.
 
 **Cause.** The story, and not the venue. Its operator has the venue follow the wall clocks, which then sets it back. The
 simulated clients' time could only rise, so every later key was refused as in the future. The manual tells clients to use
