@@ -222,6 +222,7 @@ impl Connection {
 
     pub fn close(&self) {
         *self.state() = State { closed: true, ..State::default() };
+        self.unsent.notify_one();
     }
 
     pub async fn read(&self, mut reader: Reader) -> io::Result<Infallible> {
@@ -246,6 +247,9 @@ impl Connection {
         let mut frames = Vec::new();
         loop {
             self.unsent.notified().await;
+            if self.is_closed() {
+                return Err(io::Error::other("the client closed the connection"));
+            }
             std::mem::swap(&mut frames, &mut self.state().frames);
             writer.write_all(&frames).await?;
             writer.flush().await?;

@@ -123,11 +123,18 @@ impl Link {
             Some(Ok(identity)) if identity.sender == sender => {}
             Some(Err(reason)) if reason != NOT_REGISTERED => return Err(reason),
             // It was replaced or retired, or a restore took its number. That must not keep the other senders out.
-            Some(_) => self.keys.send_modify(|keys| {
-                if keys.by_sender.get(&sender) == Some(&key) {
-                    keys.by_sender.remove(&sender);
+            Some(login) => {
+                self.keys.send_modify(|keys| {
+                    if keys.by_sender.get(&sender) == Some(&key) {
+                        keys.by_sender.remove(&sender);
+                    }
+                });
+                // On this connection, the sender that had its new number would now act as this key.
+                if login.is_ok_and(|identity| self.keys.borrow().order.contains(&identity.sender)) {
+                    connection.close();
+                    return Err("a restore has given a key the number of another".into());
                 }
-            }),
+            }
             None => {}
         }
         Ok(())

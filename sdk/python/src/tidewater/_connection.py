@@ -92,6 +92,7 @@ class Connection:
 
     def close(self) -> None:
         self.closed = True
+        self._has_unsent.set()
         for name in list(self._calls):
             self._finish(name, None)
         self.end_feeds()
@@ -106,6 +107,8 @@ class Connection:
     async def write(self) -> NoReturn:
         while True:
             await self._has_unsent.wait()
+            if self.closed:
+                raise LeaveGateway("the client closed the connection")
             while self._unsent:
                 await self._socket.send(self._next_batch(), text=True)
             self._has_unsent.clear()

@@ -34,6 +34,8 @@ class Link:
         """A copy has come back in doubt since the keeper last looked, so a second gateway is wanted."""
         self.keys: dict[int, SigningKey] = {}
         """Every connection logs these in."""
+        self._numbers: set[int] = set()
+        """Of every sender that has logged in."""
         self.review = asyncio.Event()
         """Makes the keeper look at the judgement again."""
         self.on_diversion: set[Callable[[], None]] = set()
@@ -72,7 +74,7 @@ class Link:
         """Logs a sender in again. Returns why this gateway would not have it, if so."""
         if sender in connection.senders or (key := self.keys.get(sender)) is None:
             return None
-        match await connection.login(key):
+        match reply := await connection.login(key):
             case wire.LoggedIn(sender=number) if number == sender:
                 pass
             case wire.LoginFailed(reason=reason) if reason != "this public key is not registered":
@@ -80,6 +82,10 @@ class Link:
             case wire.LoggedIn() | wire.LoginFailed() if self.keys.get(sender) is key:
                 # It was replaced or retired, or a restore took its number. That must not keep the others out.
                 del self.keys[sender]
+        if isinstance(reply, wire.LoggedIn) and reply.sender != sender and reply.sender in self._numbers:
+            # On this connection, the sender that had that number would now act as this key.
+            connection.close()
+            return "a restore has given a key the number of another"
         return None
 
     async def other_than(self, doubted: Connection, sender: int) -> Connection | None:
@@ -121,6 +127,7 @@ class Link:
                 if isinstance(reply, wire.LoginFailed):
                     raise LoginFailed(reply.reason)
         self.keys[reply.sender] = key
+        self._numbers.add(reply.sender)
         for connection in (self.first, self.second):
             if connection and reply.sender not in connection.senders:
                 connection.lacks_logins.set()

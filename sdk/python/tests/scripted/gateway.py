@@ -46,6 +46,7 @@ class Peer:
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
         self.height = HEIGHT
+        self.senders: set[int] = set()
         self.is_stuck = False
         """While it is, its newest block is from before this connection."""
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
@@ -63,6 +64,7 @@ class Peer:
                 logged_in = True
                 key = request["public_key"]
                 sender = 6 + crowd.index(key) if key in crowd else 5
+                self.senders.add(sender)
                 # Of a crowd, the second gateway takes for ever over some.
                 if self.gateway == 0 or sender not in range(76, 196):
                     await self.reply("logged_in", public_key=key, sender=sender, holder=5)

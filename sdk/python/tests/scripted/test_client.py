@@ -141,6 +141,18 @@ async def test_closing_leaves_no_one_waiting(venue: Venue) -> None:
     assert [type(result) for result in results] == [tw.Unreachable] * 2
 
 
+async def test_a_sender_does_not_act_as_the_key_that_a_restore_has_given_its_number(venue: Venue) -> None:
+    _, first = await venue.login_alone()
+    keys = [tw.SigningKey.generate() for _ in range(2)]
+    venue.crowd += [key.public_key for key in keys]
+    undone, _ = [await venue.client.login(key) for key in keys]
+    venue.crowd[:] = [keys[1].public_key, "", keys[0].public_key]
+    first.socket.transport.abort()
+    peers = [await venue.peers.get()]
+    await undone.submit(CANCEL)
+    assert undone.id not in (await venue.next_asked(peers)).senders
+
+
 async def test_an_unavailable_gateway_is_left(venue: Venue) -> None:
     sender, first = await venue.login()
     await sender.submit(CANCEL)

@@ -35,6 +35,8 @@ pub struct Peer {
     tasks: JoinSet<Option<()>>,
     reader: tokio::task::AbortHandle,
     pongs: Arc<AtomicBool>,
+    /// The senders that have logged in.
+    pub senders: Arc<Mutex<Vec<SenderId>>>,
     /// What its pongs say.
     pub height: Arc<AtomicU64>,
     /// While it is set, its newest block is from before this connection.
@@ -172,6 +174,8 @@ impl Peer {
         });
         let pongs = Arc::new(AtomicBool::new(true));
         let ponging = pongs.clone();
+        let senders = Arc::<Mutex<Vec<SenderId>>>::default();
+        let known = senders.clone();
         let is_stuck = Arc::new(AtomicBool::new(false));
         let (stuck, cut_at) = (is_stuck.clone(), now() - 1);
         let reader = tasks.spawn(async move {
@@ -187,6 +191,7 @@ impl Peer {
                         if gateway > 0 && number.is_some_and(|number| (70..190).contains(&number)) {
                             continue;
                         }
+                        known.lock().unwrap().push(sender);
                         let identity = Identity { sender, holder: HolderId(5) };
                         logged_in = automatic.send(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
@@ -208,7 +213,7 @@ impl Peer {
                 }
             }
         });
-        Self { gateway, requests, replies, tasks, reader, pongs, height, is_stuck, byte_ms }
+        Self { gateway, requests, replies, tasks, reader, pongs, senders, height, is_stuck, byte_ms }
     }
 
     pub fn ignore_pings(&self) {

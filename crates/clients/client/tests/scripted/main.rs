@@ -147,6 +147,26 @@ async fn a_gateway_that_is_silent_or_shows_no_new_block_is_left() {
 }
 
 #[tokio::test]
+async fn a_sender_does_not_act_as_the_key_that_a_restore_has_given_its_number() {
+    let mut venue = Venue::of(1, 0).await;
+    let (steady, first) = venue.login().await;
+    let keys = [2, 3].map(|it| tidewater_client::SigningKey::from_bytes(&[it; 32]));
+    let public = keys.each_ref().map(|key| tidewater_types::PublicKey(key.verifying_key().to_bytes()));
+    *venue.crowd.lock().unwrap() = public.into();
+    let [undone, _] = futures_util::future::join_all(keys.map(|key| steady.client().login(key)))
+        .await
+        .try_into()
+        .ok()
+        .unwrap();
+    *venue.crowd.lock().unwrap() = vec![public[1], tidewater_types::PublicKey([0; 32]), public[0]];
+    first.hang_up().await;
+    let (undone, mut peers) = (undone.unwrap(), vec![venue.accept().await]);
+    undone.submit(CANCEL).await;
+    let (peer, _) = venue.request_at_any(&mut peers).await;
+    assert!(!peer.senders.lock().unwrap().contains(&undone.id()));
+}
+
+#[tokio::test]
 async fn keys_follow_the_venue_when_the_local_clock_is_an_hour_out() {
     for ahead_ms in [3_600_000, -3_600_000] {
         let (sender, _peer) = Venue::new(ahead_ms).await.login().await;
