@@ -1,6 +1,7 @@
 //! The messages that only the operator's or the oracle's key may send.
 
 mod amounts;
+mod columns;
 mod customers;
 mod enrol;
 mod keys;

@@ -11,11 +11,11 @@ use tidewater_types::admin::MAX_REFERENCE_BYTES;
 use tidewater_types::{Money, PublicKey};
 
 use super::amounts::Convention;
+use super::columns::{Columns, KEY, cell, names};
 
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// A title and notes may take up this many rows above the header.
 const MAX_ROWS_ABOVE: usize = 20;
-const COLUMNS: [&str; 4] = ["public_key", "deposit", "weight", "reference"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Customer {
@@ -32,13 +32,6 @@ pub fn read(path: &Path) -> Result<Vec<Customer>> {
     parse(&encoding_rs::UTF_8.decode(&fs::read(path)?).0)
 }
 
-/// Ignores case and spacing, so that "Public Key" is `public_key`.
-fn names(cell: &str, column: &str) -> bool {
-    let letters =
-        |text: &str| text.chars().filter(|it| it.is_alphanumeric()).collect::<String>().to_lowercase();
-    letters(cell) == letters(column)
-}
-
 fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
     let mut reader = ReaderBuilder::new();
     reader.has_headers(false).flexible(true).trim(Trim::All).delimiter(delimiter);
@@ -51,7 +44,7 @@ fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRec
 fn parse(text: &str) -> Result<Vec<Customer>> {
     let find_header = |delimiter| {
         let mut top = rows(text, delimiter).take(MAX_ROWS_ABOVE).map_while(Result::ok).enumerate();
-        let (above, header) = top.find(|(_, row)| row.iter().any(|cell| names(cell, COLUMNS[0])))?;
+        let (above, header) = top.find(|(_, row)| row.iter().any(|cell| names(cell, KEY)))?;
         Some((delimiter, above + 1, header))
     };
     let is_bare_list = rows(text, b',')
@@ -59,36 +52,24 @@ fn parse(text: &str) -> Result<Vec<Customer>> {
         .is_some_and(|row| row.is_ok_and(|row| row.len() == 1 && public_key(&row[0]).is_ok()));
     let found = b"\t;,".iter().copied().filter_map(find_header).max_by_key(|(.., header)| header.len());
     let (delimiter, above, header) = found
-        .or(is_bare_list.then(|| (b',', 0, StringRecord::from(vec![COLUMNS[0]]))))
+        .or(is_bare_list.then(|| (b',', 0, StringRecord::from(vec![KEY]))))
         .context("it needs a header row with a column `public_key`")?;
 
-    let mut columns = [None; COLUMNS.len()];
-    for (place, cell) in header.iter().enumerate() {
-        let Some(which) = COLUMNS.iter().position(|column| names(cell, column)) else { continue };
-        ensure!(columns[which].replace(place).is_none(), "two columns are called `{}`", COLUMNS[which]);
-    }
-    let unknown =
-        header.iter().find(|cell| !cell.is_empty() && !COLUMNS.iter().any(|column| names(cell, column)));
-    if let (Some(unknown), None) = (unknown, columns[1]) {
-        bail!(
-            "the column {unknown:?} would be ignored, and there is no column `deposit`: rename it, or add one of zeros"
-        );
-    }
-
+    let columns = Columns::of(header, delimiter)?;
     let rows: Vec<StringRecord> = rows(text, delimiter).skip(above).collect::<csv::Result<_>>()?;
     let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line);
     for row in &rows {
-        check_shape(row, &header, columns, delimiter).with_context(|| format!("line {}", line(row)))?;
+        columns.check(row).with_context(|| format!("line {}", line(row)))?;
     }
-    let numbers = rows
-        .iter()
-        .flat_map(|row| [columns[1], columns[2]].map(|place| Some((cell(row, place)?, line(row)))));
-    let convention = Convention::of(numbers.flatten())?;
+    let cells = |place| rows.iter().filter_map(move |row| Some((cell(row, place)?, line(row))));
+    // A weight of 1.0 is too little to say what 25.000 is.
+    Convention::of(cells(columns.deposit))?;
+    let convention = Convention::of(cells(columns.deposit).chain(cells(columns.weight)))?;
 
     let (mut customers, mut keys, mut references) = (Vec::new(), HashMap::new(), HashMap::new());
     for row in &rows {
         let line = line(row);
-        let customer = customer(row, columns, convention).with_context(|| format!("line {line}"))?;
+        let customer = customer(row, &columns, convention).with_context(|| format!("line {line}"))?;
         if let Some(first) = keys.insert(customer.public_key, line) {
             bail!("lines {first} and {line} have the same public key");
         }
@@ -117,45 +98,9 @@ fn check_every_key_is_used(text: &str, mut unseen: HashMap<PublicKey, u64>) -> R
     Ok(())
 }
 
-/// Fails if an amount may have slipped out of its column.
-fn check_shape(
-    row: &StringRecord,
-    header: &StringRecord,
-    columns: [Option<usize>; 4],
-    delimiter: u8,
-) -> Result<()> {
-    let deposit = columns[1];
-    for (place, text) in
-        row.iter().enumerate().filter(|&(place, text)| !text.is_empty() && !columns.contains(&Some(place)))
-    {
-        let title =
-            header.get(place).context("it has more cells than the header: is a comma in a number?")?;
-        // One to the left of the deposits may be the rows' numbers, as some programs save them.
-        ensure!(
-            !title.is_empty() || deposit.is_some_and(|deposit| place < deposit),
-            "{text:.80?} is in a column with no title: is it an amount, or is a comma in a number?"
-        );
-        ensure!(
-            deposit.is_none_or(|deposit| deposit < row.len()),
-            "it ends before the column `deposit`, and {text:.80?} would be ignored: is a cell missing?"
-        );
-        if let Some(amount) = cell(row, deposit.filter(|deposit| delimiter == b',' && deposit + 1 == place)) {
-            let joined = format!("{amount},{text}");
-            ensure!(
-                Convention::DecimalPoint.read(&joined).is_err(),
-                "{joined} may be one amount: put it in quotes, or else write the deposit with decimals"
-            );
-        }
-    }
-    Ok(())
-}
-
-fn cell(row: &StringRecord, place: Option<usize>) -> Option<&str> {
-    row.get(place?).filter(|cell| !cell.is_empty())
-}
-
-fn customer(row: &StringRecord, columns: [Option<usize>; 4], convention: Convention) -> Result<Customer> {
-    let [key, deposit, weight, reference] = columns.map(|place| cell(row, place));
+fn customer(row: &StringRecord, columns: &Columns, convention: Convention) -> Result<Customer> {
+    let [key, deposit, weight, reference] =
+        [Some(columns.key), columns.deposit, columns.weight, columns.reference].map(|place| cell(row, place));
     let public_key = public_key(key.unwrap_or_default())?;
     let reference = reference.map_or_else(|| hex::encode(public_key.0), str::to_owned);
     ensure!(
@@ -230,6 +175,20 @@ mod tests {
     }
 
     #[test]
+    fn numbers_that_are_no_part_of_a_deposit_may_stand_beside_it() {
+        for text in [
+            "public_key,deposit,weight\n<a>,500,10\n<b>,,2",
+            "public_key,weight,deposit\n<a>,1,500\n<b>,2,",
+            "public_key,deposit,reference\n<a>,500,20270042\n<b>,,wire 7",
+            "public_key,deposit,reference\n<a>,500.00,250\n<b>,0,251",
+            "public_key;deposit;reference\n<a>;500;250\n<b>;0;25",
+            "No,public_key,deposit,Deposit date\n1,<a>,500,2027-01-07\n2,<b>,,",
+        ] {
+            assert_eq!(deposits(text).unwrap(), ["500", "0"], "{text}");
+        }
+    }
+
+    #[test]
     fn a_doubtful_file_is_refused_with_the_cause() {
         for (text, cause) in [
             ("public_key;deposit\n<a>;1.234", "line 2: \"1.234\" could be 1.234 or 1234"),
@@ -258,6 +217,25 @@ mod tests {
             ("public_key,deposit,,\n<a>,2,500.00,", "\"500.00\" is in a column with no title"),
             ("public_key,deposit,note\n<a>,25,000", "line 2: 25,000 may be one amount"),
             ("public_key,name,deposit\n<a>,500", "line 2: it ends before the column `deposit`"),
+            ("public_key,weight,deposit\n<a>,500", "it ends before the column `deposit`"),
+            ("public_key,reference,deposit\n<a>,500", "it ends before the column `deposit`"),
+            ("public_key,name,deposit,note\n<a>,500,,", "it has no deposit, and \"500\" is under \"name\""),
+            ("public_key,deposit,reference\n<a>,,$500", "it has no deposit"),
+            ("public_key,deposit,reference\n<a>,2,500.50", "2,500.50 may be one amount"),
+            ("public_key,deposit,reference\n<a>,2.500,50", "2.500,50 may be one amount"),
+            ("public_key,deposit,reference,note\n<a>,1,250,000", "1,250 may be one amount"),
+            ("public_key,deposit,weight\n<a>,1,250", "1,250 may be one amount"),
+            ("public_key,deposit,weight\n<a>,2500,05", "2500,05 may be one amount"),
+            ("public_key,deposit,note\n<a>,2500,50", "2500,50 may be one amount"),
+            ("public_key,deposit,note\n<a>,2,500 USD", "2,500 USD may be one amount"),
+            ("public_key,weight,deposit\n<a>,1,000", "1,000 may be one amount"),
+            ("public_key,deposit,weight,note\n<a>,5.00,1,500", "1,500 may be one amount"),
+            ("public_key,deposit,Weight (share)\n<a>,5,7", "\"7\" under \"Weight (share)\" would be ignored"),
+            ("public_key;deposit;Amount USD\n<a>;0;7", "under \"Amount USD\" would be ignored"),
+            ("public_key;deposit;Deposit 2\n<a>;5;7", "under \"Deposit 2\" would be ignored"),
+            ("public_key,deposit,Wire reference\n<a>,5,x", "under \"Wire reference\" would be ignored"),
+            ("public_key,deposit,Second key\n<a>,5,<b>", "under \"Second key\" would be ignored"),
+            ("public_key;deposit;weight\n<a>;25.000;1.0", "could be 25 or 25000"),
         ] {
             let error = deposits(text).unwrap_err();
             assert!(error.contains(cause), "{text}: {error}");
