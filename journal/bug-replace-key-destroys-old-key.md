@@ -11,5 +11,9 @@ a key that was no longer on any disk.
 it.
 A command whose key is refused tries those kept beside it.
 
-**Tests.** The end of `a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venue`, in
-`tests/clients/customers.rs`.
+A second independent test found that only the operator's key was kept. After a restore had undone `replace-key carol`,
+the venue did not know the key in carol's file, and the same command exited 2. Now every old key is kept, and
+`replace-key` finds the sender by them. Commands that move money do not, since the name may have passed to someone else.
+
+**Tests.** The end of `a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venue`, and
+`a_replacement_that_was_undone_can_be_made_again`, in `tests/clients/customers.rs`.

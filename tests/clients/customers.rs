@@ -254,3 +254,29 @@ async fn a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venu
     assert_eq!((held("operator"), file("operator.next").exists()), (next, false));
     assert_eq!(keys::public(&venue.key(&format!("operator.old-{:.16}", hex::encode(old.0)))), old);
 }
+
+/// A restore leaves a key in the file that the venue has never heard of, and the one that it knows beside it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_that_was_undone_can_be_made_again() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let file = |name: &str| venue.path().join(format!("secrets/{name}.key"));
+    let kept = |name: &str| format!("{name}.old-{:.16}", hex::encode(keys::public(&venue.key(name)).0));
+    for name in ["alice", "oracle"] {
+        let old = kept(name);
+        fs::rename(file(name), file(&old)).unwrap();
+        ok(&format!("keygen {name}"));
+        let undone = kept(name);
+        ok(&format!("operator replace-key {name}"));
+        assert!(file(&undone).exists(), "a later backup may have that key");
+        assert!(!ok(&format!("whoami --as {name}")).contains("refuses"));
+    }
+    assert_says(ok("operator sender 2"), &hex::encode(keys::public(&venue.key("alice")).0));
+
+    // With no old key, as after a replacement by a release that kept none.
+    fs::remove_file(file("bob")).unwrap();
+    ok("keygen bob");
+    assert_says(run(venue.path(), "operator replace-key bob", 2), "`replace-key NUMBER bob`");
+    ok("operator replace-key 3 bob");
+    ok("account --as bob --account 1");
+}

@@ -18,6 +18,18 @@ pub fn old(path: &Path, key: &SigningKey) -> PathBuf {
     path.with_extension(format!("old-{:.16}.key", hex::encode(keys::public(key).0)))
 }
 
+/// The keys that have been replaced at `path`, and their files.
+pub fn all_old(path: &Path) -> Vec<(PathBuf, SigningKey)> {
+    let Ok(path) = std::path::absolute(path) else { return Vec::new() };
+    let entries = path.parent().and_then(|folder| fs::read_dir(folder).ok()).into_iter().flatten();
+    entries
+        .filter_map(|entry| Some(entry.ok()?.path()))
+        .filter(|file| file.extension() == path.extension())
+        .filter_map(|file| keys::read(&file).ok().map(|key| (file, key)))
+        .filter(|(file, key)| *file == old(&path, key))
+        .collect()
+}
+
 /// Adds the likely cause to the venue's refusal of the key at `path`.
 pub fn explain(refusal: Error, path: &Path) -> anyhow::Error {
     let (error, next) = (anyhow::Error::from(refusal), next(path));
@@ -37,13 +49,10 @@ pub async fn log_in_with_spare(
     path: &Path,
     may_use_next: bool,
 ) -> Option<(SigningKey, Sender)> {
-    let path = std::path::absolute(path).ok()?;
-    for spare in fs::read_dir(path.parent()?).ok()?.filter_map(|entry| Some(entry.ok()?.path())) {
-        if spare.extension() == path.extension()
-            && let Ok(key) = keys::read(&spare)
-            && (spare == old(&path, &key) || may_use_next && spare == next(&path))
-            && let Ok(sender) = client.login(key.clone()).await
-        {
+    let next =
+        may_use_next.then(|| next(path)).and_then(|next| keys::read(&next).ok().map(|key| (next, key)));
+    for (spare, key) in all_old(path).into_iter().chain(next) {
+        if let Ok(sender) = client.login(key.clone()).await {
             remark(format_args!(
                 "The venue refuses {}, and takes {}. `operator replace-key` puts that right.",
                 path.display(),

@@ -1,11 +1,12 @@
 //! Replaces a key so that a crash at any point leaves a working one on disk.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use tidewater_client::SigningKey;
 use tidewater_config::keys;
 use tidewater_json::{Action, Admin, Hex};
@@ -26,7 +27,7 @@ pub async fn replace(
         "operator" => SenderId::OPERATOR,
         "oracle" => SenderId::ORACLE,
         "reader" => SenderId::READER,
-        _ => SenderId(session.sender_number(who).await?),
+        _ => customer(session, who).await?,
     };
     if let Some(new) = new {
         let secret = (sender == SenderId::OPERATOR).then(|| keys::read(&dir.key_file(&new))).transpose();
@@ -52,9 +53,7 @@ pub async fn replace(
             return Ok(code);
         }
     }
-    if sender == SenderId::OPERATOR {
-        keep_for_restores(&path)?;
-    }
+    keep_for_restores(&path)?;
     fs::rename(&next_path, &path)
         .with_context(|| format!("cannot move the new key to {}", path.display()))?;
     File::open(path.canonicalize()?.parent().context("a file is in a folder")?)?.sync_all()?;
@@ -62,9 +61,33 @@ pub async fn replace(
     Ok(ExitCode::SUCCESS)
 }
 
-/// A restore of an earlier backup brings the operator's old key back, and nobody else could replace it.
+/// After a restore, the venue may know a key file's owner only by a key that the file held earlier.
+async fn customer(session: &Session, who: &str) -> Result<SenderId> {
+    let unknown = match session.sender_number(who).await {
+        Ok(number) => return Ok(SenderId(number)),
+        Err(error) => error,
+    };
+    let path = session.venue.dir.key_file(who);
+    let (Err(_), Ok(key)) = (who.parse::<u32>(), keys::read(&path)) else { return Err(unknown) };
+    if session.key_owner(keys::public(&key)).await?.is_some() {
+        return Err(unknown);
+    }
+    let mut owners = BTreeSet::new();
+    for (_, old) in key_files::all_old(&path) {
+        owners.extend(session.key_owner(keys::public(&old)).await?.map(|owner| owner.identity.sender));
+    }
+    let (Some(sender), None) = (owners.pop_first(), owners.pop_first()) else {
+        bail!(
+            "{unknown:#}. If a restore undid its replacement, run `replace-key NUMBER {who}` with its sender's number"
+        );
+    };
+    remark(format_args!("The venue knows only an earlier key of {}, as sender {sender}.", path.display()));
+    Ok(sender)
+}
+
+/// A restore of an earlier backup brings the old key back.
 fn keep_for_restores(path: &Path) -> Result<()> {
-    let old = keys::read(path)?;
+    let Ok(old) = keys::read(path) else { return Ok(()) };
     let kept = key_files::old(path, &old);
     if !kept.exists() {
         keys::write(&kept, &old)?;
