@@ -9,6 +9,7 @@ mod log;
 mod order_trail;
 pub mod past;
 mod sheet;
+mod signers;
 mod trace;
 
 use std::process::ExitCode;

@@ -164,6 +164,7 @@ impl Engine {
             AdminQuery::Payment { ref reference } => {
                 AdminAnswer::Payment(self.registry.payment(hash_of(reference))?)
             }
+            AdminQuery::OldKeysUntil => AdminAnswer::OldKeysUntil(self.old_keys_until()?),
             AdminQuery::Activity { since } => {
                 // A page ends between two milliseconds, so that the next can start from a time.
                 let until = self.registry.activity(since).nth(PAGE).map_or(u64::MAX, |it| it.time);

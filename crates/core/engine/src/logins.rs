@@ -9,12 +9,12 @@ use tidewater_types::block::Removal;
 use tidewater_types::login::{Generation, Login, Signatory};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Effect, HolderId, Key, PublicKey, Rejection, SenderId};
+use tidewater_types::{Effect, Height, HolderId, Key, PublicKey, Rejection, SenderId};
 
 use crate::Engine;
 use crate::fences::Scope;
 use crate::limits::OPERATOR_HANDOVER_MS;
-use crate::registry::{Credential, Fact};
+use crate::registry::{Credential, Fact, Subject};
 
 impl Engine {
     /// `None` also for a key that was replaced or retired.
@@ -64,6 +64,18 @@ impl Engine {
             return Err(Rejection::NotAuthorised);
         }
         if link.expires.is_some_and(|expires| expires < self.now) { Err(Rejection::Late) } else { Ok(()) }
+    }
+
+    /// The last block in which a replaced key of the operator's may still have acted. Rules 2 could not tell its
+    /// messages from the new key's.
+    pub(crate) fn old_keys_until(&self) -> Option<Height> {
+        if self.rules() < Rules::V3 {
+            return self.registry.is_rekeyed(SenderId::OPERATOR).then_some(self.header.height);
+        }
+        match self.registry.table.by_id(Subject::OldKeysUntil) {
+            Some(&Fact::OldKeysUntil(height)) => Some(height),
+            _ => None,
+        }
     }
 
     pub(crate) fn disconnect(&mut self, holder: HolderId) {

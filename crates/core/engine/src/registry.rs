@@ -36,6 +36,8 @@ pub enum Fact {
     Activity(Activity),
     /// How often the operator has disconnected a holder. From rules 3.
     Disconnects(HolderId, u32),
+    /// The last block of rules 2, if the operator's key had been replaced by then. From rules 3.
+    OldKeysUntil(Height),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -55,6 +57,7 @@ pub enum Subject {
     Payment(Digest),
     Activity(Height),
     Disconnects(HolderId),
+    OldKeysUntil,
 }
 
 impl Keyed for Fact {
@@ -69,6 +72,7 @@ impl Keyed for Fact {
             Self::Payment(reference, _) => Subject::Payment(reference),
             Self::Activity(activity) => Subject::Activity(activity.height),
             Self::Disconnects(holder, _) => Subject::Disconnects(holder),
+            Self::OldKeysUntil(_) => Subject::OldKeysUntil,
         }
     }
 }
@@ -131,7 +135,7 @@ impl Registry {
             Fact::Restriction { holder, .. } => _ = self.restrictions.remove(&holder),
             Fact::Credential(sender, Credential { retired: true, .. }) => _ = self.retired.insert(sender),
             Fact::Activity(it) => _ = self.activity.insert((it.time, it.height), it.public_key),
-            Fact::Credential(..) | Fact::Payment(..) | Fact::Disconnects(..) => {}
+            Fact::Credential(..) | Fact::Payment(..) | Fact::Disconnects(..) | Fact::OldKeysUntil(_) => {}
         }
         self.table.take(fact.id());
         self.table.insert(fact);

@@ -12,6 +12,7 @@
 use tidewater_types::seal::Rules;
 
 use crate::Engine;
+use crate::registry::Fact;
 
 impl Engine {
     pub fn rules(&self) -> Rules {
@@ -25,6 +26,9 @@ impl Engine {
     /// different snapshots.
     pub fn adopt(&mut self, rules: Rules) {
         if self.rules < rules && rules <= Rules::CURRENT {
+            if let Some(height) = self.old_keys_until() {
+                self.registry.put(Fact::OldKeysUntil(height));
+            }
             self.rules = rules;
             self.leave_recent_marks();
         }

@@ -56,6 +56,8 @@ pub enum AdminQuery {
     Activity {
         since_ms: u64,
     },
+    /// The last block in which a replaced key of the operator's may still have acted, under an earlier release.
+    OldKeysUntil,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -85,6 +87,9 @@ pub enum AdminAnswer {
     /// The oldest first. To go on, ask from just after the last one's time.
     Activity {
         blocks: Vec<Activity>,
+    },
+    OldKeysUntil {
+        height: u64,
     },
 }
 
@@ -170,6 +175,7 @@ impl From<AdminQuery> for admin::AdminQuery {
             AdminQuery::Fate { sender, key } => Self::Fate { sender: SenderId(sender), key: key.0 },
             AdminQuery::Payment { reference } => Self::Payment { reference },
             AdminQuery::Activity { since_ms } => Self::Activity { since: since_ms },
+            AdminQuery::OldKeysUntil => Self::OldKeysUntil,
         }
     }
 }
@@ -183,6 +189,7 @@ impl From<admin::AdminQuery> for AdminQuery {
             Q::Fate { sender, key } => Self::Fate { sender: sender.0, key: Key(key) },
             Q::Payment { reference } => Self::Payment { reference },
             Q::Activity { since } => Self::Activity { since_ms: since },
+            Q::OldKeysUntil => Self::OldKeysUntil,
         }
     }
 }
@@ -208,6 +215,7 @@ impl AdminAnswer {
                 height: payment.height.0,
                 reversed: payment.reversed.map(|height| height.0),
             },
+            A::OldKeysUntil(height) => Self::OldKeysUntil { height: height.0 },
             A::Activity(blocks) => {
                 let describe = |it: &admin::Activity| Activity {
                     height: it.height.0,

@@ -54,6 +54,9 @@ pub enum AdminQuery {
     Activity {
         since: UnixMillis,
     },
+    /// The last block in which a replaced key of the operator's may still have acted, as rules 2 allowed. Not found if
+    /// there is none.
+    OldKeysUntil,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,6 +66,7 @@ pub enum AdminAnswer {
     Payment(Payment),
     /// The oldest first. To go on, ask from just after the last one's time.
     Activity(Vec<Activity>),
+    OldKeysUntil(Height),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -78,7 +78,7 @@ pub enum Command {
         /// A holder's number, a public key, or the name of a key file
         holder: String,
     },
-    /// List the operator's actions, each with its time and the key that made it
+    /// List the operator's actions, each with its time and, where that is certain, the key that made it
     Log {
         /// Such as 2027-01-06T09:00:00Z [default: the venue's birth]
         #[arg(long)]

@@ -11,20 +11,21 @@ use tidewater_types::action::Operation;
 use tidewater_types::admin::{Activity, Admin, AdminAnswer, AdminQuery};
 use tidewater_types::block::Record;
 use tidewater_types::query::past::{Cursor, MOST_ROWS, PastQuery, Span};
-use tidewater_types::{Action, Effect, Entry, Outcome, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::{Action, Effect, Entry, Outcome, SenderId, UnixMillis};
 
 use super::past;
+use super::signers::Signers;
 use crate::commands::table::{print_while_read, remark};
 use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
 
-/// The blocks in which the operator acted within these times, in the order that they ran, and whether some may be
-/// missing. The engine lists them, but for those of the first rules.
+/// The blocks in which the operator acted within these times, in the order that they ran, whether some may be missing,
+/// and its keys. The engine lists them, but for those of the first rules.
 async fn activities(
     session: &Session,
     since: UnixMillis,
     until: UnixMillis,
-) -> Result<(Vec<Activity>, bool)> {
+) -> Result<(Vec<Activity>, bool, Signers)> {
     // Read first, so that a later replacement of it is among the activities.
     let Some(AdminAnswer::Sender(operator)) =
         session.admin(AdminQuery::Sender { sender: SenderId::OPERATOR }).await?
@@ -56,17 +57,20 @@ async fn activities(
         let Some(last) = page.rows.last().filter(|_| page.more) else { break };
         span.after = Some(last.cursor);
     }
+    let old_keys_until = match session.admin(AdminQuery::OldKeysUntil).await? {
+        Some(AdminAnswer::OldKeysUntil(height)) => Some(height),
+        _ => None,
+    };
+    let signers = Signers::new(all.values().map(|it| it.public_key), old_keys_until);
     let wanted = all.into_values().filter(|it| (since..until).contains(&it.time) && it.height <= newest);
-    Ok((wanted.collect(), incomplete))
+    Ok((wanted.collect(), incomplete, signers))
 }
 
 pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Timestamp>) -> Result<()> {
     let millis = |time: Timestamp| time.as_millisecond().max(0) as UnixMillis;
     let (since, until) = (since.map_or(0, millis), until.map_or(UnixMillis::MAX, millis));
-    let (activities, mut incomplete) = activities(session, since, until).await?;
+    let (activities, mut incomplete, signers) = activities(session, since, until).await?;
     let catalog = session.catalog().await?;
-    // The key that was replaced last, unless that was before `since`.
-    let mut replaced = None;
     let blocks = past::blocks(session, activities.iter().map(|it| it.height));
     let mut blocks = Box::pin(blocks.zip(stream::iter(&activities)));
     while let Some((block, activity)) = blocks.next().await {
@@ -74,28 +78,29 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
             incomplete = true;
             continue;
         };
-        let mut signer = activity.public_key;
+        let mut in_force = activity.public_key;
         for record in block.records() {
             let Record::Ran { entry: Entry { sender: SenderId::OPERATOR, key, action }, effect, .. } =
                 record?
             else {
                 continue;
             };
-            // The key in force may do any operation.
-            let is_by_ended_key =
-                matches!((&action, effect), (Action::Operate(_), Effect::Rejected(Rejection::NotAuthorised)));
-            let by = if is_by_ended_key { replaced } else { Some(signer) };
-            let (time, by) = (utc(activity.time), by.map(|key: PublicKey| hex::encode(key.0)));
+            let by = signers.of(activity.height, in_force, &action, effect).map(|key| hex::encode(key.0));
+            let (time, newest) = (utc(activity.time), hex::encode(in_force.0));
             let what = json!(json::Action::describe(&action, &catalog).ok());
             let outcome = json::Outcome::describe(Outcome { height: activity.height, effect }, &catalog)?;
             let line = if session.venue.json {
-                json!({ "time": time, "by": by, "key": json::Key(key), "action": what, "outcome": outcome })
+                let key = json::Key(key);
+                json!({ "time": time, "by": by, "in_force": newest, "key": key, "action": what, "outcome": outcome })
                     .to_string()
             } else {
                 format!(
-                    "{time}  block {}  by {:.16}  {what}  {}",
+                    "{time}  block {}  by {}  {what}  {}",
                     outcome.height,
-                    by.as_deref().unwrap_or("a replaced key"),
+                    by.map_or_else(
+                        || format!("an unknown key, with {newest:.16} in force"),
+                        |by| format!("{by:.16}")
+                    ),
                     explain(&outcome.effect)
                 )
             };
@@ -106,7 +111,7 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
                 && let Operation::Admin(Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key }) =
                     *operation
             {
-                replaced = Some(std::mem::replace(&mut signer, public_key));
+                in_force = public_key;
             }
         }
     }
