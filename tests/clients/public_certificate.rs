@@ -1,7 +1,7 @@
 //! A gateway behind a public name.
 
 use std::fs;
-use std::time::Duration;
+use std::time::{Duration, UNIX_EPOCH};
 
 use ed25519_dalek::Signer;
 use serde_json::json;
@@ -13,6 +13,7 @@ use tidewater_types::{GatewayId, NodeId};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 
+use crate::eventually;
 use crate::support::{Http, Venue};
 
 const NAME: &str = "trade.example.com";
@@ -71,4 +72,36 @@ async fn a_public_certificate_is_shown_and_renewed_while_the_gateway_runs() {
         client.login(venue.key("bob")).await.unwrap();
     }
     venue.login("alice", 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_public_certificate_follows_its_files_whatever_their_dates() {
+    let venue = Venue::start().await;
+    let cluster = venue.cluster.file();
+    let (dir, mut named) = (tempfile::tempdir().unwrap(), cluster.clone());
+    let authority = Folder::new(dir.path());
+    named.gateways[0].names = vec![NAME.to_owned()];
+    Authority::open(&authority).unwrap().issue(&named, GATEWAY, &authority).unwrap();
+    let connector = TlsConnector::from(tls::client_config(&authority.ca_certificate()).unwrap());
+    let is_shown = async || {
+        let socket = TcpStream::connect(cluster.gateways[0].http.to_string()).await.unwrap();
+        connector.connect(NAME.try_into().unwrap(), socket).await.is_ok()
+    };
+    let [chain, key] =
+        ["public.pem", "public.key"].map(|it| cluster.folder.certificate(GATEWAY).with_extension(it));
+    let install_key = |bytes: &[u8]| {
+        fs::write(&key, bytes).unwrap();
+        fs::File::open(&key).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    };
+
+    // The key becomes readable with no change of its date, as by `chown`.
+    install_key(b"");
+    fs::copy(authority.certificate(GATEWAY), &chain).unwrap();
+    tokio::time::sleep(Duration::from_millis(1_100)).await;
+    assert!(!is_shown().await);
+    install_key(&fs::read(authority.certificate_key(GATEWAY)).unwrap());
+    eventually("the certificate is shown", async || is_shown().await).await;
+
+    [chain, key].iter().for_each(|file| fs::remove_file(file).unwrap());
+    eventually("it is no longer shown", async || !is_shown().await).await;
 }

@@ -2,10 +2,12 @@
 //! All others get the venue's own. The files are read again when they change, so a renewal needs no restart.
 
 use std::fs;
+use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustls::ServerConfig;
@@ -19,6 +21,9 @@ use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+/// When a file's content, owner or mode last changed.
+type Changed = Result<(i64, i64), ErrorKind>;
 
 #[derive(Debug)]
 pub(super) struct PublicCertificate {
@@ -36,7 +41,7 @@ pub(super) struct PublicCertificate {
 #[derive(Debug, Default)]
 struct State {
     looked: Option<Instant>,
-    modified: [Option<SystemTime>; 2],
+    changed: Option<[Changed; 2]>,
     current: Option<Arc<CertifiedKey>>,
     /// A client may log in on a connection that it opened before the renewal.
     previous: Option<Arc<CertifiedKey>>,
@@ -87,11 +92,15 @@ impl PublicCertificate {
             return state;
         }
         state.looked = Some(Instant::now());
-        let modified = self.paths.each_ref().map(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
-        if std::mem::replace(&mut state.modified, modified) != modified {
-            match self.load() {
+        let changed = self.paths.each_ref().map(|path| {
+            fs::metadata(path).map(|it| (it.ctime(), it.ctime_nsec())).map_err(|error| error.kind())
+        });
+        if state.changed.replace(changed) != Some(changed) {
+            let is_removed = changed == [Err(ErrorKind::NotFound); 2];
+            match (!is_removed).then(|| self.load()).transpose() {
                 Ok(loaded) => {
-                    state.previous = state.current.replace(Arc::new(loaded));
+                    state.previous = state.current.take().or(state.previous.take());
+                    state.current = loaded.map(Arc::new);
                     self.is_renewed.store(true, Ordering::Release);
                 }
                 Err(error) => tracing::warn!("keeping the certificates that were read before: {error:#}"),
