@@ -246,14 +246,11 @@ impl HostList {
         let (mut gateways, mut followers, mut unused) = (Vec::new(), Vec::new(), (0, 0));
         if let Some(file) = before {
             for (id, it) in file.gateway_ids().zip(&file.gateways) {
-                gateways.push((
-                    id.0,
-                    Likeness { private: it.is_private(), host: it.clients.host(), place: it.home.0 },
-                ));
+                gateways
+                    .push((id.0, Likeness::gateway(it.clients.host(), it.home, it.is_private(), &it.names)));
             }
             for (id, it) in file.follower_ids().zip(&file.followers) {
-                followers
-                    .push((id.0, Likeness { private: false, host: it.address.host(), place: it.region }));
+                followers.push((id.0, Likeness::follower(it.address.host(), it.region, it.archive)));
             }
             for node in file.nodes().chain(file.generations.keys().map(|name| name.0)) {
                 match node {
@@ -263,14 +260,10 @@ impl HostList {
                 }
             }
         }
-        let listed = self.gateways.iter().map(|it| Likeness {
-            private: it.is_private(),
-            host: &it.host,
-            place: it.home.0,
-        });
-        let gateways = revise::numbers(&gateways, &listed.collect::<Vec<_>>(), unused.0);
         let listed =
-            self.followers.iter().map(|it| Likeness { private: false, host: &it.host, place: it.region });
+            self.gateways.iter().map(|it| Likeness::gateway(&it.host, it.home, it.is_private(), &it.names));
+        let gateways = revise::numbers(&gateways, &listed.collect::<Vec<_>>(), unused.0);
+        let listed = self.followers.iter().map(|it| Likeness::follower(&it.host, it.region, it.archive));
         (gateways, revise::numbers(&followers, &listed.collect::<Vec<_>>(), unused.1))
     }
 

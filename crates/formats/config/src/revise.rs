@@ -1,7 +1,7 @@
 //! What stays fixed when a host list is edited: the numbers and ports of the nodes that did not move.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::fmt;
 
 use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
@@ -12,18 +12,34 @@ use crate::{Address, ClusterFile, Follower, NodeName, Replica, ReplicaHosts};
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Likeness<'a> {
     /// Replicas trust a private gateway's number, so it never passes to a public one, or back.
-    pub private: bool,
-    pub host: &'a str,
+    private: bool,
+    host: &'a str,
     /// A gateway's home, or a follower's region.
-    pub place: u8,
+    place: u8,
+    names: &'a [String],
+    is_archive: bool,
+}
+
+impl<'a> Likeness<'a> {
+    pub(crate) fn gateway(host: &'a str, home: ReplicaId, private: bool, names: &'a [String]) -> Self {
+        Self { private, host, place: home.0, names, is_archive: false }
+    }
+
+    pub(crate) fn follower(host: &'a str, region: u8, is_archive: bool) -> Self {
+        Self { private: false, host, place: region, names: &[], is_archive }
+    }
 }
 
 /// The number of each entry of `now`. It is that of the most alike in `before` that is left, so a node
 /// keeps its own and a new machine inherits that of the one it replaces. Others count up from `unused`.
 pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: u16) -> Vec<u16> {
     let (mut left, mut numbers) = (before.to_vec(), vec![None; now.len()]);
-    let tests: [fn(&Likeness, &Likeness) -> bool; 3] =
-        [|a, b| a == b, |a, b| a.host == b.host, |a, b| a.place == b.place];
+    let tests: [fn(&Likeness, &Likeness) -> bool; 4] = [
+        |a, b| a == b,
+        |a, b| (a.host, a.place) == (b.host, b.place),
+        |a, b| a.host == b.host,
+        |a, b| a.place == b.place,
+    ];
     for is_alike in tests {
         for (number, new) in numbers.iter_mut().zip(now).filter(|(number, _)| number.is_none()) {
             let found = left.iter().position(|(_, old)| old.private == new.private && is_alike(old, new));
@@ -113,7 +129,14 @@ pub(crate) fn check_quorum_stays(before: &ClusterFile, now: &ClusterFile) -> Res
 /// Gives each node that stayed on its host the ports that it had, and the others the lowest that are free.
 pub(crate) fn keep_ports(before: &ClusterFile, now: &mut ClusterFile, first_port: u16) -> Result<(), String> {
     let listeners = |node| before.listeners(node).into_iter().map(Address::port);
-    if before.processes().flat_map(listeners).min() != Some(first_port) {
+    // Unless `first_port` is new. A port that was edited by hand may lie below it.
+    let mut lowest = BTreeMap::new();
+    for node in before.processes() {
+        let port = lowest.entry(before.host(node)).or_insert(u16::MAX);
+        *port = listeners(node).fold(*port, u16::min);
+    }
+    let hosts_from_there = lowest.values().filter(|&&port| port == first_port).count();
+    if lowest.values().min() != Some(&first_port) && 2 * hosts_from_there <= lowest.len() {
         return Ok(());
     }
     let (stayed, others): (Vec<_>, Vec<_>) =

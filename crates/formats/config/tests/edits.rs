@@ -80,6 +80,32 @@ fn a_replaced_host_gets_new_keys_at_the_same_address() {
 }
 
 #[test]
+fn of_two_nodes_on_one_host_the_one_that_was_deleted_is_removed() {
+    let archive = r#"{ region = 0, host = "10.0.0.40", archive = true },"#;
+    let named = SECOND_GATEWAY.replace(" }", r#", names = ["a.example.com"] }"#);
+    let plain = archive.replace(", archive = true", "");
+    let list = EXAMPLE.replace(", follower = 0", "");
+    for (kept, deleted, name) in [(SECOND_GATEWAY, named, "gateway-1"), (archive, plain, "follower-0")] {
+        let (dir, before) = venue(&list.replace(kept, &[&deleted, kept].concat()));
+        let (after, changes) = init(&dir, &list, &[]).unwrap();
+        assert!(!after.contains(node(name)), "{changes:?}");
+        assert_the_rest_stay(&before, &after);
+    }
+}
+
+#[test]
+fn a_low_port_that_was_set_by_hand_moves_no_other() {
+    let list = EXAMPLE.replace("10.0.1.30", "10.0.2.30");
+    let (dir, before) = venue(&list);
+    let (path, address) = (before.folder.cluster_file(), &before.gateways[0].http);
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace(&address.to_string(), "10.0.0.30:443"))
+        .unwrap();
+    let first_on_its_host = SECOND_GATEWAY.replace("10.0.1.30", "10.0.2.30");
+    let (after, _) = init(&dir, &list.replace(&first_on_its_host, ""), &[]).unwrap();
+    assert_the_rest_stay(&before, &after);
+}
+
+#[test]
 fn a_number_never_passes_between_a_public_and_a_private_gateway() {
     let (dir, _) = venue(EXAMPLE);
     let private = SECOND_GATEWAY.replace(" }", ", private = true }");
