@@ -60,12 +60,6 @@ impl<'a> Faults<'a> {
         !self.during(span).any(|fault| fault.gateways.contains(&gateway))
     }
 
-    pub fn restarts_a_primary(&self, at_us: Micros) -> bool {
-        self.faults
-            .iter()
-            .any(|fault| fault.killed && !fault.primaries.is_empty() && fault.end_us == Some(at_us))
-    }
-
     /// The parts of `span` in which the venue had a quorum.
     pub fn with_quorum(&self, span: Range<Micros>) -> Vec<Range<Micros>> {
         let mut parts = Vec::new();

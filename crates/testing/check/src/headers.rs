@@ -11,9 +11,6 @@ use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::run::{LONGEST_GAP_US, Run};
 
-/// A quorum is four replicas that are caught up, which a primary that has just been started is not.
-const CATCHING_UP_US: Micros = 750_000;
-
 #[derive(Default)]
 pub(crate) struct Headers {
     by_height: BTreeMap<Height, Sighting>,
@@ -77,10 +74,8 @@ impl Headers {
         let times: Vec<Micros> =
             [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
         for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > LONGEST_GAP_US) {
-            let usual_us = run.longest_gap_us(&(gap[0]..gap[1]));
+            let allowed_us = run.longest_gap_us(&(gap[0]..gap[1]));
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
-                let has_restarted = start > gap[0] && run.faults.restarts_a_primary(start);
-                let allowed_us = usual_us + if has_restarted { CATCHING_UP_US } else { 0 };
                 if end - start > allowed_us {
                     findings.add(Promise::Stalled, || {
                         let (gap_ms, allowed_ms) = ((end - start) / 1000, allowed_us / 1000);

@@ -218,9 +218,9 @@ fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
         script.facts.longest_round_trip_us = 25 * MS;
         script.facts.faults.push(slow(&[0, 1, 2, 3, 4, 5, 6]));
     });
-    // Of those that restore a quorum, only primaries that were started afresh have to catch up.
+    // The gap counts from the return of a quorum, even by primaries that were started afresh.
     allows(4250, &|script| script.facts.faults.push(fault(&[0, 1, 2, 3])));
-    allows(5000, &|script| script.facts.faults.push(Fault { killed: true, ..fault(&[0, 1, 2, 3]) }));
+    allows(4250, &|script| script.facts.faults.push(Fault { killed: true, ..fault(&[0, 1, 2, 3]) }));
     allows(4250, &|script| {
         let workers = (0..4).map(|replica| (ReplicaId(replica), Shard(0))).collect();
         script.facts.faults.push(Fault { workers, killed: true, ..fault(&[]) })

@@ -6,7 +6,7 @@ use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 use super::storm::replicas;
 use super::{Disk, Nemesis, Target};
 use crate::scenario::pick;
-use crate::world::World;
+use crate::world::{Failure, World};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Blow {
@@ -19,11 +19,21 @@ pub enum Blow {
     CutOffThree,
     /// Up to three workers of a shard are severed or frozen at once. Mostly they are the leader's and its neighbours'.
     FailWorkers,
+    /// So many replicas are killed. When the blow ends, all but those that stay `away` are being started again.
+    Restart {
+        killed: usize,
+        away: usize,
+    },
 }
 
 impl Nemesis {
-    /// Returns the replicas whose gateways it takes down as well.
-    pub fn deal(&mut self, world: &mut World, blow: Blow, span_us: Micros) -> Vec<ReplicaId> {
+    /// Returns the replicas whose gateways it takes down as well, or leaves with no quorum.
+    pub fn deal(
+        &mut self,
+        world: &mut World,
+        blow: Blow,
+        span_us: Micros,
+    ) -> Result<Vec<ReplicaId>, Failure> {
         let leader = Target::replicas(world, &[world.witness.leader()]);
         match blow {
             Blow::KillTheLeader => self.kill(world, &leader, Disk::Kept, false, span_us),
@@ -49,12 +59,21 @@ impl Nemesis {
                     self.pause(world, &workers, span_us);
                 }
             }
+            Blow::Restart { killed, away } => {
+                let (killed, down_us) = (replicas(world, killed), world.random.random_range(0..span_us));
+                for (place, &replica) in killed.iter().enumerate() {
+                    let span_us = down_us + if place < away { span_us } else { 0 };
+                    self.kill(world, &Target::replicas(world, &[replica]), Disk::Kept, false, span_us);
+                }
+                world.run_for(down_us)?;
+                return Ok(ReplicaId::all().collect());
+            }
             Blow::FreezeTheLargestRegion => {
                 let region = Vec::from_iter(ReplicaId::all().take(3));
                 self.pause(world, &Target::sites(world, &region), span_us);
-                return region;
+                return Ok(region);
             }
         }
-        Vec::new()
+        Ok(Vec::new())
     }
 }

@@ -29,6 +29,8 @@ pub struct Timings {
     pub waits_us: BTreeMap<(Kind, GatewayId), Vec<Micros>>,
     /// The longest time with no outcome at any gateway, which is as long as commits stood still.
     pub longest_pause_us: Micros,
+    /// The longest time with no new block, from when the blow has been dealt.
+    pub longest_gap_us: Micros,
 }
 
 impl Timings {
@@ -67,11 +69,12 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     let lead_us = WARM_UP_US + story.world.random.random_range(0..100 * MS);
     story.send_steadily(&mut traders, lead_us)?;
     let struck_us = story.world.now_us();
-    let down = blow.map_or(Vec::new(), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US));
-    let sent = story.send_steadily(&mut traders, MEASURED_US)?;
+    let down =
+        blow.map_or(Ok(Vec::new()), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US))?;
+    let (sent, longest_gap_us) = story.send_steadily(&mut traders, MEASURED_US)?;
     story.send_steadily(&mut traders, 300 * MS)?;
 
-    let mut timings = Timings::default();
+    let mut timings = Timings { longest_gap_us, ..Timings::default() };
     for (kind, gateway, ticket, sent_us) in sent {
         if !down.contains(&scenario.homes[usize::from(gateway.0)]) {
             let answered_us = story.world.clients.intents[ticket].answered_us;
@@ -88,14 +91,20 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     Ok(timings)
 }
 
+/// A message's kind, gateway, ticket and time.
+type Sent = (Kind, GatewayId, usize, Micros);
+
 impl Story<'_> {
+    /// Also returns the longest gap between blocks meanwhile.
     fn send_steadily(
         &mut self,
         traders: &mut Traders,
         span_us: Micros,
-    ) -> Result<Vec<(Kind, GatewayId, usize, Micros)>, Failure> {
+    ) -> Result<(Vec<Sent>, Micros), Failure> {
         let (world, mut sent) = (&mut self.world, Vec::new());
         let (end_us, gateways) = (world.now_us() + span_us, Vec::from_iter(world.clients.gateways()));
+        let (mut newest, mut newest_us, mut longest_gap_us) =
+            (world.witness.newest.height, world.now_us(), 0);
         while world.now_us() < end_us {
             let kind = pick(&mut world.random, &[Kind::Cancel, Kind::Cancel, Kind::Quote, Kind::Take]);
             let (now_us, gateway) = (world.now_us(), pick(&mut world.random, &gateways));
@@ -104,7 +113,11 @@ impl Story<'_> {
             let ticket = world.clients.submit(now_us, Entry { sender, key, action }, Some(gateway), 0);
             sent.push((kind, gateway, ticket, now_us));
             world.run_for(EVERY_US / gateways.len() as u64)?;
+            longest_gap_us = longest_gap_us.max(world.now_us() - newest_us);
+            if world.witness.newest.height != newest {
+                (newest, newest_us) = (world.witness.newest.height, world.now_us());
+            }
         }
-        Ok(sent)
+        Ok((sent, longest_gap_us))
     }
 }
