@@ -236,6 +236,7 @@ impl Holdings {
                 lane,
                 floor: floor.and_then(|anchor| anchor.cut.tip(lane)).unwrap_or_default(),
                 committed: committed.then_some(tip.seq),
+                has_ended: committed && chain.committed().cut.tip(lane).is_none(),
                 proposed: 0,
                 held: std::array::from_fn(|replica| {
                     let vertex = peers.newest(ReplicaId(replica as u8));

@@ -75,6 +75,14 @@ impl DuplicateFilter {
         }
     }
 
+    pub fn remove(&mut self, key: Key, print: u64) {
+        let Some(bucket) = self.bucket(key) else { return };
+        bucket.index();
+        if let Ok(entry) = bucket.indexed.find_entry(print, |&held| held == print) {
+            entry.remove();
+        }
+    }
+
     #[inline]
     fn bucket(&mut self, key: Key) -> Option<&mut Bucket> {
         self.buckets.get_mut((key.created() / BUCKET_MS).wrapping_sub(self.first) as usize)

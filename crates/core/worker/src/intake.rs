@@ -6,7 +6,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard};
+use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, Shard};
 
 use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
@@ -51,7 +51,7 @@ impl Intake {
     ) -> Result<(), Decline> {
         let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
-        let stamp = Stamp::at(self.arrivals.time(now_us.saturating_sub(copy.age_us.into())));
+        let stamp = self.arrivals.stamp(now_us.saturating_sub(copy.age_us.into()));
         Routed::write((gateway, stamp), entry, copy.signatory.as_deref(), &mut self.scratch)
             .expect("writing to memory cannot fail");
         let print = self.filter.print(&self.scratch[ARRIVAL_BYTES..]);
@@ -79,12 +79,22 @@ impl Intake {
 
     /// Learns the entries of another replica's batch.
     pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
-        let mut rest = &batch.body[..];
-        while !rest.is_empty() {
-            let Some((key, routed)) = Routed::split_off(&mut rest) else { return };
-            let print = self.filter.print(&routed[ARRIVAL_BYTES..]);
+        for (key, entry) in entries(batch) {
+            let print = self.filter.print(entry);
             self.filter.insert(key, print);
             self.delayed_retries.observe(now_us, print);
         }
     }
+
+    /// The batch will never be committed, so a retry of one of its entries is no duplicate.
+    pub fn forget(&mut self, batch: &Batch) {
+        entries(batch).for_each(|(key, entry)| self.filter.remove(key, self.filter.print(entry)));
+    }
+}
+
+#[inline]
+fn entries(batch: &Batch) -> impl Iterator<Item = (Key, &[u8])> {
+    let mut rest = &batch.body[..];
+    std::iter::from_fn(move || Routed::split_off(&mut rest))
+        .map(|(key, routed)| (key, &routed[ARRIVAL_BYTES..]))
 }

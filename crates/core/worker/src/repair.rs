@@ -153,6 +153,7 @@ mod tests {
             lane,
             floor: Default::default(),
             committed: Some(0),
+            has_ended: false,
             proposed: 1,
             held: [0; REPLICAS],
         };

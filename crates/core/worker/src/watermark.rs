@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Watermark;
 use tidewater_types::watermarks::WatermarkTracker;
@@ -21,6 +22,8 @@ pub struct Arrivals {
     heard_us: BTreeMap<GatewayId, Micros>,
     /// The height of the last watermark, and when it was reached.
     stamp: (Option<Height>, UnixMillis),
+    /// The latest stamp that has been given since. The clock goes back in steps while the venue's is steered.
+    latest_stamp: UnixMillis,
     /// The newest watermark that speaks of no batch which is still being filled.
     closed: Watermark,
 }
@@ -28,8 +31,16 @@ pub struct Arrivals {
 impl Arrivals {
     /// What the venue's clock read at `at_us`.
     #[inline]
-    pub fn time(&self, at_us: Micros) -> UnixMillis {
+    fn time(&self, at_us: Micros) -> UnixMillis {
         self.clock.read(at_us).time_us / 1_000
+    }
+
+    /// For a copy that reached its gateway at `at_us`.
+    #[inline]
+    pub fn stamp(&mut self, at_us: Micros) -> Stamp {
+        let time = self.time(at_us);
+        self.latest_stamp = self.latest_stamp.max(time);
+        Stamp::at(time)
     }
 
     /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
@@ -78,7 +89,7 @@ impl Arrivals {
         timers: &Timers,
     ) {
         if height != self.stamp.0 {
-            self.stamp = (height, self.time(now_us));
+            self.stamp = (height, self.time(now_us).max(std::mem::take(&mut self.latest_stamp)));
         }
         let Some(seqs) = seqs else { return };
         let heard_us = self.heard_us.iter().filter(|(gateway, _)| self.tracker.waits_for(gateway));
@@ -119,6 +130,16 @@ mod tests {
         let mut expected = Outbox::default();
         expected.multicast([NodeId::Gateway(GatewayId(0))], ToGateway::Clock(reached));
         assert_eq!(format!("{:?}", out.0), format!("{:?}", expected.0));
+    }
+
+    #[test]
+    fn a_watermark_waits_for_every_stamp_before_it_though_the_clock_has_gone_back() {
+        let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
+        arrivals.clock.set(0, Reading { time_us: 60_012_000, ..Reading::default() });
+        let stamp = arrivals.stamp(0).time(60_000);
+        arrivals.clock.set(0, Reading { time_us: 60_000_000, ..Reading::default() });
+        arrivals.advance(2_000, Some(Height(4)), Some([0, 1, 0]), &timers);
+        assert_eq!([stamp, arrivals.watermark().stamp], [60_012; 2]);
     }
 
     #[test]

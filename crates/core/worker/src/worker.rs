@@ -253,8 +253,30 @@ impl Worker {
         if batch.lane.shard != self.shard {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
         } else if self.batch_store.store(&batch)? && current {
-            self.intake.observe(now_us, &batch);
+            if !self.has_ended(batch.lane) {
+                self.intake.observe(now_us, &batch);
+            }
             self.pass_on(batch);
+        }
+        Ok(())
+    }
+
+    fn has_ended(&self, lane: LaneId) -> bool {
+        self.lanes.iter().any(|listed| listed.has_ended && listed.lane == lane)
+    }
+
+    /// A lane may end before its last batches are certified. Their retries must not wait for them.
+    fn forget_stranded(&mut self, lanes: &[LaneProgress]) -> io::Result<()> {
+        for listed in lanes.iter().filter(|listed| listed.has_ended) {
+            let stranded = listed.proposed + 1..=self.batch_store.tip(listed.lane);
+            if !stranded.is_empty() && !self.has_ended(listed.lane) {
+                for seq in stranded {
+                    self.batch_store
+                        .read(listed.lane, seq, seq)?
+                        .iter()
+                        .for_each(|it| self.intake.forget(it));
+                }
+            }
         }
         Ok(())
     }
@@ -277,6 +299,7 @@ impl Worker {
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.filter.advance(progress.time);
+        self.forget_stranded(&progress.lanes)?;
         self.batch_store.prune(&progress)?;
         // Lanes never open twice.
         let is_listed = |own| progress.lanes.iter().any(|listed| listed.lane == own);

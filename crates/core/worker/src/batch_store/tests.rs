@@ -15,7 +15,14 @@ fn progress(base: u64) -> Progress {
         incarnation: Incarnation(1),
     };
     let floor = Tip { seq: base, digest: 0 };
-    let lanes = vec![LaneProgress { lane, floor, committed: Some(base), proposed: base, held: [0; 7] }];
+    let lanes = vec![LaneProgress {
+        lane,
+        floor,
+        committed: Some(base),
+        has_ended: false,
+        proposed: base,
+        held: [0; 7],
+    }];
     Progress {
         base,
         committed: base,

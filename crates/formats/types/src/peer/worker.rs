@@ -110,6 +110,8 @@ pub struct LaneProgress {
     pub floor: Tip,
     /// `None` until the anchor that opens the lane is committed.
     pub committed: Option<u64>,
+    /// Its worker has restarted, and no batch after `committed` will ever be.
+    pub has_ended: bool,
     /// The furthest that any anchor proposes.
     pub proposed: u64,
     /// Each replica's newest receipt.
