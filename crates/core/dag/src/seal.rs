@@ -11,6 +11,7 @@
 //! | seal | Block *h* is sealed once the cut covers every present worker's watermark *h* − 2, and is complete past those watermarks. A message that arrived when *g* was the newest block is therefore in block *g* + 3 at the latest |
 //! | length | A block lasts at least the longest round trip, and 10 ms. An empty one lasts 100 ms. Whatever the watermarks say, none lasts over 200 ms, or three round trips if that is more |
 //! | absent | No seal waits for a replica or a worker that has been silent for 80 ms. Nor for one whose watermark trails the others' by `90 ms + 4 × pace + round trip`, until it has kept up for twice that. A worker gives its gateways 20 ms less |
+//! | clock | A worker whose newest time trails the others' by as much is taken to have a clock that is behind by that |
 //!
 //! Waiting delays only the seal, never a commit.
 
@@ -20,6 +21,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{Anchor, Cut, WorkerTips};
 use tidewater_types::planted::Bug;
+use tidewater_types::seal::Rules;
 use tidewater_types::stamp::TICK_MS;
 use tidewater_types::vertex::{Vertex, Watermark};
 use tidewater_types::watermarks::WatermarkTracker;
@@ -48,6 +50,14 @@ struct Track {
 impl Track {
     fn newest(&self) -> &Watermark {
         self.pending.back().unwrap_or(&self.covered)
+    }
+
+    /// How far its time trails `front`, if that is more than a seal waits for. A worker whose heights keep up may
+    /// still have such a clock: its replica hears the leader late, and takes half of that for the way back.
+    fn behind_ms(&self, front: UnixMillis, anchor: &Anchor) -> UnixMillis {
+        let behind_ms = front.saturating_sub(self.newest().time);
+        let is_far = behind_ms > anchor.constants.lane_patience_us / 1_000;
+        if is_far && anchor.rules >= Rules::V3 { behind_ms } else { 0 }
     }
 }
 
@@ -136,7 +146,9 @@ impl Watermarks {
 
         let tracks = (0..).zip(&self.tracks);
         let present = tracks.clone().filter(|(place, _)| self.tracker.waits_for(place)).map(|(_, it)| it);
-        let time = present.clone().map(|it| it.covered.time).min().unwrap_or(anchor.time).min(anchor.time);
+        let front = present.clone().map(|it| it.newest().time).max().unwrap_or(0).min(anchor.time);
+        let time = present.clone().map(|it| it.covered.time + it.behind_ms(front, anchor)).min();
+        let time = time.unwrap_or(anchor.time).min(anchor.time);
         let complete = ((time + 1) / TICK_MS * TICK_MS).saturating_sub(1);
         let needed = needed_watermark(anchor.height);
         self.stamps = self.stamps.split_off(&needed);

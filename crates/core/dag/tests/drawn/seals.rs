@@ -130,13 +130,47 @@ fn a_lane_that_trails_takes_back_nothing() {
         "
         ms | 20           | 140
         a  |              |
-        b  | mark9 time19 | mark10 time139
+        b  | mark9 time19 | mark10 time91
         c  |              | mark10 time11
         d  |              |
         e  |              |
         f  |              |
         g  |              |
         => | seals11 to19 | seals12 to19
+        ",
+    );
+}
+
+#[test]
+fn a_clock_that_is_behind_by_more_than_the_patience_holds_no_take_back() {
+    check(
+        "
+        ms | 20           | 140
+        a  |              |
+        b  | mark9 time19 | mark10 time139
+        c  |              | mark10 time11
+        d  |              |
+        e  |              |
+        f  |              |
+        g  |              |
+        => | seals11 to19 | seals12 to139
+        ",
+    );
+}
+
+#[test]
+fn batches_that_wait_for_longer_than_that_still_do() {
+    check(
+        "
+        ms | 140
+        a  |
+        b  | mark9 time19, time139 after-o1
+        c  | mark9 time139
+        d  |
+        e  |
+        f  |
+        g  |
+        => | seals11 to19
         ",
     );
 }
