@@ -226,6 +226,12 @@ impl Chain {
         self.committed = self.committed.max(index);
     }
 
+    /// The same for an anchor of an earlier term. It is in the current leader's chain, like all that is committed.
+    pub fn commit_late(&mut self, index: u64) {
+        self.matched = self.matched.max(index);
+        self.commit(index);
+    }
+
     /// Takes back the votes for the anchors from `index` on. The incarnation that cast them must end. Only a forced
     /// start or a restore may do this to committed ones.
     pub fn retract(&mut self, index: u64) {

@@ -11,7 +11,7 @@ use crate::chain::Chain;
 /// The usual time is the shortest of the last two windows with a commit, so that one stall or outage does not count.
 const WINDOW_US: Micros = 200_000;
 /// Syncs and turns of the loop may add this much to two round trips before the venue counts as slow.
-const SLACK_US: Micros = 30_000;
+pub const SLACK_US: Micros = 30_000;
 
 #[derive(Default)]
 pub struct Commits {
@@ -58,10 +58,12 @@ impl Commits {
 
     /// The timers for a venue as slow as this one has proved to be. `votes_us` is what a quorum's links and disks take.
     /// That needs no leader, and so is known before the first slow commit. Commits show any other cause.
-    pub fn timers(&self, layout: &Layout, votes_us: Option<Micros>) -> Timers {
+    /// `syncs_us` of it is the disks'. A vote may wait for a worker's and then a primary's, each behind another sync.
+    pub fn timers(&self, layout: &Layout, votes_us: Option<Micros>, syncs_us: Micros) -> Timers {
         let round_trip_us = round_trip_us(layout, votes_us);
         let usual_us = self.shortest_us.into_iter().flatten().min();
-        let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (round_trip_us + layout.pace_us) + SLACK_US);
+        let explained_us = 2 * (round_trip_us + syncs_us + layout.pace_us) + SLACK_US;
+        let slow_us = usual_us.filter(|&usual_us| usual_us > explained_us);
         Timers::new(layout.pace_us, slow_us.unwrap_or(round_trip_us))
     }
 

@@ -46,7 +46,8 @@ pub struct Election {
     /// Since when this replica has known whom to promise.
     viable_since_us: Option<Micros>,
     backing_off_until_us: Micros,
-    outclassed_since_us: Option<Micros>,
+    /// Since when another replica has been better placed, and its cost then.
+    outclassed: Option<(Micros, Micros)>,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
     awaited: (u64, Micros),
     /// The operator's word holds until this replica has caught up. Commits that it learns of before may be old.
@@ -72,7 +73,7 @@ impl Election {
     pub fn note_term(&mut self, now_us: Micros, term: Term) {
         self.adopting.take_if(|(own, _)| *own != term);
         self.suspicion.note_term(now_us, term.number);
-        (self.outclassed_since_us, self.viable_since_us, self.won, self.promised) = Default::default();
+        (self.outclassed, self.viable_since_us, self.won, self.promised) = Default::default();
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
@@ -202,7 +203,8 @@ impl Election {
     fn successors(&mut self, now_us: Micros, view: &View) -> Vec<Successor> {
         let term = view.chain.term();
         let others = view.peers.recent(now_us).filter(|it| it.gossip.suspects && it.term == term);
-        let own = self.suspects(now_us, view).then(|| view.ballot());
+        let own =
+            self.suspects(now_us, view).then(|| Ballot { vote: view.chain.accepted().id, ..view.ballot() });
         if own.is_some() {
             let since_us = *self.suspecting_since_us.get_or_insert(now_us);
             self.settle_for_six = now_us >= since_us + view.timers.seventh_us;
@@ -214,7 +216,8 @@ impl Election {
         }
         let may_lead = view.may_lead();
         let own_offer = own.filter(|_| may_lead).map(|own| (view.me, own, self.cost_us(now_us, view)));
-        let offers = others.clone().map(|it| (it.author, it.ballot(), it.gossip.cost)).chain(own_offer);
+        let offers =
+            others.clone().map(|it| (it.author, it.coming_ballot(), it.gossip.cost)).chain(own_offer);
         let order = view.chain.committed().successors;
         let rank = |replica| order.iter().position(|&it| it == replica).unwrap_or(REPLICAS);
         let first = offers.clone().filter(|&(.., cost_us)| Micros::from(cost_us) < HANDICAP_US);
@@ -226,7 +229,7 @@ impl Election {
             supporters[view.me.index()] = own.filter(|own| is_heard(view.me, own.incarnation));
             for other in others.clone().filter(|it| hears(it, leader, ballot.incarnation, view)) {
                 supporters[other.author.index()] =
-                    is_heard(other.author, other.incarnation).then(|| other.ballot());
+                    is_heard(other.author, other.incarnation).then(|| other.coming_ballot());
             }
             let start =
                 |vote| elects(&supporters, &view.chain.accepted().members, self.candidate(vote, view));
@@ -304,13 +307,16 @@ impl Election {
             .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());
         // One that has just been deaf compares its own trouble with what the others said before theirs.
         let Some((cost_us, replica)) = best.filter(|_| !self.suspects(now_us, view)) else {
-            self.outclassed_since_us = None;
+            self.outclassed = None;
             return None;
         };
         let urgent = cost_us + HANDICAP_US / 2 < own_us;
-        // When all links slow down, this replica's cost shows it before the others' have had time to.
+        // When all links slow down, this replica's cost shows it before the others' have had time to. So the wait
+        // begins again for as long as theirs are rising.
+        self.outclassed.take_if(|&mut (_, then_us)| cost_us > then_us + margin_us);
+        let (since_us, _) = *self.outclassed.get_or_insert((now_us, cost_us));
         let lasting_us = OUTCLASSED_US + 2 * view.timers.round_trip_us;
-        (urgent || now_us >= *self.outclassed_since_us.get_or_insert(now_us) + lasting_us).then_some(replica)
+        (urgent || now_us >= since_us + lasting_us).then_some(replica)
     }
 
     fn candidate(&self, vote: AnchorId, view: &View) -> Candidate {

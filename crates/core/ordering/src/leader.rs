@@ -18,7 +18,7 @@ use crate::outage;
 use crate::overlap::Overlap;
 use crate::view::View;
 
-/// The most vertices of one replica that wait for an anchor. Each says all that those before it did.
+/// The most vertices of one replica that wait for an anchor.
 const MOST_WAITING: usize = 16;
 /// Verifying can start at every such block.
 const SEQUENCER_EVERY_BLOCKS: u64 = 16;
@@ -74,8 +74,16 @@ impl Leader {
     /// Takes a vertex of any replica, unless it is an anchor of this term.
     pub fn note_vertex(&mut self, vertex: Arc<Vertex>) {
         let waiting = &mut self.waiting[vertex.author.index()];
-        waiting.drain(..waiting.len().saturating_sub(MOST_WAITING - 1));
         waiting.push_back(vertex);
+        // The first to show a watermark says when it was reached, and how few batches cover it. The rest are kept
+        // evenly apart, since the newest speak of batches that are not certified yet.
+        if waiting.len() > MOST_WAITING {
+            let heights = |at: usize| waiting[at].watermarks.iter().map(|it| it.height);
+            let worth = |&at: &usize| {
+                (heights(at).ne(heights(at - 1)), waiting[at + 1].round.abs_diff(waiting[at - 1].round))
+            };
+            waiting.remove((1..MOST_WAITING).min_by_key(worth).expect("there are several"));
+        }
     }
 
     /// A term's first anchor links to every promise, however old.
@@ -166,10 +174,8 @@ impl Leader {
         // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
         let seals = anchor.start == Start::Warm && added_us == 0;
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
-        if self.proposed_us.is_some_and(is_recent)
-            && anchor.cut == parent.cut
-            && gist(&anchor) == gist(parent)
-        {
+        let orders_nothing = self.proposed_us.is_some_and(is_recent) && anchor.cut == parent.cut;
+        if (orders_nothing || seals && view.spares_the_disks()) && gist(&anchor) == gist(parent) {
             return None;
         }
 

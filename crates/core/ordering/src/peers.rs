@@ -38,6 +38,11 @@ impl Heard {
         Ballot { incarnation: self.incarnation, standing: self.standing, term: self.term, vote: self.vote }
     }
 
+    /// The ballot that a promise would bring, since the votes that wait for the disk are synced with it.
+    pub fn coming_ballot(&self) -> Ballot {
+        Ballot { vote: self.vote.max(self.gossip.voting), ..self.ballot() }
+    }
+
     pub fn link(&self) -> Link {
         Link { incarnation: self.incarnation, round: self.round, digest: self.gossip.digest }
     }
@@ -141,19 +146,34 @@ impl Peers {
         quorum_reaches(self.waits_us(now_us, |it| it.gossip.sync_us.into()).chain([own_sync_us]))
     }
 
+    /// How much longer than `layout` says round trips take, for the three that are least delayed. Far replicas show
+    /// a new delay last, so three that have just been heard will do.
+    pub fn quorum_delay_us(&self, now_us: Micros, layout: &Layout) -> Option<Micros> {
+        let of_those_heard = |within_us| {
+            let heard = self
+                .round_trips_us(now_us)
+                .filter(|(it, _)| now_us - self.received_us(it.author) < within_us);
+            let delays_us = heard.map(|(it, us)| us.saturating_sub(layout.round_trip_us(self.me, it.author)));
+            quorum_reaches(delays_us.chain([0]).map(Reverse)).map(|it| it.0)
+        };
+        of_those_heard(Micros::MAX).max(of_those_heard(self.timers.absence_us))
+    }
+
     fn quorum_us(&self, now_us: Micros, own_us: Micros, added_us: fn(&Heard) -> Micros) -> Option<Micros> {
         quorum_reaches(self.waits_us(now_us, added_us).chain([own_us]).map(Reverse)).map(|it| it.0)
     }
 
     fn waits_us(&self, now_us: Micros, added_us: fn(&Heard) -> Micros) -> impl Iterator<Item = Micros> {
-        let wait_us =
-            move |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
+        self.round_trips_us(now_us).map(move |(it, took_us)| took_us + added_us(it))
+    }
+
+    fn round_trips_us(&self, now_us: Micros) -> impl Iterator<Item = (&Heard, Micros)> {
         // The timers follow from these, so they cannot say whose are too old.
         let least_us = Timers::new(self.timers.pace_us, 0).absence_us;
         let is_current = move |peer: &Peer| {
             peer.linked && peer.received_us + least_us + 2 * peer.last_round_trip_us.unwrap_or(0) > now_us
         };
-        self.those(is_current).filter_map(wait_us)
+        self.those(is_current).filter_map(|it| Some((it, self.peers[it.author.index()].last_round_trip_us?)))
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.

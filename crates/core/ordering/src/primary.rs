@@ -263,6 +263,9 @@ impl Primary {
         let View { chain, peers, holdings, .. } = &mut self.view;
         let term = chain.term();
         chain.accept_while(|before, anchor| holdings.grounds_to_vote(peers, term, before, anchor));
+        if let Some(index) = self.view.late_commit() {
+            self.view.chain.commit_late(index);
+        }
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);

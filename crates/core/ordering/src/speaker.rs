@@ -164,6 +164,7 @@ impl Primary {
             committed: self.speaker.committed,
             suspects: news.suspects,
             promising: news.promising,
+            voting: view.chain.accepted().id,
             cost: self.election.cost_us(now_us, view),
             stall_us: view.stalls.recent_us(now_us) as u32,
             sync_us: u32::try_from(view.sync_us).unwrap_or(u32::MAX),

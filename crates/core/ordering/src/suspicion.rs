@@ -62,6 +62,8 @@ impl Suspicion {
             let heard_us = view.peers.received_us(successor);
             successor != view.me && now_us > heard_us + timers.idle_heartbeat_us + timers.most_suspicion_us
         };
+        // Links that have just slowed down have been measured one way only, and may deliver in lumps.
+        let has_slowed = view.is_slow() && now_us < self.deaf_us + 6 * timers.round_trip_us;
         let gone = if term.leader == view.me {
             term.incarnation != view.incarnation
                 || self.resigned
@@ -70,10 +72,11 @@ impl Suspicion {
         } else {
             // What the leader said while all links stood still takes a round trip to be taken back, and the
             // first measure of that is only the way here.
-            // One that never hears a quorum, at the end of a spoke, waits only as long as the leader holds on.
-            let is_current = now_us > self.deaf_us + 2 * timers.round_trip_us
-                || view.commits.waited_us(now_us, since_us, timers)
-                    > timers.seventh_us + 2 * timers.round_trip_us;
+            // One that never hears a quorum, at the end of a spoke, waits only for a while.
+            let is_current = !has_slowed && now_us > self.deaf_us + 2 * timers.round_trip_us
+                || !hears_quorum(now_us, view)
+                    && view.commits.waited_us(now_us, since_us, timers)
+                        > timers.seventh_us + 2 * timers.round_trip_us;
             !view.peers.is_linked(term.leader)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {
@@ -83,16 +86,16 @@ impl Suspicion {
                             || it.gossip.successor.is_some_and(is_silent))
                 })
         };
-        let allowed_us = timers.silence_us << (self.doublings() + u32::from(is_settling(view)));
+        let allowed_us = timers.silence_us << (self.doublings() + u32::from(is_settling(view) || has_slowed));
         let stuck = view.commits.waited_us(now_us, since_us, timers) > allowed_us;
         term.number == 0 || gone || stuck || view.holdings.is_starved() && self.is_reported(now_us, view)
     }
 
-    /// Whether a leader has cause to give its term up for good. One that hears no quorum says so at once, and holds
-    /// on for a while: every link may just have become slow, and no successor would do better.
+    /// Whether a leader has cause to give its term up for good. One that hears no quorum says so at once, which lets
+    /// the others replace it, and holds on: every link may just have become slow, and no successor would do better.
     pub fn is_hopeless(&self, now_us: Micros, view: &View) -> bool {
         let waited_us = view.commits.waited_us(now_us, self.since_us(view), &view.timers);
-        self.suspects(now_us, view) && (!self.is_deaf(now_us, view) || waited_us > view.timers.seventh_us)
+        self.suspects(now_us, view) && (!self.is_deaf(now_us, view) || waited_us > view.timers.deaf_leader_us)
     }
 
     fn is_deaf(&self, now_us: Micros, view: &View) -> bool {
@@ -112,11 +115,12 @@ impl Suspicion {
             .clamp(timers.least_suspicion_us, timers.most_suspicion_us)
             + if is_settling(view) { timers.round_trip_us } else { 0 };
         // A successor that has not heard of its term leads nobody, however much it talks.
-        let is_aware = view.peers.newest(leader).is_some_and(|it| it.term >= view.chain.term());
+        let is_aware =
+            view.peers.newest(leader).is_some_and(|it| it.term.max(it.gossip.promising) >= view.chain.term());
         let heard_us = if is_aware { view.peers.received_us(leader) } else { 0 };
         // When every link has just slowed down, the leader's may only be the last to deliver again.
-        let is_slow = timers.round_trip_us > view.layout.longest_round_trip_us();
-        let heard_us = heard_us.max(if is_slow { self.deaf_us } else { 0 });
+        // The first measure of that is only the way here.
+        let heard_us = heard_us.max(if view.is_slow() { self.deaf_us + 2 * timers.round_trip_us } else { 0 });
         heard_us.max(self.since_us(view)) + (patience_us << self.doublings())
     }
 

@@ -1,6 +1,6 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
-use tidewater_types::dag::Standing;
+use tidewater_types::dag::{Standing, Start};
 use tidewater_types::planted::Bug;
 use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
@@ -8,7 +8,7 @@ use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
-use crate::commits::{Commits, round_trip_us};
+use crate::commits::{Commits, SLACK_US, round_trip_us};
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::load::Load;
@@ -27,6 +27,7 @@ pub struct View {
     pub is_strict: bool,
     /// A quorum's syncs take longer than its links.
     waits_for_disks: bool,
+    has_slow_links: bool,
     pub timers: Timers,
     /// A longer gap between blocks is an outage. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
@@ -62,6 +63,7 @@ impl View {
             standing,
             is_strict: false,
             waits_for_disks: false,
+            has_slow_links: false,
             timers,
             outage_us: timers.outage_us(),
             outage: Outage::default(),
@@ -106,22 +108,36 @@ impl View {
         let votes_us = self.peers.quorum_vote_us(now_us, self.sync_us);
         let links_us = self.peers.quorum_round_trip_us(now_us);
         let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
-        let slow_us = round_trip_us(&self.layout, links_us) - self.layout.longest_round_trip_us();
-        self.timers = self.commits.timers(&self.layout, votes_us).with_slow_links(slow_us);
+        // Between continents, the nearest links can slow down a lot and still be quicker than the longest.
+        let slow_us =
+            self.peers.quorum_delay_us(now_us, &self.layout).filter(|&us| us > SLACK_US).unwrap_or(0);
+        self.has_slow_links = slow_us > 0;
         let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
         self.outage_us = Timers::new(self.layout.pace_us, shared_us).outage_us();
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
+        self.timers = self.commits.timers(&self.layout, votes_us, syncs_us).with_slow_links(slow_us);
         if self.waits_for_disks {
             self.timers = self.timers.with_syncs(syncs_us);
         }
         self.peers.timers = self.timers;
     }
 
+    /// Whether the venue has proved slower than its cluster file says.
+    pub fn is_slow(&self) -> bool {
+        self.has_slow_links || self.timers.round_trip_us > self.layout.longest_round_trip_us()
+    }
+
     /// Whether cancels are proposed before they are certified. That saves a round trip. But votes go in order, so
     /// each then waits for a worker's sync before its own, and where disks are what is slow, seals would too.
     pub fn overlaps(&self) -> bool {
         !self.is_strict && !self.waits_for_disks
+    }
+
+    /// Whether the leader writes an anchor only to seal a block. A sync waits for the one under way, so other anchors
+    /// would hold up each seal, and the promises of a takeover, by as much again.
+    pub fn spares_the_disks(&self) -> bool {
+        self.waits_for_disks
     }
 
     /// The commit rule: the newest anchor of the leader's chain that the vertices show to be committed.
@@ -136,5 +152,19 @@ impl View {
         let anchors = voted.filter(|&index| index > known).filter_map(|index| self.chain.get(index));
         let committed = anchors.filter(|anchor| commits(&ballots, &anchor.members, anchor.id, anchor.start));
         committed.map(|anchor| anchor.id.index).max().unwrap_or(known)
+    }
+
+    /// The newest anchor of an earlier term that this replica has voted for, if votes that were on their way when it
+    /// promised have committed it since. Every later leader's chain then has it.
+    pub fn late_commit(&self) -> Option<u64> {
+        let (ballots, committed) = (self.peers.ballots(self.ballot()), self.chain.committed().id.index);
+        let last = self.chain.accepted().id.index;
+        let voted = ballots.iter().flatten().map(|ballot| ballot.vote.index.min(last));
+        let anchors = voted.filter(|&index| index > committed).filter_map(|index| self.chain.get(index));
+        anchors
+            .filter(|anchor| anchor.id.term < self.chain.term() && anchor.start == Start::Warm)
+            .filter(|anchor| commits(&ballots, &anchor.members, anchor.id, anchor.start))
+            .map(|anchor| anchor.id.index)
+            .max()
     }
 }

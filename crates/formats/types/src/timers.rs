@@ -26,6 +26,8 @@ pub struct Timers {
     pub silence_us: Micros,
     /// By then a worker has heard of a change in the chain, and answered.
     pub report_us: Micros,
+    /// A leader that hears no quorum gives its term up after this long, if nobody has replaced it.
+    pub deaf_leader_us: Micros,
     /// How long a cold start by six replicas waits for the seventh.
     pub seventh_us: Micros,
     /// How long batches are kept for a replica that lacks them: it may ask three failed workers first.
@@ -85,6 +87,7 @@ impl Timers {
             absence_us: heartbeat_us + 72_000,
             silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
             report_us: heartbeat_us + 20_000,
+            deaf_leader_us: 2_000_000 + 2 * round_trip_us,
             seventh_us: 500_000 + 2 * round_trip_us,
             pruning_grace_us: 200_000 + 8 * round_trip_us,
             lane_patience_us: 90_000 + round_trip_us + 4 * pace_us,
@@ -116,12 +119,15 @@ impl Timers {
         }
     }
 
-    /// Where `sync_us` of the round trip is a disk's. Each sync also waits for the one under way, so watermarks and
-    /// votes take up to twice as long to come round.
+    /// Where `sync_us` of the round trip is a disk's. A watermark comes round in three syncs: a seal's, and two of a
+    /// worker's. A takeover adds one to a block, and the gap must stay under four.
     pub fn with_syncs(self, sync_us: Micros) -> Self {
-        let shortest_block_us = self.shortest_block_us.max(2 * sync_us).min(self.longest_block_us);
+        let least = Self::new(self.pace_us, 0);
+        let longest_block_us = (self.longest_block_us - sync_us / 2).max(least.longest_block_us);
+        let shortest_block_us = self.shortest_block_us.max(sync_us * 7 / 4).min(longest_block_us);
         let idle_block_us = self.idle_block_us.max(shortest_block_us);
-        Self { shortest_block_us, idle_block_us, silence_us: self.silence_us + 2 * sync_us, ..self }
+        let silence_us = self.silence_us + 2 * sync_us;
+        Self { shortest_block_us, idle_block_us, longest_block_us, silence_us, ..self }
     }
 
     /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time

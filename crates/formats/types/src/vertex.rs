@@ -105,6 +105,8 @@ pub struct Gossip {
     /// The highest term that it has promised, even if that is not on its disk yet. That elects nobody. It lets
     /// replicas that chose different successors agree without waiting for each other's syncs.
     pub promising: Term,
+    /// Its newest vote, which may not be on its disk yet either. Successors are chosen by it, and elected without it.
+    pub voting: AnchorId,
     /// What it would cost the venue for the author to lead, in microseconds of round trips.
     pub cost: u32,
     /// The longest that the author has lately been kept from running.

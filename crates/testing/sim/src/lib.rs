@@ -40,7 +40,7 @@
 //! | 1 | overload | None; three times the capacity | All |
 //! | 1 | calm | None | All |
 //! | 3 | mild | One kill, pause, cut or lag of a worker, a replica or a region; then, twice, of two or three workers of a shard; then, in half of them, a slight lag of a gateway's replica | All |
-//! | 2 | sick | A primary, worker, executor or gateway limps; a gateway freezes; up to three replicas are cut from the others and not from the gateways; or every link or disk is slow, and under slow links the leader is sometimes killed | All, and service |
+//! | 2 | sick | A primary, worker, executor or gateway limps; a gateway freezes; a replica hears late; up to three replicas are cut from the others and not from the gateways; everything restarts, slowly; or every link or disk is slow, and half the time the leader is killed | All, and service |
 //! | 5 | siege | Up to nine lasting faults that spare four replicas, the gateways and the links between them | Safety, and service |
 //! | 16 | ambush | A chain aimed at a weak point, such as wiping the one replica that two quorums share | Safety, and progress after healing |
 //! | 22 | storm | A random mix of all below | Safety, and progress after healing |

@@ -47,7 +47,7 @@ pub fn describe(seed: u64) -> String {
 /// Runs this ambush and no other. The seed decides the rest.
 pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
     let profile = match ambush {
-        Ambush::LagAHome => Profile::Mild,
+        Ambush::HearLate | Ambush::LagAHome | Ambush::RestartEverything => Profile::Mild,
         Ambush::SlowTheDisks | Ambush::SlowTheDisksAndKill | Ambush::SlowTheLinks => Profile::Sick,
         _ => Profile::Ambush,
     };

@@ -104,43 +104,23 @@ fn a_quorum_that_meets_only_at_a_hub_serves() {
 }
 
 #[test]
-fn a_takeover_on_slow_disks_ends_within_five_seconds_and_breaks_nothing_but_stalled() {
-    for seed in 0..4 {
-        let outcome = run_ambush(Ambush::SlowTheDisksAndKill, seed);
-        assert!(matches!(outcome.failure.as_deref(), None | Some("broken: stalled")), "{outcome}");
-    }
-}
-
-/// About one seed in four shows it, so no reshuffling of them hides it.
-#[test]
-#[should_panic(expected = "known issue: a takeover on slow disks breaks `stalled`")]
-fn known_issue_a_takeover_on_slow_disks_keeps_every_promise() {
-    for seed in 0..100 {
-        let outcome = run_ambush(Ambush::SlowTheDisksAndKill, seed);
-        let is_stalled = outcome.failure.as_ref().is_some_and(|failure| failure.contains("stalled"));
-        assert!(!is_stalled, "known issue: a takeover on slow disks breaks `stalled`\n{outcome}");
-    }
+fn a_takeover_on_slow_disks_keeps_every_promise() {
+    assert_all_pass(0..100, |seed| run_ambush(Ambush::SlowTheDisksAndKill, seed));
 }
 
 #[test]
-fn slow_links_that_deliver_in_lumps_do_not_stop_the_venue() {
-    assert_all_pass(0..12, |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed));
+fn slow_links_that_deliver_in_lumps_depose_no_leader_and_never_stop_the_venue_for_five_seconds() {
+    assert_all_pass(0..100, |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed));
 }
 
-/// About one seed in fifty shows it. The run ends at the first.
 #[test]
-#[should_panic(expected = "known issue: a takeover on links that deliver in lumps can take over 5 s")]
-fn known_issue_slow_links_that_deliver_in_lumps_never_stop_the_venue_for_five_seconds() {
-    let mut stopped = None;
-    run_many_of(
-        |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed),
-        12..1_000,
-        |outcome| {
-            stopped = outcome.failure.filter(|failure| failure.starts_with("no block for 5 s"));
-            stopped.is_none()
-        },
-    );
-    assert!(stopped.is_none(), "known issue: a takeover on links that deliver in lumps can take over 5 s");
+fn a_replica_that_hears_late_makes_nothing_late() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::HearLate, seed));
+}
+
+#[test]
+fn a_restart_of_everything_on_slow_machines_keeps_every_promise() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::RestartEverything, seed));
 }
 
 #[test]

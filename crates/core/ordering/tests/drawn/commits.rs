@@ -145,6 +145,21 @@ fn nor_a_vote_that_is_shown_under_a_later_promise() {
     assert_eq!(Vec::from_iter(outcomes(drawing, 0)), ["b2, votes a1.1", "b2, votes a1.2"]);
 }
 
+/// Or else its block would wait for the whole takeover.
+#[test]
+fn votes_of_its_own_term_commit_an_anchor_even_for_a_replica_that_has_promised_the_next() {
+    let drawing = "
+        a  | [a1.2] | a1.2
+        b  | b2
+        c  | a1.2
+        d  | a1.2
+        e  | a1.2
+        f* |
+        g  |
+        ";
+    assert_eq!(Vec::from_iter(outcomes(drawing, 0)), ["b2, votes a1.1", "b2, votes a1.2, commits a1.2"]);
+}
+
 #[test]
 fn an_anchor_commits_the_line_of_its_parents() {
     check(

@@ -20,6 +20,7 @@ pub enum Ambush {
     ForgetTheOverlap,
     FreezeEveryExecutor,
     FreezeFourFollowers,
+    HearLate,
     HideTheOnlyGoodDisk,
     HoleALogWithARegionDown,
     HoleALogWithWorkersDown,
@@ -31,6 +32,7 @@ pub enum Ambush {
     LoseAllButThePivot,
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
+    RestartEverything,
     SetFourClocksBack,
     SlowTheDisks,
     SlowTheDisksAndKill,
@@ -98,6 +100,7 @@ impl Nemesis {
             Ambush::ForgetTheOverlap => self.forget_the_overlap(world, &cast)?,
             Ambush::FreezeEveryExecutor => self.freeze_every_executor(world)?,
             Ambush::FreezeFourFollowers => self.freeze_four_followers(world, &order)?,
+            Ambush::HearLate => return Ok(vec![self.hear_late(world)?]),
             Ambush::HideTheOnlyGoodDisk => self.hide_the_only_good_disk(world, &cast)?,
             Ambush::HoleALogWithARegionDown => self.hole_a_log_with_a_region_down(world, &order)?,
             Ambush::HoleALogWithWorkersDown => self.hole_a_log_with_workers_down(world, &order)?,
@@ -108,6 +111,7 @@ impl Nemesis {
             Ambush::LoseAllButThePivot => self.lose_all_but_the_pivot(world, &cast)?,
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
+            Ambush::RestartEverything => return Ok(vec![self.restart_everything(world)?]),
             Ambush::SetFourClocksBack => {
                 order[..QUORUM].iter().for_each(|&site| set_clocks(world, site, -3_600_000));
             }

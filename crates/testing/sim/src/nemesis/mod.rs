@@ -7,6 +7,7 @@ mod holes;
 mod hub;
 mod mild;
 mod outages;
+mod restart;
 mod sick;
 mod siege;
 mod storm;

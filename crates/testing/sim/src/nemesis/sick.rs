@@ -2,11 +2,12 @@
 
 use rand::Rng;
 use tidewater_check::history::Fault;
+use tidewater_config::Topology;
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, Shard};
 
 use super::mild::{AFTER_US, EXCUSED_US, SPAN_US, describe};
 use super::storm::replicas;
-use super::{Disk, Nemesis, Target};
+use super::{Disk, Nemesis, Target, pairs};
 use crate::MS;
 use crate::probes::Probes;
 use crate::scenario::pick;
@@ -17,21 +18,22 @@ const TAKEOVER_US: Micros = 5000 * MS;
 /// For how many milliseconds a limping process runs, and in every how many. It stops for about as long as the
 /// others' patience, or for many times that.
 pub(super) const GAITS: &[(u64, u64)] = &[(5, 35), (10, 70), (100, 900)];
+const DEPOSED: &str = "the leader was deposed for a delay that every replica shares";
 
 impl Nemesis {
     /// Strikes once, trades on until well after, and returns what the checker must be told.
     pub fn sicken(&mut self, world: &mut World) -> Result<Vec<Fault>, Failure> {
         let lead_us = world.random.random_range(100 * MS..400 * MS);
         world.run_for(lead_us)?;
-        let faults = match world.random.random_range(0..8) {
+        let faults = match world.random.random_range(0..10) {
             0..3 => vec![self.limp_a_node(world)?],
             3 => vec![self.freeze_a_gateway(world)?],
             4 | 5 => vec![self.partition_replicas(world)?],
-            // A takeover on slow disks is known to break `stalled`, and has an ambush of its own.
-            7 => self.slow_and_serve(world, true, false)?,
-            _ => {
+            6 => vec![self.restart_everything(world)?],
+            9 => vec![self.hear_late(world)?],
+            kind => {
                 let kills = world.random.random();
-                self.slow_and_serve(world, false, kills)?
+                self.slow_and_serve(world, kind == 7, kills)?
             }
         };
         self.wait_until_clear(world)?;
@@ -75,8 +77,8 @@ impl Nemesis {
         probes.verdict(world).map(|()| fault)
     }
 
-    /// Real connections that are slowed this much deliver in lumps. The venue must serve, whoever leads, and half
-    /// the time after that leader is killed.
+    /// Real connections that are slowed this much deliver in lumps. The leader must keep its term, and the venue
+    /// must serve, half the time after that leader is killed.
     pub(super) fn slow_primaries_into_lumps(&mut self, world: &mut World) -> Result<(), Failure> {
         world.run_for(EXCUSED_US)?;
         let (delay_us, span_us) = (pick(&mut world.random, &[100, 300]) * MS, 4 * TAKEOVER_US);
@@ -92,7 +94,12 @@ impl Nemesis {
         // The checker has been told of the lag one way. A round trip also has the other, and may wait for two lumps.
         let all = Target::replicas(world, &Vec::from_iter(ReplicaId::all()));
         self.note_delay(world, &all, 5 * delay_us, world.now_us() + span_us);
+        let term = world.witness.proposing;
         for turn in 0..3 {
+            // Between continents, suspicions can come round before the delay has been measured.
+            if world.witness.proposing != term && world.scenario.topology != Topology::Global {
+                return Err(DEPOSED.into());
+            }
             if turn == 2 && world.random.random() {
                 let leader = Target::primaries(world, &[world.witness.leader()]);
                 self.kill(world, &leader, Disk::Kept, false, 2 * TAKEOVER_US);
@@ -115,6 +122,19 @@ impl Nemesis {
         let fault = describe(world, &target, SPAN_US);
         self.pause(world, &target, SPAN_US);
         demand_service(world, &fault).map(|()| fault)
+    }
+
+    /// Delays what a gateway's replica hears from the others. What it sends is in time, and its clock falls behind.
+    pub(super) fn hear_late(&mut self, world: &mut World) -> Result<Fault, Failure> {
+        let (home, span_us) = (pick(&mut world.random, &world.scenario.homes), 2 * SPAN_US);
+        let others = Vec::from_iter(ReplicaId::all().filter(|&other| other != home));
+        let (target, others) = (Target::replicas(world, &[home]), Target::replicas(world, &others));
+        let (fault, delay_us) =
+            (describe(world, &target, span_us), pick(&mut world.random, &[200, 600, 1000]) * MS);
+        let what = format!("lag {} -> {} by {} ms", others.name, target.name, delay_us / MS);
+        let end_us = self.begin(world, "lags", &what, span_us);
+        pairs(&others, &target).for_each(|(from, to)| world.network.path(from, to).lag = (delay_us, end_us));
+        self.wait_until_clear(world).map(|()| fault)
     }
 
     /// Cuts up to three replicas off from the others. Gateways still reach all seven, and half the time the
@@ -153,7 +173,7 @@ impl Nemesis {
         }
         world.run_for(span_us - TAKEOVER_US - 1)?;
         if world.witness.proposing != term {
-            return Err("the leader was deposed for a delay that every replica shares".into());
+            return Err(DEPOSED.into());
         }
         Ok(slow)
     }
