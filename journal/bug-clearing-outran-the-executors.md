@@ -15,7 +15,9 @@ each, in the dev profile on a busy machine).
 **Cost.** The last `Removed` records of a sweep of millions come 250 ms later.
 
 **What is left.** The contract bounds the time and not the number, so no limit for a block can hold: enough dead orders
-still outrun any machine.
+still outrun any machine. And two things still clear the dead at once, since they would otherwise have to read them again
+and again: a sweep that overlaps another, and an order that passes them on the book. Each has a `known_issue_` test in
+`tests/engine/sweeps.rs`.
 
 **Test.** `a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe`. The time for an order is a figure of the
 benchmark, and no test asserts it.

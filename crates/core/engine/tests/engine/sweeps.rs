@@ -87,6 +87,28 @@ fn a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a sweep that overlaps another removes its orders at once")]
+fn known_issue_a_revocation_after_a_large_cancel_all_clears_in_slices() {
+    let (mut venue, owner, account, agent) = bidding(30_000);
+    venue.send(agent, ALL);
+    venue.send(owner, Action::Revoke { account, agent });
+    let removed = removals(&venue.seal(), Removal::CancelAll);
+    assert!(removed <= 20_000, "known issue: a sweep that overlaps another removes its orders at once");
+}
+
+#[test]
+#[should_panic(expected = "known issue: an order clears all the dead that it passes")]
+fn known_issue_a_take_after_a_large_cancel_all_leaves_the_dead_to_the_slices() {
+    let (mut venue, _, _, agent) = bidding(30_000);
+    let (taker, account) = venue.open(1 << 60);
+    venue.seal();
+    venue.send(agent, ALL);
+    venue.send(taker, Action::Place(order(account, Side::Sell, 1, 9900)));
+    let removed = removals(&venue.seal(), Removal::CancelAll);
+    assert!(removed <= 20_000, "known issue: an order clears all the dead that it passes");
+}
+
+#[test]
 fn a_sweep_of_a_few_thousand_finishes_in_its_own_block() {
     for (orders, records) in [(SMALL_SWEEP, vec![]), (4000, vec![4000, 0])] {
         let (mut venue, _, _, agent) = bidding(orders);
