@@ -46,7 +46,7 @@ pub struct Timers {
     pub silent_worker_us: Micros,
     /// The least time by which an executor is late with a block that another has, before a gateway leaves it.
     pub executor_lag_us: Micros,
-    /// How long two workers get a gateway's watermarks, before and after it moves from one to the other.
+    /// How long two workers get a gateway's watermarks, at least, before and after it moves from one to the other.
     pub overlap_us: Micros,
     /// How long a gateway's new link gets to prove itself before one more is dialled.
     pub dial_us: Micros,

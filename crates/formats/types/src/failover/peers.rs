@@ -63,6 +63,9 @@ pub struct Peers {
     peers: Vec<Peer>,
     current: Option<usize>,
     overlap_us: Micros,
+    /// How long a better node is engaged before traffic goes back to it. By then the leader has heard of that from
+    /// any worker that its seals would wait for.
+    notice_us: Micros,
     dial_us: Micros,
     widen_at_us: Option<Micros>,
 }
@@ -84,7 +87,8 @@ impl Peers {
             dropped: false,
         });
         let (overlap_us, dial_us) = (timers.overlap_us, timers.dial_us);
-        Self { peers: peers.collect(), current: None, overlap_us, dial_us, widen_at_us: None }
+        let notice_us = overlap_us.max(timers.lane_patience_us).min(STEADY_US);
+        Self { peers: peers.collect(), current: None, overlap_us, notice_us, dial_us, widen_at_us: None }
     }
 
     pub fn len(&self) -> usize {
@@ -141,7 +145,7 @@ impl Peers {
             let was_used = peer.used_us.is_some_and(|used_us| now_us <= used_us + self.overlap_us);
             let is_better = self.current.is_some_and(|current| rank < current);
             was_used && peer.fit && peer.owes
-                || is_better && peer.has_been_good(now_us + self.overlap_us, STEADY_US)
+                || is_better && peer.has_been_good(now_us + self.notice_us, STEADY_US)
         });
         engaged.map(|(_, peer)| peer.node)
     }
@@ -187,11 +191,11 @@ impl Peers {
     }
 
     /// A barred node has shown that it is sound. If it is the better one, traffic goes back
-    /// after the overlap.
+    /// after the notice.
     pub fn pardon(&mut self, now_us: Micros, rank: usize) {
         let peer = &mut self.peers[rank];
         (peer.barred_us, peer.good_since_us) =
-            (None, Some(now_us.min((now_us + self.overlap_us).saturating_sub(STEADY_US))));
+            (None, Some(now_us.min((now_us + self.notice_us).saturating_sub(STEADY_US))));
     }
 
     /// Picks the node to use, and one that is `behind` only as a last resort. While `starved`, it dials more and more.

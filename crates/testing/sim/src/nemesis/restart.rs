@@ -21,7 +21,9 @@ impl Nemesis {
     pub(super) fn restart_everything(&mut self, world: &mut World) -> Result<Fault, Failure> {
         world.run_for(EXCUSED_US)?;
         let all = Target::of(world, "everything".into(), |_| true);
-        let fault = Fault { killed: true, ..describe(world, &all, EXCUSED_US) };
+        // There is no quorum until four executors have been let go.
+        let replay_us = world.random.random_range(SPREAD_US..REPLAY_US[0]);
+        let fault = Fault { killed: true, ..describe(world, &all, EXCUSED_US + replay_us) };
         if world.random.random() {
             let region = Target::replicas(world, &LAST_REGION);
             self.kill(world, &region, Disk::Empty, false, EXCUSED_US);
@@ -31,7 +33,6 @@ impl Nemesis {
         let mut quickest = replicas(world, REPLICAS);
         quickest.retain(|replica| !LAST_REGION.contains(replica));
         quickest.truncate(QUORUM);
-        let replay_us = world.random.random_range(0..REPLAY_US[0]);
         for id in Vec::from_iter(world.nodes.iter().map(|node| node.id)) {
             let takes_us = match id {
                 NodeId::Executor(replica) if quickest.contains(&replica) => replay_us,
