@@ -5,7 +5,8 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
     let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
     // Few seeds judge the service promises, and only some of those need the watermarks to keep them.
     let mild = (303..3000).step_by(50);
-    run_many((0..300).chain(mild), |outcome| {
+    let sick = (321..1000).step_by(50);
+    run_many((0..300).chain(mild).chain(sick), |outcome| {
         coverage.merge(&outcome.coverage);
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         failures.is_empty()
