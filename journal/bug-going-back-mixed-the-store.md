@@ -10,4 +10,5 @@
   those that the next overlaps. `backup` checks that each piece follows from the one before.
 - **Cost:** Up to 1 GiB of reads at each start, while a node has such blocks. In a large store, a stretch whose end
   nothing overlaps is found only by the scrub, by discarding or by `backup`.
-- **Test:** `abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced`.
+- **Test:** `a_start_finds_an_abandoned_upgrade_among_the_blocks_of_rules_2`, and
+  `abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced`.

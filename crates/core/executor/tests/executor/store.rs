@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use tidewater_archive::{Kind, Piece, Store};
 use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, FollowerId, NodeId};
 
 use crate::history::remove;
@@ -217,15 +218,36 @@ fn a_restart_does_not_return_to_an_abandoned_attempt_whose_numbers_are_discarded
     assert!(*store.reach().unwrap() == before);
 }
 
-#[test]
-fn abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced() {
-    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
-    world.trade_ms(7_000, 2);
+fn mix_in_abandoned(store: &InMemory) {
     let is_in_the_middle = |name: &String| {
         Piece::parse(name).is_some_and(|piece| piece.kind != Kind::Fates && (100..300).contains(&piece.start))
     };
     store.reach().unwrap().retain(|name, _| !is_in_the_middle(name));
     store.reach().unwrap().extend(abandoned_files().into_iter().filter(|(name, _)| is_in_the_middle(name)));
+}
+
+#[test]
+fn a_start_finds_an_abandoned_upgrade_among_the_blocks_of_rules_2() {
+    let (mut world, store) = (World::with_venue(1, frequent()), Arc::new(InMemory::default()));
+    world.kill(executor(0));
+    world.next.rules = Rules::V2;
+    world.chain.iter_mut().for_each(|anchor| Arc::make_mut(anchor).rules = Rules::V2);
+    world.store = Some(store.clone());
+    world.start_replica(0, frequent(), FakeDisk::default());
+    world.trade_ms(7_000, 2);
+    let disk = world.kill(executor(0));
+    mix_in_abandoned(&store);
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(4_000);
+    assert!(store.verified() > 700);
+    assert!(store.reach().unwrap().keys().any(|name| name.starts_with("abandoned-input-")));
+}
+
+#[test]
+fn abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced() {
+    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
+    world.trade_ms(7_000, 2);
+    mix_in_abandoned(&store);
     let copy = FakeDisk::default();
     store
         .reach()
