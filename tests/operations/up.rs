@@ -64,6 +64,32 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
 }
 
 #[test]
+fn a_restore_that_undoes_the_replacement_of_the_demos_keys_costs_nobody_its_account() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let interrupt = |mut venue: Running| {
+        kill(Pid::from_raw(venue.0.id().cast_signed()), Signal::SIGINT).unwrap();
+        assert!(venue.0.wait().unwrap().success());
+    };
+    let senders = ["alice", "maker", "oracle", "operator"];
+    let number = |name: &str| succeed(dir, &format!("whoami --as {name}")).lines().next().unwrap().to_owned();
+
+    let (venue, _) = up(dir, "--topology local --still");
+    let before = senders.map(number);
+    interrupt(venue);
+    succeed(dir, "backup monday");
+    let (venue, _) = up(dir, "--still");
+    senders.iter().for_each(|name| _ = succeed(dir, &format!("operator replace-key {name}")));
+    interrupt(venue);
+
+    succeed(dir, "restore monday");
+    let (_venue, guide) = up(dir, "--still");
+    assert!(!guide.is_empty(), "it did not start");
+    senders.iter().for_each(|name| _ = succeed(dir, &format!("operator replace-key {name}")));
+    assert_eq!(senders.map(number), before);
+}
+
+#[test]
 fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher() {
     let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
     let (launcher, guide) = up(dir.path(), "--still");

@@ -30,8 +30,23 @@ pub fn all_old(path: &Path) -> Vec<(PathBuf, SigningKey)> {
         .collect()
 }
 
+/// With `key`, which is from `path`, or else with a [spare](log_in_with_spare).
+pub async fn log_in(
+    client: &Client,
+    key: SigningKey,
+    path: &Path,
+    may_use_next: bool,
+) -> anyhow::Result<(SigningKey, Sender)> {
+    match client.login(key.clone()).await {
+        Err(refusal @ Error::Login(_)) => {
+            log_in_with_spare(client, path, may_use_next).await.ok_or_else(|| explain(refusal, path))
+        }
+        login => Ok((key, login?)),
+    }
+}
+
 /// Adds the likely cause to the venue's refusal of the key at `path`.
-pub fn explain(refusal: Error, path: &Path) -> anyhow::Error {
+fn explain(refusal: Error, path: &Path) -> anyhow::Error {
     let (error, next) = (anyhow::Error::from(refusal), next(path));
     match next.exists() {
         true => error.context(format!(

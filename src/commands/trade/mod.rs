@@ -2,7 +2,7 @@
 
 mod actions;
 mod history;
-mod key_files;
+pub mod key_files;
 mod link;
 mod market;
 mod message;

@@ -96,14 +96,7 @@ impl Venue {
         let (cluster, options) = self.options(signer)?;
         let path = self.dir.key_file(signer);
         let (key, client) = (keys::read(&path)?, Client::connect(options).await?);
-        let (key, sender) = match client.login(key.clone()).await {
-            Err(refusal @ Error::Login(_)) => {
-                key_files::log_in_with_spare(&client, &path, self.replaces_a_key)
-                    .await
-                    .ok_or_else(|| key_files::explain(refusal, &path))?
-            }
-            login => (key, login?),
-        };
+        let (key, sender) = key_files::log_in(&client, key, &path, self.replaces_a_key).await?;
         let public_key = keys::public(&key);
         Ok(Session { venue: self, cluster, sender, public_key })
     }

@@ -11,6 +11,8 @@ use tidewater_types::risk::Control;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Price, Rejection, Size};
 
+use crate::commands::trade::key_files;
+
 pub const MARKETS: usize = 150;
 /// Each owns the account with its place as number. The last quotes the demo's markets.
 pub const OWNERS: [&str; 3] = ["alice", "bob", "maker"];
@@ -39,7 +41,12 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
     post_prices(oracle, |_| None).await?;
 
     for (number, name) in (0..).zip(OWNERS.into_iter().chain([AGENT])) {
-        let key = keys::read_or_generate(&folder.sender_key(name))?;
+        let path = folder.sender_key(name);
+        // A restore has undone its key's replacement, and the new key must not become a second holder.
+        if key_files::log_in_with_spare(operator.client(), &path, false).await.is_some() {
+            continue;
+        }
+        let key = keys::read_or_generate(&path)?;
         execute(operator, [operate(Operation::Onboard { public_key: keys::public(&key), weight: 1 })])
             .await?;
         let account = AccountId(number);

@@ -15,6 +15,7 @@ use tokio::signal::unix::{SignalKind, signal};
 
 use super::DEFAULT_DIR;
 use super::table::{announce, remark};
+use super::trade::key_files;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -58,10 +59,13 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
     let file = cluster.file();
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
-    let operator = client.login(keys::read(&file.folder.operator_key())?).await?;
-    let oracle = client.login(keys::read(&file.folder.oracle_key())?).await?;
+    let log_in = async |path: PathBuf| {
+        anyhow::Ok(key_files::log_in(&client, keys::read(&path)?, &path, false).await?.1)
+    };
+    let operator = log_in(file.folder.operator_key()).await?;
+    let oracle = log_in(file.folder.oracle_key()).await?;
     demo::stock(&file.folder, &operator, &oracle).await.context("cannot set up the demo")?;
-    let maker = client.login(keys::read(&file.folder.sender_key(demo::OWNERS[2]))?).await?;
+    let maker = log_in(file.folder.sender_key(demo::OWNERS[2])).await?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let dashboard = Dashboard::bind(file.clone(), None).await?;
