@@ -355,7 +355,9 @@ impl Primary {
             tracing::info!(term = term.number, leader = %term.leader, "promising");
             self.promise(now_us, term);
         }
+        // A successor would force the start again, in yet another epoch.
         if let Role::Leading(leader) = &self.role
+            && self.view.chain.tip().start != Start::Forced
             && let Some(successor) = self.election.better_placed(now_us, &self.view)
             && leader.can_leave(now_us, &self.view)
         {
