@@ -14,7 +14,11 @@ each, in the dev profile on a busy machine).
 
 **Cost.** The last `Removed` records of a sweep of millions come 250 ms later.
 
-**What is left.** The contract bounds the time and not the number, so no limit for a block can hold: enough dead orders
+**What is left.** On an idle machine `costly` went from 287,226 `late` to 76,551, and still exits 1. With 500 takes that
+cross whole books, the benchmark's one seal takes seconds. Loading those rows ahead gained nothing that showed on a busy
+machine, and was not kept.
+
+The contract bounds the time and not the number, so no limit for a block can hold: enough dead orders
 still outrun any machine. And two things still clear the dead at once, since they would otherwise have to read them again
 and again: a sweep that overlaps another, and an order that passes them on the book. Each has a `known_issue_` test in
 `tests/engine/sweeps.rs`.

@@ -38,7 +38,7 @@ const SCENARIOS: [(&str, fn()); 13] = [
     ("takes", takes),
     ("sweeps", sweeps),
     ("large-sweeps", large_sweeps),
-    ("many-sweeps", many_sweeps),
+    ("many-sweeps", || [0, 500].into_iter().for_each(many_sweeps)),
     ("crash", || [4_000, 40_000].into_iter().for_each(crash)),
     ("snapshot", snapshot),
     ("queries", queries),
@@ -183,8 +183,9 @@ fn sweeps() {
     });
 }
 
-/// Forty traders each cancel the most orders that they may have, which they placed side by side.
-fn many_sweeps() {
+/// Forty traders each cancel the most orders that they may have, which they placed side by side. Then so many
+/// `takers` look for more than the books hold.
+fn many_sweeps(takers: usize) {
     let mut load = warm(QUIET, SKEW, 8000);
     let traders = [(); 40].map(|()| load.add_trader(1, (0..30).map(MarketId).collect(), 1 << 60));
     load.block();
@@ -195,7 +196,13 @@ fn many_sweeps() {
             Action::CancelAll { account: None, market: None, agent: None },
         );
     }
-    measure("forty cancel-alls, for each order", &mut load, |load| Some(count_removals(load)));
+    for taker in MAKERS..MAKERS + takers {
+        let order = Order { size: Size(1_000_000), ..load.order(taker, TimeInForce::FillOrKill) };
+        load.send(load.traders[taker].sender, Action::Place(order));
+    }
+    measure(&format!("40 cancel-alls, {takers} takes, an order"), &mut load, |load| {
+        Some(count_removals(load))
+    });
 }
 
 /// One message that removes all of an agent's orders on one account, up to the most that it may have.
