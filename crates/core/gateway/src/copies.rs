@@ -115,6 +115,7 @@ impl Copies {
                 Err(refusal) => return self.refuse(connection, id, refusal, cx),
             };
         self.tally.received += 1;
+        let is_typical = alone || entry.action.class() == Some(Class::Cancel);
         let ticket = self.pending.insert(Copy {
             connection,
             id,
@@ -128,8 +129,8 @@ impl Copies {
             holder,
             spare: None,
             hedged: false,
-            // Other copies may be among many that a busy sender has waiting.
-            timed: alone || entry.action.class() == Some(Class::Cancel),
+            timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
+            is_typical,
             entry,
             signatory: Signatory { generation, link }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -194,7 +195,9 @@ impl Copies {
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
         let Some(copy) = self.pending.get(ticket) else { return };
-        cx.routes.workers_of(copy.holder).trials.declined((copy.entry.sender, copy.entry.key));
+        for trials in &mut cx.routes.workers_of(copy.holder).trials {
+            trials.declined((copy.entry.sender, copy.entry.key));
+        }
         copy.spare.take_if(|spare| *spare == worker);
         if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
             return;
@@ -282,7 +285,7 @@ impl Copies {
                 && copy.stage != Stage::Acked
                 && matches!(fate, Fate::Ran { .. } | Fate::Committed { .. })
             {
-                cx.routes.workers_of(copy.holder).delivered(cx.now.mono_us, copy);
+                cx.routes.workers_of(copy.holder).delivered(cx.now.mono_us, cx.venue.published(), copy);
             }
             let verdict = match fate {
                 Fate::Ran { content, .. } | Fate::Committed { content }

@@ -65,6 +65,8 @@ pub struct Copy {
     pub hedged: bool,
     /// Its wait is one of those by which its worker is judged. Until it is sent: it may become one.
     pub timed: bool,
+    /// Its wait may set the usual one. Others may be among many that a busy sender has waiting.
+    pub is_typical: bool,
     /// It has a place among the copies that use no share.
     pub retry: Option<Retry>,
     /// It was sent to a worker that never said what became of it. It must never be refused.

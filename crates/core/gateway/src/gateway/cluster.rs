@@ -164,12 +164,8 @@ impl Machine for Gateway {
                     self.publish(now, header.height);
                 }
                 if let Some(rank) = self.routes.executors.peers.rank(from) {
-                    for workers in &mut self.routes.workers {
-                        workers.trials.reported(
-                            now.mono_us,
-                            rank,
-                            notices.iter().map(|it| (it.sender, it.key)),
-                        );
+                    for trials in self.routes.workers.iter_mut().flat_map(|workers| &mut workers.trials) {
+                        trials.reported(now.mono_us, rank, &notices);
                     }
                 }
                 self.notices(now, Word { node: from, of_own_copy: true }, notices);

@@ -11,15 +11,13 @@
 //! | A worker's oldest copy has waited twice the usual time (40 ms at least), and none has been committed for two thirds of that | Sends that worker's cancels to a spare too, and asks the executors about the oldest copy and a later one. Second copies are held to 1 in 32, with 1,024 saved up |
 //! | The venue has gone on without that copy or without the worker's replica, or the spare's copy is committed first and the spare's replica has gone on | Leaves the worker, and sends its copies again. It leaves the workers and executors of all nearer replicas that stand still in the same move |
 //! | A worker says that its replica has been out of touch with every quorum for 40 ms, its copies have waited as long, and a spare says no such thing | Leaves it, and every executor that is cut off with it, without waiting for the takeover |
-//! | A worker has become a quarter and 8 ms slower than it was | Sends a few cancels through a spare as well, for 0.6 s. It moves if the spare is that much quicker, by whichever executor reports first. After two trials that find no difference, the new pace is the usual one |
+//! | A worker has become a quarter and 8 ms slower than it was | Sends a few cancels through each spare as well, for 0.6 s. It moves to the nearest that is that much quicker, by whichever executor reports first. After two rounds that find no difference, the new pace is the usual one |
+//! | A worker's copies take over three blocks | Holds the same trials, by orders if it carries few cancels. While they find no difference, they come 1 s apart, doubling to 32 s |
 //! | An executor is 92 ms late with a block that another has, or 8 ms late on average for half a second | Leaves it. Until then a second executor, which always reports cancels too, answers those |
 //! | Its follower is as late, or twice that if it has always been slow | Reads from its executor instead |
-//! | A node that it left has served its probation: 1 s, doubling with each relapse to 32 s | Goes back to an executor that keeps up, and to a worker that passes the same trial by cancels |
+//! | A node that it left has served its probation: 1 s, doubling with each relapse to 32 s | Goes back to an executor that keeps up, and to a worker that passes the same trial |
 //! | Every worker is slow | Doubles its patience with each move that does not help. That delays no verdict while blocks keep their pace |
 //! | Blocks, commits or all links are slow | Takes copies for up to 5 s without a block, in place of 1 s. One that is not committed within 2 s gets `InDoubt`, and is still seen through |
-//!
-//! A trial needs cancels. A gateway that carries none leaves only a silent worker, and stays on the spare
-//! afterwards.
 
 mod trial;
 mod workers;

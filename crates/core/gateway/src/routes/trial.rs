@@ -1,14 +1,16 @@
 //! Finds a worker that limps, and one that is well again. Only traffic shows how long a worker takes, so in a
-//! trial a few cancels go through a second worker as well. No client waits for that one.
+//! trial a few copies go through a second worker as well. No client waits for that one.
 //!
 //! An executor then reports such a key twice, and does not say which copy came first. If the first report is
 //! sooner than the worker in use delivers, the other is the better. If the second is no later, it is as good.
-//! Every wait is that of a cancel, and ends with the quickest executor's report, so one that limps hides nothing.
+//! Every wait ends with the quickest executor's report, so one that limps hides nothing. All spares are tried at once,
+//! each by other copies, since the nearest may be slow for the same reason as the worker in use.
 
 use std::mem;
 
-use tidewater_types::failover::{LIMP_US, Peers, outdoes};
-use tidewater_types::{Entry, Key, Micros, REPLICAS, SenderId};
+use tidewater_types::failover::{LIMP_US, Peers, Probation, outdoes};
+use tidewater_types::peer::Notice;
+use tidewater_types::{Entry, Fate, Key, Micros, REPLICAS, SenderId};
 
 /// Two windows and a trial fit in twice [`LIMP_US`].
 const WINDOW_US: Micros = LIMP_US * 2 / 5;
@@ -16,163 +18,224 @@ const TRIAL_US: Micros = LIMP_US * 3 / 5;
 const SAMPLE_EVERY_US: Micros = 20_000;
 /// A mean of fewer waits than this decides nothing.
 const FEW_WAITS: u64 = 3;
+/// A message is promised a block at most this far above the one that it arrived at.
+const PROMISED_BLOCKS: u64 = 3;
 
 #[derive(Clone, Copy, Default)]
 struct Mean {
-    sum_us: Micros,
+    sum: u64,
     count: u64,
 }
 
 impl Mean {
-    fn add(&mut self, wait_us: Micros) {
-        (self.sum_us, self.count) = (self.sum_us + wait_us, self.count + 1);
+    fn add(&mut self, value: u64) {
+        (self.sum, self.count) = (self.sum + value, self.count + 1);
     }
 
-    fn get(self) -> Option<Micros> {
-        (self.count >= FEW_WAITS).then(|| self.sum_us / self.count)
+    fn get(self) -> Option<u64> {
+        (self.count >= FEW_WAITS).then(|| self.sum / self.count)
     }
 }
 
-/// The cancel that is with both workers.
+/// A message that is with both workers.
 struct Sample {
     name: (SenderId, Key),
     sent_us: Micros,
-    /// How often each executor has reported it, by rank.
-    reports_from: [usize; REPLICAS],
+    /// How many of its copies each executor has reported, by rank, and whether it has yet to run.
+    reports_from: [(usize, bool); REPLICAS],
     /// The most that any has.
     reports: usize,
 }
 
 struct Trial {
     rank: usize,
+    /// The worker was left, and may be gone back to. Otherwise it is a spare.
+    is_return: bool,
     began_us: Micros,
     sample: Option<Sample>,
     sample_at_us: Micros,
     /// The samples' waits for their first report, and for their second.
     waits: [Mean; 2],
+    /// Those of the copies in between, which only the worker in use had.
+    own: Mean,
 }
 
-#[derive(Default)]
-pub struct Trials {
-    /// The worker in use, and its waits since `window_us`.
-    current: Option<usize>,
-    waits: Mean,
-    window_us: Micros,
-    /// The lowest mean wait since trials last showed that all are slow.
-    best_us: Option<Micros>,
-    /// One trial has shown that, since a window last came near `best_us`.
-    all_seemed_slow: bool,
-    trial: Option<Trial>,
-}
+impl Trial {
+    fn new(now_us: Micros, rank: usize, is_return: bool) -> Self {
+        let (waits, own) = Default::default();
+        Self { rank, is_return, began_us: now_us, sample: None, sample_at_us: now_us, waits, own }
+    }
 
-impl Trials {
-    /// A cancel that only the worker of this rank had was committed after `wait_us`.
-    pub fn observe(&mut self, rank: usize, wait_us: Micros) {
-        if self.current == Some(rank) {
-            self.waits.add(wait_us);
+    fn reported(&mut self, now_us: Micros, executor: usize, notice: &Notice) {
+        let Some(sample) = self.sample.as_mut().filter(|it| it.name == (notice.sender, notice.key)) else {
+            return;
+        };
+        let (reports, is_queued) = &mut sample.reports_from[executor];
+        let was_queued = mem::replace(is_queued, matches!(notice.fate, Fate::Committed { .. }));
+        // The outcome of an order that was queued is no word of another copy.
+        *reports += usize::from(*is_queued || !was_queued);
+        if *reports > sample.reports {
+            self.waits[sample.reports].add(now_us - sample.sent_us);
+            sample.reports += 1;
+            self.sample.take_if(|sample| sample.reports == self.waits.len());
         }
     }
 
-    /// The worker on trial, if this cancel is to go there too. Those in between show the other's waits.
-    pub fn sample(&mut self, now_us: Micros, cancel: &Entry) -> Option<usize> {
-        let trial = self.trial.as_mut().filter(|it| it.sample.is_none() && now_us >= it.sample_at_us)?;
-        (trial.waits[0].count <= self.waits.count).then(|| {
-            trial.sample = Some(Sample {
-                name: (cancel.sender, cancel.key),
-                sent_us: now_us,
-                reports_from: [0; _],
-                reports: 0,
-            });
-            trial.sample_at_us = now_us + SAMPLE_EVERY_US;
-            trial.rank
-        })
+    /// The mean waits: the worker's own, and for a sample's first and second report.
+    fn means_us(&self) -> Option<[Micros; 3]> {
+        Some([self.own.get()?, self.waits[0].get()?, self.waits[1].get()?])
+    }
+
+    /// Whether a spare beats the worker in use, once that is known.
+    fn is_won(&self, now_us: Micros) -> Option<bool> {
+        let [own_us, first_us, second_us] = self.means_us().filter(|_| now_us >= self.began_us + TRIAL_US)?;
+        // The two reports of one message differ by all that a worker adds, and by nothing that the venue does.
+        let is_the_slower = outdoes(first_us, second_us) && own_us > first_us.midpoint(second_us);
+        Some(is_the_slower || outdoes(first_us, own_us))
+    }
+
+    /// Whether a worker that was left is as good as the one in use, once that is known.
+    fn is_passed(&self, now_us: Micros) -> Option<bool> {
+        let [own_us, _, second_us] = self.means_us()?;
+        // A sample follows the last one's report, so it tends to find a limping worker awake. Going back
+        // therefore takes a closer match than staying does.
+        let is_as_good = second_us <= own_us + own_us / 4 || !outdoes(0, second_us - own_us);
+        match outdoes(own_us, second_us) {
+            true => Some(false),
+            false => (now_us >= self.began_us + TRIAL_US).then_some(is_as_good),
+        }
+    }
+}
+
+/// Trials by one kind of message, whose waits can be compared.
+#[derive(Default)]
+pub struct Trials {
+    /// Spares are tried when the worker has become slower, and not only once its messages are late.
+    minds_pace: bool,
+    /// The worker in use, and its waits since `window_us`, in time and in blocks.
+    current: Option<usize>,
+    waits: Mean,
+    blocks: Mean,
+    window_us: Micros,
+    /// The lowest mean wait since trials last showed that all are slow.
+    best_us: Option<Micros>,
+    /// One round of trials has shown that, since a window last came near `best_us`.
+    all_seemed_slow: bool,
+    /// How long lateness alone is no cause for another round.
+    late_rounds: Probation,
+    /// The spares among them are in order of rank.
+    trials: Vec<Trial>,
+}
+
+impl Trials {
+    pub fn new(minds_pace: bool) -> Self {
+        Self { minds_pace, ..Self::default() }
+    }
+
+    /// A copy that only the worker of this rank had was committed after `wait_us`, and so many `blocks`.
+    pub fn observe(&mut self, rank: usize, wait_us: Micros, blocks: u64) {
+        if self.current == Some(rank) {
+            self.waits.add(wait_us);
+            self.blocks.add(blocks);
+            self.trials.iter_mut().for_each(|trial| trial.own.add(wait_us));
+        }
+    }
+
+    /// A worker on trial, if this message is to go there too. Those in between show the other's waits.
+    pub fn sample(&mut self, now_us: Micros, entry: &Entry) -> Option<usize> {
+        let is_due = |it: &&mut Trial| {
+            it.sample.is_none() && now_us >= it.sample_at_us && it.waits[0].count <= it.own.count
+        };
+        let trial = self.trials.iter_mut().filter(is_due).min_by_key(|it| it.sample_at_us)?;
+        let name = (entry.sender, entry.key);
+        trial.sample = Some(Sample { name, sent_us: now_us, reports_from: [(0, false); _], reports: 0 });
+        trial.sample_at_us = now_us + SAMPLE_EVERY_US;
+        Some(trial.rank)
     }
 
     /// A worker has declined this key, so it will not be reported twice.
     pub fn declined(&mut self, name: (SenderId, Key)) {
-        if let Some(trial) = &mut self.trial {
+        for trial in &mut self.trials {
             trial.sample.take_if(|sample| sample.name == name);
         }
     }
 
     /// The executor of rank `executor` has reported on these keys.
     #[inline]
-    pub fn reported(
-        &mut self,
-        now_us: Micros,
-        executor: usize,
-        names: impl Iterator<Item = (SenderId, Key)>,
-    ) {
-        let Some(Trial { sample: slot @ Some(_), waits, .. }) = &mut self.trial else { return };
-        for name in names {
-            let Some(sample) = slot.as_mut().filter(|sample| sample.name == name) else { continue };
-            sample.reports_from[executor] += 1;
-            if sample.reports_from[executor] > sample.reports {
-                waits[sample.reports].add(now_us - sample.sent_us);
-                sample.reports += 1;
-                slot.take_if(|sample| sample.reports == waits.len());
-            }
+    pub fn reported(&mut self, now_us: Micros, executor: usize, notices: &[Notice]) {
+        for trial in self.trials.iter_mut().filter(|trial| trial.sample.is_some()) {
+            notices.iter().for_each(|notice| trial.reported(now_us, executor, notice));
         }
     }
 
-    /// Does nothing while another trial runs.
-    pub fn begin(&mut self, now_us: Micros, rank: usize) {
-        if self.trial.is_none() {
-            let waits = Default::default();
-            self.trial = Some(Trial { rank, began_us: now_us, sample: None, sample_at_us: now_us, waits });
-            self.waits = Mean::default();
+    /// Tries a worker that was left, unless it is on trial already.
+    pub fn try_return(&mut self, now_us: Micros, rank: usize) {
+        if self.trials.iter().all(|trial| trial.rank != rank) {
+            self.trials.push(Trial::new(now_us, rank, true));
         }
     }
 
     pub fn review(&mut self, now_us: Micros, patience_us: Micros, peers: &mut Peers) {
         if mem::replace(&mut self.current, peers.current_rank()) != self.current {
-            self.end(now_us);
+            self.trials.clear();
+            self.open_window(now_us);
         }
         let Some(current) = self.current else { return };
-        if self.trial.is_some() {
-            self.decide(now_us, patience_us, current, peers);
-        } else if let Some(mean_us) = self.waits.get().filter(|_| now_us >= self.window_us + WINDOW_US) {
-            self.end(now_us);
-            let best_us = *self.best_us.insert(self.best_us.map_or(mean_us, |us| us.min(mean_us)));
-            let is_slow = outdoes(best_us, mean_us);
-            self.all_seemed_slow &= is_slow;
-            if let Some(spare) = peers.best_but(self.current).filter(|_| is_slow) {
-                self.begin(now_us, spare);
+        self.trials.retain_mut(|trial| {
+            if let Some(lost) = trial.sample.take_if(|sample| now_us >= sample.sent_us + 2 * patience_us) {
+                trial.waits[lost.reports..].iter_mut().for_each(|waits| waits.add(2 * patience_us));
             }
+            if !peers.is_fit(trial.rank) || peers.is_barred(trial.rank) != trial.is_return {
+                return false;
+            }
+            match trial.is_passed(now_us).filter(|_| trial.is_return) {
+                Some(true) => peers.pardon(now_us, trial.rank),
+                Some(false) => peers.bar(now_us, trial.rank),
+                None => return true,
+            }
+            false
+        });
+        if self.trials.iter().any(|trial| !trial.is_return) {
+            self.decide(now_us, current, peers);
+        } else if let Some(mean_us) = self.waits.get().filter(|_| now_us >= self.window_us + WINDOW_US) {
+            let best_us = *self.best_us.insert(self.best_us.map_or(mean_us, |us| us.min(mean_us)));
+            let is_slow = self.minds_pace && outdoes(best_us, mean_us);
+            self.all_seemed_slow &= is_slow;
+            // However usual its pace has become, the venue may have got quicker without it.
+            let is_late = self.blocks.get() > Some(PROMISED_BLOCKS) && self.late_rounds.is_over(now_us);
+            if is_late {
+                self.late_rounds.begin(now_us);
+            }
+            if is_slow || is_late {
+                let spares = (0..peers.len()).filter(|&it| it != current && peers.is_good(peers.node(it)));
+                self.trials.extend(spares.map(|rank| Trial::new(now_us, rank, false)));
+            }
+            self.open_window(now_us);
         }
     }
 
-    fn end(&mut self, now_us: Micros) {
-        (self.waits, self.window_us, self.trial) = (Mean::default(), now_us, None);
+    fn open_window(&mut self, now_us: Micros) {
+        (self.waits, self.blocks, self.window_us) = (Mean::default(), Mean::default(), now_us);
     }
 
-    fn decide(&mut self, now_us: Micros, patience_us: Micros, current: usize, peers: &mut Peers) {
-        let Some(Trial { rank, began_us, sample, waits, .. }) = &mut self.trial else { return };
-        if let Some(lost) = sample.take_if(|sample| now_us >= sample.sent_us + 2 * patience_us) {
-            waits[lost.reports..].iter_mut().for_each(|waits| waits.add(2 * patience_us));
-        }
-        if !peers.is_fit(*rank) {
-            return self.end(now_us);
-        }
-        let (Some(own_us), [Some(first_us), Some(second_us)]) = (self.waits.get(), waits.map(Mean::get))
-        else {
+    /// Ends the spares' trials once one has won, or all have lost.
+    fn decide(&mut self, now_us: Micros, current: usize, peers: &mut Peers) {
+        let spares = || self.trials.iter().filter(|trial| !trial.is_return);
+        if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true)) {
+            peers.bar(now_us, current);
+            for nearer in spares().take_while(|trial| trial.rank < winner.rank) {
+                let waits_us = winner.waits[0].get().zip(nearer.waits[0].get());
+                if waits_us.is_none_or(|(won_us, nearer_us)| outdoes(won_us, nearer_us)) {
+                    peers.bar(now_us, nearer.rank);
+                }
+            }
+        } else if spares().any(|trial| trial.is_won(now_us).is_none()) {
             return;
-        };
-        // The two reports of one cancel differ by all that a worker adds, and by nothing that the venue does.
-        let is_the_slower = outdoes(first_us, second_us) && own_us > first_us.midpoint(second_us);
-        // A sample follows the last one's report, so it tends to find a limping worker awake. Going back
-        // therefore takes a closer match than staying does.
-        let is_as_good = second_us <= own_us + own_us / 4 || !outdoes(0, second_us - own_us);
-        match peers.is_barred(*rank) {
-            true if outdoes(own_us, second_us) => peers.bar(now_us, *rank),
-            _ if now_us < *began_us + TRIAL_US => return,
-            true if is_as_good => peers.pardon(now_us, *rank),
-            true => peers.bar(now_us, *rank),
-            false if is_the_slower || outdoes(first_us, own_us) => peers.bar(now_us, current),
-            // A fault that makes a worker limp often slows all for a moment, so it takes two trials to show that.
-            false if !mem::replace(&mut self.all_seemed_slow, true) => {}
-            false => self.best_us = Some(own_us),
+        // A fault that makes a worker limp often slows all for a moment, so it takes two rounds to show that.
+        } else if mem::replace(&mut self.all_seemed_slow, true) {
+            self.best_us = self.waits.get();
         }
-        self.end(now_us);
+        self.trials.retain(|trial| trial.is_return);
+        self.open_window(now_us);
     }
 }

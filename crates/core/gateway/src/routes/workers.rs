@@ -12,13 +12,15 @@ use std::collections::VecDeque;
 use tidewater_types::failover::{Change, Executors, Peers, UsualWait};
 use tidewater_types::machine::Outbox;
 use tidewater_types::timers::Timers;
-use tidewater_types::{Micros, NodeId, UnixMillis};
+use tidewater_types::{Class, Height, Micros, NodeId, UnixMillis};
 
 use super::trial::Trials;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 
 /// The waits of copies that are sent at least this far apart stand for all.
 const TIME_EVERY_US: Micros = 5_000;
+/// Where cancels are further apart than this, orders are timed and tried too.
+const CANCELS_GAP_US: Micros = 200_000;
 
 #[derive(Default)]
 struct Account {
@@ -62,7 +64,10 @@ pub struct Workers {
     /// By rank.
     accounts: Vec<Account>,
     pub wait: UsualWait,
-    pub trials: Trials,
+    /// By cancels, and by orders. An order waits for its certificate, so it takes longer.
+    pub trials: [Trials; 2],
+    /// Until then, cancels have been coming often enough to judge by.
+    has_cancels_until_us: Micros,
     round_trip_us: Micros,
     /// The least time for which a worker is waited on.
     silence_us: Micros,
@@ -80,7 +85,8 @@ impl Workers {
             accounts: (0..peers.len()).map(|_| Account::default()).collect(),
             peers,
             wait: UsualWait::new(timers.round_trip_us + 10 * timers.pace_us, timers.silent_worker_us),
-            trials: Trials::default(),
+            trials: [Trials::new(true), Trials::new(false)],
+            has_cancels_until_us: 0,
             round_trip_us: timers.round_trip_us,
             silence_us: timers.silent_worker_us,
             time_at_us: 0,
@@ -105,9 +111,25 @@ impl Workers {
         }
         self.time_at_us = now_us + TIME_EVERY_US;
         self.accounts[rank].later.push_back(ticket);
-        let tried = copy.is_cancel().then(|| self.trials.sample(now_us, &copy.entry))??;
+        if copy.is_cancel() {
+            self.has_cancels_until_us = now_us + CANCELS_GAP_US;
+        }
+        let tried = self.trials_by(copy)?.sample(now_us, &copy.entry)?;
         (copy.spare, copy.timed) = (Some(self.peers.node(tried)), false);
         copy.spare
+    }
+
+    pub fn lacks_cancels(&self, now_us: Micros) -> bool {
+        now_us >= self.has_cancels_until_us
+    }
+
+    /// The trials that a timed copy can serve in.
+    fn trials_by(&mut self, copy: &Copy) -> Option<&mut Trials> {
+        match copy.entry.action.class()? {
+            Class::Cancel => Some(&mut self.trials[0]),
+            Class::Make | Class::Take if self.lacks_cancels(copy.since_us) => Some(&mut self.trials[1]),
+            _ => None,
+        }
     }
 
     /// A copy that went to `worker` as a second one is now that worker's to deliver.
@@ -120,9 +142,9 @@ impl Workers {
 
     /// The first word has come that a copy's key is committed.
     #[inline]
-    pub fn delivered(&mut self, now_us: Micros, copy: &Copy) {
+    pub fn delivered(&mut self, now_us: Micros, published: Height, copy: &Copy) {
         let wait_us = now_us.saturating_sub(copy.arrived_us);
-        if copy.timed && (copy.in_doubt || !copy.duplicate) {
+        if copy.timed && copy.is_typical && (copy.in_doubt || !copy.duplicate) {
             self.wait.observe(wait_us);
         }
         let Stage::Sent(worker) = copy.stage else { return };
@@ -138,8 +160,11 @@ impl Workers {
             account.overtaking.take_if(|it| it.sent_us <= copy.since_us);
             account.later.clear();
         }
-        if copy.timed && !copy.in_doubt && copy.is_cancel() {
-            self.trials.observe(rank, wait_us);
+        if copy.timed
+            && !copy.in_doubt
+            && let Some(trials) = self.trials_by(copy)
+        {
+            trials.observe(rank, wait_us, published.0.saturating_sub(copy.arrived.0));
         }
     }
 
@@ -189,12 +214,16 @@ impl Workers {
             self.watch(now_us, rank, pending, executors, out);
             match self.peers.current_rank() {
                 _ if !self.peers.has_served_probation(now_us, rank) => {}
-                Some(current) if rank < current => self.trials.begin(now_us, rank),
+                Some(current) if rank < current => {
+                    self.trials.iter_mut().for_each(|trials| trials.try_return(now_us, rank))
+                }
                 // It gets no traffic unless another fails.
                 _ => self.peers.pardon(now_us, rank),
             }
         }
-        self.trials.review(now_us, self.wait.patience_us(), &mut self.peers);
+        for trials in &mut self.trials {
+            trials.review(now_us, self.wait.patience_us(), &mut self.peers);
+        }
         // A replica whose executor has fallen behind is most likely cut off.
         let current = self.peers.current_rank();
         let is_behind = |rank| executors.is_behind(rank) || self.accounts[rank].cut_off_us.is_some();

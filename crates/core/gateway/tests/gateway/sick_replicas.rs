@@ -101,12 +101,13 @@ fn a_moment_in_which_all_are_slow_does_not_excuse_a_worker_that_limps() {
 }
 
 #[test]
-fn a_venue_that_stays_slower_gets_no_more_second_copies_after_two_trials() {
+fn a_venue_that_stays_slower_gets_no_more_second_copies_after_two_trials_of_each_spare() {
     let (mut rig, mut traffic) = calm();
+    rig.block_ms = 20;
     traffic.run(&mut rig, 3_000, |_, _| Some(50));
     let tried = traffic.tried;
     traffic.run(&mut rig, 5_000, |_, _| Some(50));
-    assert!((1..=30).contains(&tried), "{tried}");
+    assert!((1..=3 * 30).contains(&tried), "{tried}");
     assert_eq!((traffic.tried, rig.metric("gateway_moves_total")), (tried, 0.0));
 }
 
@@ -119,4 +120,40 @@ fn giving_up_on_worker_after_worker_does_not_delay_a_verdict_while_blocks_keep_t
     assert!(traffic.longest_ms <= 2_000, "{}", traffic.longest_ms);
     let verdicts = rig.verdicts();
     assert!(verdicts.len() >= 1_500 && verdicts.iter().all(|(_, verdict)| *verdict == Verdict::InDoubt));
+}
+
+/// The workers of the gateway's region take `slow_ms`, and the others 28 ms.
+fn slow_region(slow_ms: impl Fn(u64) -> u64) -> impl Fn(NodeId, u64) -> Option<u64> {
+    move |to, now_ms| Some(if [0, 1, 2].map(worker).contains(&to) { slow_ms(now_ms) } else { 28 })
+}
+
+#[test]
+fn a_region_that_slows_by_degrees_is_left_for_another_and_gone_back_to() {
+    for sends_orders in [false, true] {
+        let (mut rig, mut traffic) = calm();
+        traffic.sends_orders = sends_orders;
+        traffic.run(&mut rig, 1_000, |_, _| Some(28));
+        let began_ms = rig.now.mono_us / 1000;
+        let ramp = slow_region(move |now_ms| 28 + (now_ms - began_ms) / 50);
+        traffic.run(&mut rig, 2_500, &ramp);
+        (traffic.sent, traffic.longest_ms) = (Vec::new(), 0);
+        traffic.run(&mut rig, 3_000, &ramp);
+        assert_eq!((traffic.percent_to(worker(3)), traffic.longest_ms), (100, 28), "orders: {sends_orders}");
+        traffic.run(&mut rig, 10_000, |_, _| Some(28));
+        traffic.sent.clear();
+        traffic.run(&mut rig, 500, |_, _| Some(28));
+        assert_eq!(traffic.percent_to(worker(0)), 100, "orders: {sends_orders}");
+    }
+}
+
+#[test]
+fn a_region_that_stays_slow_when_the_venue_recovers_is_left() {
+    let (mut rig, mut traffic) = calm();
+    rig.block_ms = 20;
+    traffic.run(&mut rig, 4_000, |_, _| Some(55));
+    rig.block_ms = 10;
+    traffic.run(&mut rig, 1_500, slow_region(|_| 55));
+    traffic.sent.clear();
+    traffic.run(&mut rig, 2_000, slow_region(|_| 55));
+    assert_eq!(traffic.percent_to(worker(3)), 100);
 }

@@ -1,7 +1,7 @@
 //! A steady stream of cancels through the rig, and a venue that commits them.
 
 use tidewater_types::client::{Reply, Verdict};
-use tidewater_types::{Entry, NodeId};
+use tidewater_types::{Entry, Fate, NodeId};
 
 use crate::rig::*;
 
@@ -20,6 +20,8 @@ pub struct Traffic {
     /// While set, executor 0 reports this much later than its shadow.
     pub late_ms: Option<u64>,
     late_reports: Vec<(u64, Entry)>,
+    /// It sends orders in place of cancels. Each is reported as queued before it runs.
+    pub sends_orders: bool,
 }
 
 impl Traffic {
@@ -28,7 +30,8 @@ impl Traffic {
         for _ in 0..span_ms {
             let (now_ms, replied) = (rig.now.mono_us / 1000, rig.replies.len());
             if now_ms.is_multiple_of(4) {
-                rig.submit_cancel(self.came_ms.len() as u32);
+                let submit = if self.sends_orders { Rig::submit_order } else { Rig::submit_cancel };
+                submit(rig, self.came_ms.len() as u32);
                 self.came_ms.push(now_ms);
             }
             for (worker, copy) in rig.submissions.drain(..) {
@@ -41,6 +44,9 @@ impl Traffic {
                     rig.notify_from(rig.shadowing.clone(), &entry, ran(&entry));
                     self.late_reports.push((now_ms + late_ms, entry));
                 } else {
+                    if self.sends_orders {
+                        rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+                    }
                     rig.notify(&entry, ran(&entry));
                 }
             }
