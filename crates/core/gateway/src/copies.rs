@@ -67,6 +67,8 @@ pub struct Context<'a> {
     pub now: Now,
     /// How long what is read now may have lain unread.
     pub unread_us: u32,
+    /// The newest published block when what is handled now came.
+    pub arrived: Height,
     pub venue: &'a Venue,
     pub routes: &'a mut Routes,
     pub sessions: &'a mut Sessions,
@@ -119,7 +121,7 @@ impl Copies {
         let ticket = self.pending.insert(Copy {
             connection,
             id,
-            arrived: cx.venue.published(),
+            arrived: cx.arrived,
             arrived_us: cx.now.mono_us,
             unread_us: cx.unread_us,
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
@@ -156,7 +158,7 @@ impl Copies {
         let verdict = Verdict::Refused(refusal);
         self.tally.received += 1;
         self.tally.count(&verdict);
-        cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.venue.published(), verdict });
+        cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.arrived, verdict });
     }
 
     /// Returns the sender's login, and whether the connection has no other copy waiting.

@@ -119,9 +119,9 @@ impl Gateway {
         self.sessions.dismiss(connection, reason);
     }
 
-    /// Sends a quarter of the connections away, for a driver that cannot keep up with them all.
-    pub fn shed_connections(&mut self) {
-        self.sessions.shed();
+    /// Sends a quarter of these connections away, for a driver that cannot keep up with them all.
+    pub fn shed_connections(&mut self, is_among: impl Fn(ConnectionId) -> bool) {
+        self.sessions.shed(is_among);
     }
 
     /// Stops being ready, and sends a few clients elsewhere. Call it in every turn from then on. Says whether
@@ -165,8 +165,12 @@ impl Gateway {
                 let Some(holder) = session.senders.get(&entry.sender).map(|it| it.identity.holder) else {
                     return self.refuse(now, connection, id, Refusal::NotLoggedIn);
                 };
-                let purpose =
-                    Purpose::Mint { id, entry: Box::new(entry.clone()), holder, since_us: now.mono_us };
+                let (since_us, arrived) = (now.mono_us, self.venue.published());
+                // One that waits behind its holder's others must not hold everyone's seals up.
+                if !self.signatures.has_mints_of(holder) {
+                    self.watermarks.await_mint(since_us, arrived, (connection, id));
+                }
+                let purpose = Purpose::Mint { id, entry: Box::new(entry.clone()), holder, since_us, arrived };
                 let claim = Claim { connection, purpose, public_key, messages: vec![message], signature };
                 self.signatures.push(claim, &mut self.sessions);
             }
@@ -312,6 +316,9 @@ impl Gateway {
     }
 
     fn verified(&mut self, now: Now, Claim { connection, purpose, public_key, .. }: Claim, holds: bool) {
+        if let Purpose::Mint { id, .. } = purpose {
+            self.watermarks.mint_checked((connection, id));
+        }
         let sessions = &mut self.sessions;
         match purpose {
             Purpose::Login if holds => self.logins.proved(now.mono_us, connection, public_key, sessions),
@@ -319,8 +326,9 @@ impl Gateway {
                 let reason = "the signature does not match the challenge and this gateway's certificate";
                 logins::finish(connection, public_key, Err(reason), sessions);
             }
-            Purpose::Mint { id, entry, .. } if holds => {
+            Purpose::Mint { id, entry, arrived, .. } if holds => {
                 let (copies, mut cx) = self.copies(now);
+                cx.arrived = arrived;
                 copies.submit(connection, id, *entry, LinkTerms::default(), &mut cx);
             }
             Purpose::Mint { id, .. } => {
@@ -345,7 +353,17 @@ impl Gateway {
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {
         let Self { copies, pauses, venue, routes, sessions, .. } = self;
-        (copies, Context { now, unread_us: pauses.unread_us(now.mono_us), venue, routes, sessions })
+        (
+            copies,
+            Context {
+                now,
+                unread_us: pauses.unread_us(now.mono_us),
+                arrived: venue.published(),
+                venue,
+                routes,
+                sessions,
+            },
+        )
     }
 
     fn feeds(&mut self, now: Now) -> (&mut Feeds, feeds::Context<'_>) {

@@ -41,6 +41,7 @@ pub(crate) enum Purpose {
         entry: Box<Entry>,
         holder: HolderId,
         since_us: Micros,
+        arrived: Height,
     },
 }
 

@@ -230,9 +230,10 @@ impl Sessions {
     /// Dismisses a quarter of the connections. Those with no login go first, and a holder's second
     /// before anyone's only one, so that a crowd of one holder's cannot push others out. Then the newest go. Its
     /// minted keys count apart from its own.
-    pub fn shed(&mut self) {
+    pub fn shed(&mut self, is_among: impl Fn(ConnectionId) -> bool) {
+        let open = self.open.iter().filter(|&(&id, _)| is_among(id));
         let mut oldest_first: Vec<_> =
-            self.open.iter().map(|(&id, it)| (it.opened_us, id, it.first.map(Identity::party))).collect();
+            open.map(|(&id, it)| (it.opened_us, id, it.first.map(Identity::party))).collect();
         oldest_first.sort_unstable();
         let mut counts = Map::<(HolderId, bool), u32>::default();
         let rank = |(opened_us, id, holder): (_, _, Option<_>)| {

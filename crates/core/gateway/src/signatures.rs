@@ -47,6 +47,10 @@ impl Signatures {
         }
     }
 
+    pub fn has_mints_of(&self, holder: HolderId) -> bool {
+        self.claims.contains_key(&Party::Minter(holder))
+    }
+
     pub fn job_done(&mut self) {
         self.jobs -= 1;
     }

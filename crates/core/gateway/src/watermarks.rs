@@ -5,6 +5,8 @@ use std::collections::VecDeque;
 
 use tidewater_types::{Height, Micros};
 
+use crate::ConnectionId;
+
 /// A client that has not heard of a block yet counts from the one before. This is the time allowed for
 /// the news to reach it, and for what it sent just before to reach the gateway. Where the pace is long,
 /// machines are slow and look at their sockets seldom, so it is at least a pace and a half.
@@ -33,6 +35,8 @@ pub struct Watermarks {
     waiting: VecDeque<(Height, Micros)>,
     read_at_us: Option<Micros>,
     unread_input: bool,
+    /// Mints whose proofs are being checked: each one's name, the block that it came at, and until when it is waited for.
+    mints: VecDeque<((ConnectionId, u32), Height, Micros)>,
     logins: usize,
     first_login_us: Option<Micros>,
     returning_until_us: Micros,
@@ -51,6 +55,17 @@ impl Watermarks {
         self.logins = self.logins.saturating_add(senders);
         if now_us < *self.first_login_us.get_or_insert(now_us) + RETURN_US && self.logins >= CROWD {
             self.returning_until_us = now_us + AFTER_LOGIN_US;
+        }
+    }
+
+    /// No watermark passes `arrived` until this mint has been checked, for as long as one waits for unread input.
+    pub fn await_mint(&mut self, now_us: Micros, arrived: Height, name: (ConnectionId, u32)) {
+        self.mints.push_back((name, arrived, now_us + UNREAD_US));
+    }
+
+    pub fn mint_checked(&mut self, name: (ConnectionId, u32)) {
+        if let Some(at) = self.mints.iter().position(|&(awaited, ..)| awaited == name) {
+            self.mints.remove(at);
         }
     }
 
@@ -79,7 +94,8 @@ impl Watermarks {
         while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
             self.released = self.waiting.pop_front().expect("a watermark is due").0;
         }
-        self.released
+        while self.mints.pop_front_if(|&mut (.., until_us)| until_us <= now_us).is_some() {}
+        self.mints.front().map_or(self.released, |&(_, arrived, _)| arrived.min(self.released))
     }
 
     pub fn due_us(&self) -> Option<Micros> {

@@ -10,6 +10,7 @@ mod extract;
 mod failure;
 mod feeds;
 mod http;
+mod lag;
 pub mod limits;
 mod linger;
 mod listener;
@@ -28,11 +29,13 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_bridge::Bridge;
+use tidewater_types::Micros;
 use tidewater_types::client::CertificateHash;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Receiver;
 
 pub use closing::Closing;
+use lag::Lag;
 pub use listener::Caller;
 pub use places::Place;
 
@@ -46,9 +49,14 @@ struct Api {
 
 /// The API's threads. Dropping it stops them.
 #[must_use]
-pub struct Server(Option<Runtime>, Closing);
+pub struct Server(Option<Runtime>, Closing, Lag);
 
 impl Server {
+    /// How long a connection that has something to do waits for a thread.
+    pub fn lag_us(&self) -> Micros {
+        self.2.get_us()
+    }
+
     /// Ends each HTTP connection with its next response.
     pub fn stop_keeping_alive(&self) {
         self.1.last_responses.cancel();
@@ -97,5 +105,7 @@ pub fn serve(
     };
     let closing = Closing::default();
     runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)).merge(guest), closing.clone()));
-    Ok(Server(Some(runtime), closing))
+    let lag = Lag::default();
+    runtime.spawn(lag.clone().measure());
+    Ok(Server(Some(runtime), closing, lag))
 }

@@ -137,6 +137,10 @@ pub struct Port {
 }
 
 impl Port {
+    pub fn waiting(&self) -> usize {
+        self.queue.len()
+    }
+
     /// Hands over up to `limit` events without waiting, and says whether more may be left.
     pub fn take(&mut self, limit: usize, mut handle: impl FnMut(VirtualId, Event)) -> bool {
         // Cleared before reading, so that an event which this call misses wakes the thread again.

@@ -57,7 +57,8 @@ pub(crate) fn run(
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
     let (arrivals, callers) = tokio::sync::mpsc::channel(backends::MAX_ARRIVALS);
-    let backend = backends::Json { arrivals, closed: drain.closed.clone(), behind: sockets.behind() };
+    let behind = [sockets.behind(), bridged.behind()];
+    let backend = backends::Json { arrivals, closed: drain.closed.clone(), behind };
     let api_public = public.clone();
     let shown = Box::new(move || api_public.hashes());
     acceptor::spawn(listen(&config.http)?, tls.clone(), backend)?;
@@ -77,6 +78,7 @@ pub(crate) fn run(
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(now, driver.net.ready());
         let (unread, unbridged) = (sockets.read(now, &mut gateway), bridged.read(now, &mut gateway));
+        bridged.relieve(now.mono_us, api.lag_us(), &mut gateway);
         if !sockets.has_quiet_input() {
             caught_up_us = read_at_us;
         }

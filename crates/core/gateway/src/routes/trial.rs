@@ -33,7 +33,11 @@ impl Mean {
     }
 
     fn get(self) -> Option<u64> {
-        (self.count >= FEW_WAITS).then(|| self.sum / self.count)
+        self.so_far().filter(|_| self.count >= FEW_WAITS)
+    }
+
+    fn so_far(self) -> Option<u64> {
+        self.sum.checked_div(self.count)
     }
 }
 
@@ -83,7 +87,10 @@ impl Trial {
 
     /// The mean waits: the worker's own, and for a sample's first and second report.
     fn means_us(&self) -> Option<[Micros; 3]> {
-        Some([self.own.get()?, self.waits[0].get()?, self.waits[1].get()?])
+        // Waits as long as a whole trial are no noise, and more of them would take seconds.
+        let is_stark = !self.is_return && self.waits[1].sum >= TRIAL_US;
+        let mean = if is_stark { Mean::so_far } else { Mean::get };
+        Some([mean(self.own)?, mean(self.waits[0])?, mean(self.waits[1])?])
     }
 
     /// Whether a spare beats the worker in use, once that is known.
@@ -224,7 +231,7 @@ impl Trials {
         if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true)) {
             peers.bar(now_us, current);
             for nearer in spares().take_while(|trial| trial.rank < winner.rank) {
-                let waits_us = winner.waits[0].get().zip(nearer.waits[0].get());
+                let waits_us = winner.waits[0].so_far().zip(nearer.waits[0].so_far());
                 if waits_us.is_none_or(|(won_us, nearer_us)| outdoes(won_us, nearer_us)) {
                     peers.bar(now_us, nearer.rank);
                 }

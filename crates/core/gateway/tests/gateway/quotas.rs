@@ -45,5 +45,5 @@ fn holders_that_have_taken_all_subscriptions_give_way_to_a_newcomer() {
     for holder in 100..100 + MAX_SUBSCRIPTIONS as u32 / MAX_SUBSCRIPTIONS_PER_HOLDER {
         assert_eq!(subscribe(&mut rig, holder, holder, MAX_SUBSCRIPTIONS_PER_HOLDER), []);
     }
-    assert_eq!(subscribe(&mut rig, 10, 10, 2), [227, 226]);
+    assert_eq!(subscribe(&mut rig, 10, 10, 2), [100, 101]);
 }

@@ -131,6 +131,24 @@ fn flood_with_mints(rig: &mut Rig, connections: u64) {
 }
 
 #[test]
+fn a_mint_counts_from_its_arrival_and_seals_wait_a_while_for_its_proof_to_be_checked() {
+    let mut rig = Rig::new();
+    let arrived = rig.gateway.published();
+    flood_with_mints(&mut rig, 1);
+    rig.gateway.poll(rig.now, &mut Outbox::default()).unwrap();
+    let job = rig.gateway.jobs().next().unwrap();
+    rig.run_ms(30);
+    assert!(rig.gateway.published() > arrived && rig.watermarks[&worker(0)] == Some(arrived));
+    rig.run_ms(30);
+    assert!(rig.watermarks[&worker(0)] > Some(arrived));
+    rig.gateway.handle_done(rig.now, job.run());
+    rig.settle();
+    let mint = rig.submission().1.entry;
+    rig.notify(&mint, ran(&mint));
+    assert!(matches!(rig.replies[..], [(_, Reply::Copy { arrived: told, .. })] if told == arrived));
+}
+
+#[test]
 fn one_holders_mints_delay_no_login_however_many_connections_they_use() {
     let mut rig = Rig::new();
     let challenge = rig.open(OTHER);
@@ -172,7 +190,7 @@ fn shedding_takes_strangers_then_a_holders_further_connections_then_the_newest()
         rig.connect(ConnectionId(100 - u64::from(number)), &[SenderId(number)]);
     }
     for gone in [vec![stranger, second], vec![ConnectionId(93)], vec![ConnectionId(94)]] {
-        rig.gateway.shed_connections();
+        rig.gateway.shed_connections(|_| true);
         rig.settle();
         assert_eq!(Vec::from_iter(rig.replies.drain(..).map(|(connection, _)| connection)), gone);
     }

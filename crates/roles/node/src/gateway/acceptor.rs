@@ -1,8 +1,9 @@
 //! Accepts the clients of one port and completes their TLS handshakes, on a thread of its own: a thousand
 //! of them reconnecting at once would otherwise stop trading for a tenth of a second.
 //!
-//! Callers wait while the gateway is behind with the clients that it has. One that has waited a second is
-//! closed, before any work is spent on it, so that it tries another gateway.
+//! While the gateway is behind with the clients that it has, it answers one caller in the time that those wait, from
+//! the address with the fewest. So whoever keeps it behind cannot keep others out. A caller that has waited a second
+//! is closed, before any work is spent on it, so that it tries another gateway.
 //!
 //! Callers that stall never stop others being accepted. Beyond a limit, the address with the most of them
 //! loses its oldest.
@@ -38,6 +39,8 @@ const LISTENER: Token = Token(0);
 /// Where an acceptor's clients go.
 pub trait Backend: Send + 'static {
     fn has_room(&self) -> bool;
+    /// How long its clients wait, or 0 while it keeps up.
+    fn behind_us(&self) -> Micros;
     /// Whether the port is to be closed. Handshakes under way go on.
     fn is_closed(&self) -> bool {
         false
@@ -59,6 +62,7 @@ pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, backend: impl Ba
         callers,
         waiting,
         accepted: 0,
+        opened_us: mono_us(),
     };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| acceptor.run()).map(drop)
 }
@@ -92,6 +96,8 @@ struct Acceptor<H> {
     /// Those that have input and have not been greeted, each with the time when it came.
     waiting: VecDeque<(Token, Micros)>,
     accepted: usize,
+    /// When the backend last kept up, or a caller could have its turn although it did not.
+    opened_us: Micros,
 }
 
 impl<H: Backend> Acceptor<H> {
@@ -111,7 +117,7 @@ impl<H: Backend> Acceptor<H> {
             let deadline_us = match self.waiting.is_empty() {
                 _ if more => 0,
                 true => now_us + TICK_US,
-                false if self.backend.has_room() => 0,
+                false if self.backend.has_room() && self.backend.behind_us() == 0 => 0,
                 false => now_us + KNOCK_US,
             };
             self.poller.wait(deadline_us, &mut ready).expect("waiting on an open poller cannot fail");
@@ -177,7 +183,7 @@ impl<H: Backend> Acceptor<H> {
     /// Answers a few of those who wait, and closes those who have waited too long.
     fn greet(&mut self, now_us: Micros) {
         for _ in 0..GREETINGS_PER_TURN {
-            let Some((token, _)) = self.waiting.pop_front_if(|_| self.backend.has_room()) else { break };
+            let Some((token, _)) = self.next_turn(now_us) else { break };
             if let Some(handshake) = self.handshakes.get_mut(&token) {
                 handshake.waiting = false;
                 self.advance(token);
@@ -188,6 +194,21 @@ impl<H: Backend> Acceptor<H> {
         {
             self.close(token);
         }
+    }
+
+    fn next_turn(&mut self, now_us: Micros) -> Option<(Token, Micros)> {
+        let behind_us = self.backend.behind_us();
+        if !self.backend.has_room() || now_us < self.opened_us + behind_us {
+            return None;
+        }
+        self.opened_us = now_us;
+        if behind_us == 0 {
+            return self.waiting.pop_front();
+        }
+        let callers = self.waiting.iter().enumerate().filter_map(|(at, (token, _))| {
+            Some((self.callers[0].count(self.handshakes.get(token)?.network), at))
+        });
+        self.waiting.remove(callers.min()?.1)
     }
 
     fn advance(&mut self, token: Token) {

@@ -1,10 +1,11 @@
 //! Where the acceptors send clients: to the gateway's own thread, or to the JSON API. Neither has room while
-//! the gateway is behind, or while those sent before still wait to be taken in.
+//! those sent before still wait to be taken in.
 
 use std::io;
 
 use tidewater_api::Caller;
 use tidewater_net::{TlsStream, Wake};
+use tidewater_types::Micros;
 use tokio::sync::mpsc::Sender;
 
 use super::acceptor::Backend;
@@ -24,7 +25,8 @@ pub struct Binary {
 pub struct Json {
     pub arrivals: Sender<Caller>,
     pub closed: Flag,
-    pub behind: Behind,
+    /// With the sockets, and with the API.
+    pub behind: [Behind; 2],
 }
 
 fn not_taken<E>(_: E) -> io::Error {
@@ -33,7 +35,11 @@ fn not_taken<E>(_: E) -> io::Error {
 
 impl Backend for Binary {
     fn has_room(&self) -> bool {
-        self.arrivals.len() < ROOM && !self.behind.get()
+        self.arrivals.len() < ROOM
+    }
+
+    fn behind_us(&self) -> Micros {
+        self.behind.wait_us()
     }
 
     fn receive(&self, stream: TlsStream) -> io::Result<()> {
@@ -49,7 +55,11 @@ impl Backend for Json {
     }
 
     fn has_room(&self) -> bool {
-        MAX_ARRIVALS - self.arrivals.capacity() < ROOM && !self.behind.get()
+        MAX_ARRIVALS - self.arrivals.capacity() < ROOM
+    }
+
+    fn behind_us(&self) -> Micros {
+        self.behind.iter().map(Behind::wait_us).fold(0, Micros::max)
     }
 
     fn receive(&self, stream: TlsStream) -> io::Result<()> {

@@ -8,6 +8,8 @@ use tidewater_types::client::Reply;
 use tidewater_types::machine::Now;
 use tokio::sync::mpsc::Sender;
 
+use super::pressure::{Behind, Pressure};
+
 const EVENTS_PER_TURN: usize = 1024;
 /// A connection is congested while it has this many replies unread.
 const CONGESTED_REPLIES: usize = 1024;
@@ -28,6 +30,11 @@ pub struct Bridged {
     open: HashMap<VirtualId, Sender<Reply>>,
     congested: HashSet<VirtualId>,
     review_at_us: Micros,
+    pressure: Pressure,
+    /// How many of the events that were waiting at some time still are, and that time.
+    ahead: (usize, Micros),
+    /// How long it took to get through the events that were watched before those.
+    queued_us: Micros,
 }
 
 fn unread(replies: &Sender<Reply>) -> usize {
@@ -36,7 +43,26 @@ fn unread(replies: &Sender<Reply>) -> usize {
 
 impl Bridged {
     pub fn new(port: Port) -> Self {
-        Self { port, open: HashMap::default(), congested: HashSet::default(), review_at_us: 0 }
+        let (open, congested, pressure) = Default::default();
+        Self { port, open, congested, review_at_us: 0, pressure, ahead: (0, 0), queued_us: 0 }
+    }
+
+    pub fn behind(&self) -> Behind {
+        self.pressure.behind.clone()
+    }
+
+    /// Sends some of these connections away if their requests wait too long: in the bridge, and for `lag_us` before
+    /// it. Call it once a turn, after `read`.
+    pub fn relieve(&mut self, now_us: Micros, lag_us: Micros, gateway: &mut Gateway) {
+        let ((left, since_us), waiting) = (&mut self.ahead, self.port.waiting());
+        *left = left.saturating_sub(EVENTS_PER_TURN).min(waiting);
+        if *left == 0 {
+            self.queued_us = if waiting == 0 { 0 } else { now_us - *since_us };
+            (*left, *since_us) = (waiting, now_us);
+        }
+        if self.pressure.note(now_us, lag_us + self.queued_us.max(now_us - *since_us)) {
+            gateway.shed_connections(|connection| virtual_id(connection).is_some());
+        }
     }
 
     /// Says whether input is left.

@@ -1,9 +1,9 @@
 //! Notices that a gateway has more clients than its machine can serve, by how long a quiet one waits for
-//! its socket to be read and written. Newcomers are put off first. If that is not enough, some must go:
+//! its socket to be read and written. Newcomers are slowed first. If that is not enough, some must go:
 //! otherwise every client's wait grows without limit.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use tidewater_types::Micros;
 
@@ -13,12 +13,12 @@ const SWAMPED_US: Micros = 500_000;
 const LASTING_US: Micros = 1_000_000;
 const LASTING_TURNS: u32 = 3;
 
-/// Tells other threads whether the gateway is behind.
+/// Tells other threads how long a quiet client waits, while the gateway is behind. Otherwise it says 0.
 #[derive(Clone, Default)]
-pub struct Behind(Arc<AtomicBool>);
+pub struct Behind(Arc<AtomicU64>);
 
 impl Behind {
-    pub fn get(&self) -> bool {
+    pub fn wait_us(&self) -> Micros {
         self.0.load(Relaxed)
     }
 }
@@ -41,7 +41,7 @@ impl Pressure {
     pub fn note(&mut self, now_us: Micros, queued_us: Micros) -> bool {
         // Input also waits for the next turn, however short the queues are.
         let wait_us = queued_us + (now_us - self.noted_us.replace(now_us).unwrap_or(now_us));
-        self.behind.0.store(wait_us > BEHIND_US, Relaxed);
+        self.behind.0.store(if wait_us > BEHIND_US { wait_us } else { 0 }, Relaxed);
         // With nothing queued, it is not the clients that make the turns long.
         if queued_us == 0 || wait_us <= SWAMPED_US {
             self.swamped = None;

@@ -306,7 +306,7 @@ impl Sockets {
         }
         let wait_us = |turns: &Turns| turns[FIRST].front().map_or(0, |(_, since_us)| now.mono_us - since_us);
         if self.pressure.note(now.mono_us, wait_us(&self.readers) + wait_us(&self.writers)) {
-            gateway.shed_connections();
+            gateway.shed_connections(|_| true);
             more = true;
         }
         more || self.writers.iter().any(|queue| !queue.is_empty())

@@ -206,10 +206,10 @@ fn neither_a_pause_nor_a_crowd_that_hangs_up_costs_anyone_a_connection() {
 }
 
 #[test]
-fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_behind() {
+fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_far_behind() {
     let mut server = Server::new();
     server.turn();
-    server.slow_turn(100_000);
+    server.slow_turn(600_000_000);
     let mut caller = server.dial();
     caller.ping(0);
     while caller.read().is_ok() {
@@ -218,6 +218,21 @@ fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_behind() {
     }
     server.slow_turn(1_000);
     server.connect();
+}
+
+#[test]
+fn a_gateway_that_is_kept_a_little_behind_still_lets_callers_in() {
+    let mut server = Server::new();
+    server.turn();
+    server.slow_turn(100_000);
+    for _ in 0..3 {
+        let mut caller = server.dial();
+        while caller.stream.is_handshaking() {
+            caller.ping(0);
+            caller.read().expect("the caller was closed");
+        }
+    }
+    assert_eq!(server.sockets.behind().wait_us(), 100_000);
 }
 
 #[test]
@@ -338,4 +353,29 @@ fn a_bridged_client_that_never_reads_is_told_why() {
     assert!(matches!(std::iter::from_fn(|| replies.blocking_recv()).last(), Some(Reply::Goodbye { .. })));
     gateway.handle_request(now, connection, Request::Ping { id: 0 });
     assert_eq!(gateway.replies().count(), 0, "the gateway still has its session");
+}
+
+#[test]
+fn json_clients_whose_requests_wait_too_long_are_sent_away_and_no_others() {
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    // They wait for the API's threads, in the bridge, or nowhere.
+    for (lag_us, pings, is_swamped) in [(600_000, 1, true), (0, 200, true), (0, 1, false)] {
+        let (mut gateway, mut now) = (gateway(), Now::default());
+        let (bridge, port) = tidewater_bridge::new(|| {});
+        let mut bridged = Bridged::new(port);
+        let clients: Vec<_> = (0..100).map(|_| bridge.connect()).collect();
+        for (requests, _) in &clients {
+            (0..pings).for_each(|id| runtime.block_on(requests.send(Request::Ping { id })).unwrap());
+        }
+        let mut sent_away = Vec::new();
+        for socket in 1..=18 {
+            now.mono_us += 100_000;
+            bridged.read(now, &mut gateway);
+            gateway.open(now, ConnectionId(socket));
+            bridged.relieve(now.mono_us, lag_us, &mut gateway);
+            let goodbyes = gateway.replies().filter(|(_, reply)| matches!(reply, Reply::Goodbye { .. }));
+            sent_away.extend(goodbyes.map(|(connection, _)| bridged::virtual_id(connection).is_some()));
+        }
+        assert_eq!(sent_away, vec![true; if is_swamped { 25 } else { 0 }], "{lag_us} us, {pings} pings");
+    }
 }
