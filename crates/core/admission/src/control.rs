@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::Micros;
+use tidewater_types::failover::LONGEST_WAIT_US;
 use tidewater_types::venue::Policy;
 
 use crate::gossip::Demand;
@@ -60,13 +61,21 @@ pub struct Load {
 #[derive(Default)]
 struct Gate {
     excess: f64,
+    /// What the budget had to spare lately. Copies that the venue kept waiting were sent in that time.
+    unused: f64,
     closed: bool,
 }
 
 impl Gate {
-    fn step(&mut self, span_s: f64, offered: u64, budget_per_s: f64, burst_s: f64) -> bool {
+    fn step(&mut self, span_s: f64, offered: u64, waited_s: f64, budget_per_s: f64, burst_s: f64) -> bool {
         let burst = budget_per_s * burst_s;
         self.excess += offered as f64 - budget_per_s * span_s;
+        self.unused = (self.unused - self.excess.min(0.0)).min(budget_per_s * seconds(LONGEST_WAIT_US));
+        if self.excess > burst {
+            self.unused = self.unused.min(budget_per_s * waited_s);
+            let overdue = self.unused.min(self.excess);
+            (self.excess, self.unused) = (self.excess - overdue, self.unused - overdue);
+        }
         self.excess = self.excess.clamp(0.0, burst + budget_per_s * MEMORY_S + 1.0);
         self.closed = self.excess > if self.closed { 0.0 } else { burst };
         self.closed
@@ -134,14 +143,16 @@ impl Controller {
 
         let capacity_per_s = self.load.capacity_per_s;
         let burst_s = (CHEAP_BURST / capacity_per_s).clamp(LEAST_BURST_S, MOST_BURST_S);
-        let offered = venue.flow.offered;
-        let overloaded = self.venue_gate.step(span_s, offered.iter().sum(), capacity_per_s, burst_s);
+        let (offered, waited_s) = (venue.flow.offered, seconds(venue.flow.waited_us.into()));
+        let overloaded =
+            self.venue_gate.step(span_s, offered.iter().sum(), waited_s, capacity_per_s, burst_s);
         let demands_per_s = venue.curves.each_ref().map(|curve| curve.total_per_s());
         let trimmed_per_s = capacity_per_s * self.limits.trim.exp();
         for (class, limit) in self.limits.classes.iter_mut().enumerate() {
             let guarantee_per_s = capacity_per_s * self.budgets[class];
             // A class within its guarantee is never limited, so it takes back at once what it lent.
-            let borrowing = self.class_gates[class].step(span_s, offered[class], guarantee_per_s, burst_s);
+            let borrowing =
+                self.class_gates[class].step(span_s, offered[class], waited_s, guarantee_per_s, burst_s);
             let budget_per_s = available_per_s(class, trimmed_per_s, self.budgets, demands_per_s);
             *limit = Limit {
                 enforced: overloaded && borrowing,

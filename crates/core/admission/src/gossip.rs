@@ -19,6 +19,8 @@ const SILENCE_US: Micros = 150_000;
 pub struct Flow {
     pub offered: [u64; 4],
     pub admitted: [u64; 4],
+    /// The longest that any of it [waited](Offer::waited_us).
+    pub waited_us: u32,
 }
 
 impl Flow {
@@ -28,11 +30,17 @@ impl Flow {
         self.admitted[class as usize] += u64::from(admitted);
     }
 
+    #[inline]
+    pub fn note_wait(&mut self, waited_us: u32) {
+        self.waited_us = self.waited_us.max(waited_us);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.offered == [0; 4]
     }
 
     pub fn add(&mut self, other: &Self) {
+        self.note_wait(other.waited_us);
         for class in 0..4 {
             self.offered[class] += other.offered[class];
             self.admitted[class] += other.admitted[class];
@@ -69,7 +77,7 @@ pub struct Used {
 /// One copy that is admitted.
 impl From<Offer> for Used {
     #[inline]
-    fn from(Offer { holder, sender, class, cost, is_pull, waited_us }: Offer) -> Self {
+    fn from(Offer { holder, sender, class, cost, is_pull, waited_us, .. }: Offer) -> Self {
         let pulls = cost * u32::from(is_pull);
         Self {
             holder,

@@ -39,8 +39,9 @@ struct Holder {
     fast_epoch: u32,
     slow_epoch: u32,
     /// The slow epoch in which it last claimed a part of the floor.
-    floor_epoch: u32,
-    /// How much of this slow epoch's time at the floor was let off, since its copies had waited.
+    floor_epoch: u16,
+    /// The longest that a copy of this slow epoch had waited, and how much time at the floor was let off for that.
+    waited_ms: u16,
     excused_s: f32,
     /// Copies offered at any replica, and those of them offered here.
     fast: Pair<u32>,
@@ -78,6 +79,8 @@ struct Slot {
 struct ClassLedger {
     holders: Table<Slot>,
     minted: Table<Sender>,
+    /// For each holder, the repeats that this worker has not counted against it.
+    repeats: Table<Deficit>,
     fast: Windows,
     slow: Windows,
     refill: Refill,
@@ -107,6 +110,7 @@ impl Ledger {
         let class = |_| ClassLedger {
             holders: Table::default(),
             minted: Table::default(),
+            repeats: Table::default(),
             fast: Windows::new(FAST_HALF_US),
             slow: Windows::new(SLOW_HALF_US),
             refill: Refill::new(capacity_per_s),
@@ -169,7 +173,7 @@ impl Ledger {
     fn settle(&mut self, now_us: Micros) {
         for used in self.unsettled.entries.drain(..) {
             let ledger = &mut self.classes[used.class as usize];
-            let demand = demand(&used, self.markups.note_admitted(used.holder, used.class, used.admitted));
+            let demand = demand(&used, self.markups.note(&used));
             ledger.offer(now_us, &used, demand, self.shards, &self.weights).holder.count_here(demand);
             self.unreported.add(used);
         }
@@ -224,6 +228,27 @@ impl Ledger {
         Ok(())
     }
 
+    /// Whether a [repeat](Offer::is_repeat) is admitted without being counted. The first worker may never have seen it,
+    /// so that holds only for a holder within its share, and for one share of repeats.
+    pub fn takes_repeat(&mut self, now_us: Micros, offer: Offer) -> bool {
+        let ledger = &mut self.classes[offer.class as usize];
+        if !ledger.refill.enforced {
+            return true;
+        }
+        let nothing = Used { offered: 0, pulls: 0, ..offer.into() };
+        let account = ledger.offer(now_us, &nothing, 0, self.shards, &self.weights);
+        let (holder, share) = (&*account.holder, account.share(now_us));
+        let lead_s = holder.floor_done_s.old - seconds(now_us) - f64::from(offer.cost) / account.floor_per_s;
+        let is_within = lead_s <= FLOOR_LEAD_S + self.delay_s
+            || f64::from(holder.slow.old) <= share.allows(account.slow.age_s(now_us) + account.waited_s);
+        let repeats = ledger.repeats.entry((offer.holder.0 / self.shards) as usize);
+        let is_taken = is_within && share.credit(*repeats) >= 1.0;
+        if is_taken {
+            share.spend(repeats, offer.cost.into());
+        }
+        is_taken
+    }
+
     /// Counts copies offered here that charge no deficit.
     #[inline]
     pub fn count_judged(&mut self, used: Used) {
@@ -239,22 +264,23 @@ impl Ledger {
         account.holder.count_here(used.offered);
         // Copies that went elsewhere were counted late, which makes them look bunched.
         account.lead_s -= FLOOR_LEAD_S + if account.holder.is_spread() { self.delay_s } else { 0.0 };
-        let verdict = account.judge(now_us, used.offered, markup, &mut self.dice);
-        if verdict.is_ok() {
-            self.markups.note_admitted(used.holder, used.class, used.offered);
-        } else if expected > used.offered {
+        let awaits_bills = markup > 1.0 && self.markups.is_recent(now_us, used.holder, used.class);
+        let verdict = account.judge(now_us, used.offered, markup, awaits_bills, &mut self.dice);
+        if verdict.is_err() && expected > used.offered {
             let (unlisted, rest) = (Used { offered: 0, pulls: 0, ..used }, expected - used.offered);
             ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
         }
         let [admitted, relieved] =
             [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
-        self.unreported.add(Used { admitted, relieved, largest: admitted, ..used });
+        let judged = Used { admitted, relieved, largest: admitted, ..used };
+        self.markups.note(&judged);
+        self.unreported.add(judged);
         verdict.map(drop)
     }
 
     /// Counts what another replica judged, and returns it as demand.
     pub fn charge(&mut self, now_us: Micros, used: &Used) -> u32 {
-        let demand = demand(used, self.markups.note_admitted(used.holder, used.class, used.admitted));
+        let demand = demand(used, self.markups.note(used));
         let ledger = &mut self.classes[used.class as usize];
         let mut account = ledger.offer(now_us, used, demand, self.shards, &self.weights);
         if account.refill.enforced && used.admitted > 0 {
@@ -312,17 +338,21 @@ impl ClassLedger {
         holder.senders.young += u32::from(halves > 0);
         holder.senders.old += u32::from(halves > 1);
 
+        // A holder that was silent before its copies began to wait had no part in the level, and has only its floor.
+        let waited_s = seconds(used.waited_us.into());
+        let waited_s =
+            if seconds(now_us) - holder.last_s < waited_s + FLOOR_MEMORY_S { waited_s } else { 0.0 };
         let each_s = self.floor_s * f64::from(holder.weight.inverse);
         let mut lead_s = f64::INFINITY;
         if used.offered > used.pulls {
-            let halves =
-                self.slow.epoch.wrapping_sub(std::mem::replace(&mut holder.floor_epoch, self.slow.epoch));
+            let epoch = self.slow.epoch as u16;
+            let halves = epoch.wrapping_sub(std::mem::replace(&mut holder.floor_epoch, epoch));
             self.floor_weight.young += u64::from(holder.weight.units) * u64::from(halves > 0);
             self.floor_weight.old += u64::from(holder.weight.units) * u64::from(halves > 1);
             lead_s = holder.count_against_floor(seconds(now_us), used, each_s);
         }
         let (refill, fast, slow) = (&self.refill, &self.fast, &self.slow);
-        Account { holder, sender, is_owner, floor_per_s: 1.0 / each_s, lead_s, refill, fast, slow }
+        Account { holder, sender, is_owner, floor_per_s: 1.0 / each_s, lead_s, waited_s, refill, fast, slow }
     }
 }
 
@@ -331,8 +361,9 @@ impl Holder {
     #[inline]
     fn count_against_floor(&mut self, now_s: f64, used: &Used, each_s: f64) -> f64 {
         // Copies that waited were sent over that time, so as many as the floor passes in it are no burst.
+        self.waited_ms = self.waited_ms.max((used.waited_us / 1_000).try_into().unwrap_or(u16::MAX));
         let (waited_s, listed_s) =
-            (seconds(used.waited_us.into()), f64::from(used.offered - used.pulls) * each_s);
+            (f64::from(self.waited_ms) * 1e-3, f64::from(used.offered - used.pulls) * each_s);
         let excused_s = (waited_s - f64::from(self.excused_s)).clamp(0.0, listed_s);
         self.excused_s += excused_s as f32;
         let takes_s = listed_s - excused_s;
@@ -384,7 +415,7 @@ impl Holder {
         self.slow_here.shift(halves);
         self.senders.shift(halves);
         self.floor_done_s.shift(halves);
-        self.excused_s = 0.0;
+        (self.waited_ms, self.excused_s) = (0, 0.0);
         let weight = weight();
         if weight != self.weight.units {
             fast.forget(&mut self.fast, self.weight);

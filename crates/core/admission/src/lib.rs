@@ -24,6 +24,7 @@ mod restrictions;
 mod shedder;
 mod table;
 mod throttled;
+mod transit;
 mod window;
 
 use bytes::Bytes;
@@ -41,6 +42,7 @@ pub use offer::Offer;
 use restrictions::Restrictions;
 pub use shedder::Shedder;
 use throttled::Throttled;
+pub use transit::Transit;
 
 /// The least time between two control steps. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
@@ -139,18 +141,21 @@ impl Admission {
     pub fn admit(&mut self, now_us: Micros, offer: Offer) -> Result<Admitted, Throttle> {
         let Offer { holder, class, cost, is_pull, .. } = offer;
         self.wake(now_us);
+        self.shard_flow.note_wait(offer.waited_us);
         if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
             // It is no demand, since no level would admit it.
             self.judged.count(class, cost, 0);
             self.throttled.note(now_us, holder, class, cost);
             return Err(throttle);
         }
-        if let Err(throttle) = self.ledger.judge(now_us, offer) {
-            self.count_refused(now_us, offer);
-            return Err(throttle);
+        if !(offer.is_repeat && self.ledger.takes_repeat(now_us, offer)) {
+            if let Err(throttle) = self.ledger.judge(now_us, offer) {
+                self.count_refused(now_us, offer);
+                return Err(throttle);
+            }
+            self.shard_flow.count(class, cost, cost);
         }
         self.restrictions.charge(now_us, holder, class, cost);
-        self.shard_flow.count(class, cost, cost);
         self.judged.count(class, cost, cost);
         let is_heavy = match class {
             Class::Exit => false,
@@ -227,6 +232,7 @@ impl Admission {
             let demand = self.ledger.charge(now_us, used);
             self.restrictions.charge(now_us, used.holder, class, admitted);
             self.shard_flow.count(class, demand, admitted);
+            self.shard_flow.note_wait(used.waited_us);
         }
     }
 

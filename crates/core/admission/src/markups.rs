@@ -1,11 +1,14 @@
 //! What each holder's messages have lately cost, for each unit of their list price.
 //!
 //! A cost is known only once the message has run. Until then a holder is paced as if its messages cost what its
-//! last ones did, or it could spend many shares in the time that the first bill takes.
+//! last ones did, or it could spend many shares in the time that the first bill takes. A holder that is refused while it
+//! pays off a debt gets no bills, and has not changed for that.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tidewater_types::{Class, HolderId, Micros};
+
+use crate::gossip::Used;
 
 /// A second after its last costly message, a holder may be within its promised share again.
 const MEMORY_US: Micros = 900_000;
@@ -18,9 +21,15 @@ struct Recent {
     /// The list price of those that cost more. They may have been admitted before.
     billed: f64,
     billed_us: Micros,
+    /// Its last bill, or the last time since then that it had had nothing but refusals.
+    confirmed_us: Micros,
+    /// Since its last bill.
+    was_admitted: bool,
+    /// Since it was last aged.
+    was_refused: bool,
 }
 
-/// Only holders with a recent bill are in it.
+/// Only holders with a recent bill are in it, and those that have been refused ever since.
 #[derive(Default)]
 pub struct Markups {
     recent: HashMap<(HolderId, Class), Recent, FixedState>,
@@ -30,16 +39,18 @@ pub struct Markups {
 impl Markups {
     pub fn note_bill(&mut self, now_us: Micros, holder: HolderId, class: Class, listed: u32, extra: u32) {
         let recent = self.recent.entry((holder, class)).or_default();
-        recent.billed_us = now_us;
+        (recent.billed_us, recent.confirmed_us, recent.was_admitted) = (now_us, now_us, false);
         recent.extra += f64::from(extra);
         recent.billed += f64::from(listed);
     }
 
-    /// Counts what any replica admitted, and returns the markup. It is at least 1.
+    /// Counts what any replica judged, and returns the markup. It is at least 1.
     #[inline]
-    pub fn note_admitted(&mut self, holder: HolderId, class: Class, listed: u32) -> f64 {
-        self.recent.get_mut(&(holder, class)).map_or(1.0, |recent| {
-            recent.listed += f64::from(listed);
+    pub fn note(&mut self, used: &Used) -> f64 {
+        self.recent.get_mut(&(used.holder, used.class)).map_or(1.0, |recent| {
+            recent.listed += f64::from(used.admitted);
+            recent.was_admitted |= used.admitted > 0;
+            recent.was_refused |= used.admitted < used.offered;
             recent.markup()
         })
     }
@@ -49,15 +60,24 @@ impl Markups {
         self.recent.get(&(holder, class)).map_or(1.0, Recent::markup)
     }
 
+    /// Whether the holder's bills may still count against its floor.
+    pub fn is_recent(&self, now_us: Micros, holder: HolderId, class: Class) -> bool {
+        self.recent.get(&(holder, class)).is_some_and(|recent| now_us < recent.billed_us + MEMORY_US)
+    }
+
     /// Ten times in its memory, forgets the holders with no bill in it, and gives the past less weight.
     pub fn age(&mut self, now_us: Micros) {
         if now_us >= self.aged_us + MEMORY_US / 10 {
             self.aged_us = now_us;
             self.recent.retain(|_, recent| {
-                [&mut recent.extra, &mut recent.listed, &mut recent.billed]
-                    .into_iter()
-                    .for_each(|it| *it *= 0.9);
-                now_us < recent.billed_us + MEMORY_US
+                if std::mem::take(&mut recent.was_refused) && !recent.was_admitted {
+                    recent.confirmed_us = now_us;
+                } else {
+                    [&mut recent.extra, &mut recent.listed, &mut recent.billed]
+                        .into_iter()
+                        .for_each(|it| *it *= 0.9);
+                }
+                now_us < recent.confirmed_us + MEMORY_US
             });
         }
     }

@@ -14,12 +14,14 @@ pub struct Offer {
     pub is_pull: bool,
     /// How long the venue may have kept it waiting. Copies that come together after that were not sent so.
     pub waited_us: u32,
+    /// The gateway has given it to a worker before, which may have counted it. Its holder sent it only once.
+    pub is_repeat: bool,
 }
 
 impl Offer {
     #[inline]
     pub fn new(holder: HolderId, sender: SenderId, class: Class, cost: u32) -> Self {
-        Self { holder, sender, class, cost, is_pull: false, waited_us: 0 }
+        Self { holder, sender, class, cost, is_pull: false, waited_us: 0, is_repeat: false }
     }
 
     #[inline]

@@ -38,6 +38,8 @@ pub struct Account<'a> {
     /// The holder's floor, and how far ahead of it the holder is.
     pub floor_per_s: f64,
     pub lead_s: f64,
+    /// How long the venue kept the copies waiting.
+    pub waited_s: f64,
     pub refill: &'a Refill,
     pub fast: &'a Windows,
     pub slow: &'a Windows,
@@ -57,6 +59,11 @@ impl Holder {
 }
 
 impl Account<'_> {
+    #[inline]
+    pub fn share(&self, now_us: Micros) -> Share {
+        self.refill.share(now_us, self.holder.weight, self.waited_s)
+    }
+
     /// Judges a copy of this list price, which is expected to cost `markup` times that.
     #[inline]
     pub fn judge(
@@ -64,10 +71,11 @@ impl Account<'_> {
         now_us: Micros,
         cost: u32,
         markup: f64,
+        awaits_bills: bool,
         dice: &mut impl Rng,
     ) -> Result<Grant, Throttle> {
         let holder = &*self.holder;
-        let share = self.refill.share(now_us, holder.weight);
+        let share = self.share(now_us);
         let hot = share.allows(self.fast.age_s(now_us)) < f64::from(holder.fast.old);
         let held = if hot { share.since_onset() } else { share };
 
@@ -94,7 +102,7 @@ impl Account<'_> {
         };
 
         // The floor counts list prices until the bills come.
-        let is_overdrawing = markup > 1.0 && local.is_some_and(|local| local.credit(holder.local) < 1.0);
+        let is_overdrawing = awaits_bills && local.is_some_and(|local| local.credit(holder.local) < 1.0);
         let grant = if (self.lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
@@ -122,7 +130,7 @@ impl Account<'_> {
 
     /// Charges what another replica admitted.
     pub fn charge(&mut self, now_us: Micros, used: &Used) {
-        let share = self.refill.share(now_us, self.holder.weight);
+        let share = self.share(now_us);
         share.charge(&mut self.holder.deficit, f64::from(used.admitted), used.largest);
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held

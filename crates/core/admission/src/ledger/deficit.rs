@@ -50,12 +50,13 @@ impl Refill {
     }
 
     #[inline]
-    pub fn share(&self, now_us: Micros, weight: Weight) -> Share {
+    pub fn share(&self, now_us: Micros, weight: Weight, waited_s: f64) -> Share {
         Share {
             rate_per_s: self.level_per_s * f64::from(weight.units),
             units: f64::from(weight.units),
             granted: self.granted_at(now_us),
             saved_s: SAVED_S,
+            waited_s,
             limited_s: seconds(now_us.saturating_sub(self.onset_us)),
         }
     }
@@ -73,6 +74,8 @@ pub struct Share {
     units: f64,
     granted: f64,
     saved_s: f64,
+    /// What was granted while the venue kept a copy waiting is still there for it.
+    waited_s: f64,
     limited_s: f64,
 }
 
@@ -113,7 +116,7 @@ impl Share {
     /// The messages that `deficit` can pay for. Negative is debt.
     #[inline]
     pub fn credit(self, deficit: Deficit) -> f64 {
-        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s))
+        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s + self.waited_s))
     }
 
     /// Charges what was admitted elsewhere. Replicas differ a little on the level, so this adds no debt beyond a limit.

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use tidewater_types::Class;
 
-use crate::cluster::{Cluster, GLOBAL, check_everywhere};
+use crate::cluster::{CONTINENTAL, Cluster, GLOBAL, check_everywhere};
 use crate::load::*;
 use crate::record::Record;
 
@@ -146,4 +146,20 @@ fn short_pulses_through_every_replica_get_an_equal_share() {
     check_everywhere(60_000, &with_bystanders([steady, pulsers]), 6_000, |record| {
         assert!(!record.steady_overload(Class::Make).is_empty());
     });
+}
+
+/// Each replica owes it a burst of 100 ms at its floor, and none knows of the others'. To take the seven bursts back
+/// would leave it too little in the 2 s that begin just after them.
+#[test]
+#[should_panic(expected = "known issue: a burst at every replica")]
+fn known_issue_a_burst_at_every_replica_after_a_pause_gets_one_share() {
+    let spread = Load::new(2..3, 800.0, CANCELS).route(Route::Everywhere);
+    let burst = Load { per_s: 800_000.0, ..spread.clone() }.during(4_000..4_001);
+    let others = Load::new(10..13, 2_400.0, CANCELS);
+    let loads = [spread.clone().during(0..3_000), burst, spread.during(4_000..6_000), others];
+    let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
+    cluster.run_until(6_000);
+    let shares = cluster.record.admitted_per_s(2..3, Class::Cancel, 4_000..6_000)
+        / (cluster.record.venue_admitted_per_s(4_000..6_000) / 4.0);
+    assert!(shares <= 1.1, "known issue: a burst at every replica got {shares} shares");
 }

@@ -56,6 +56,8 @@ pub struct Cluster {
     pub pause: Option<(Worker, Range<u64>)>,
     /// What is sent during this time arrives all together at its end.
     pub stall_ms: Range<u64>,
+    /// Whether workers can tell how long that was. They cannot if it was before the gateway.
+    pub is_stall_seen: bool,
     /// How long a throttle takes to reach its gateway, and those on their way.
     pub throttle_age_us: u64,
     throttles: VecDeque<(u64, Worker, Answer)>,
@@ -109,6 +111,7 @@ impl Cluster {
             notes: BTreeMap::new(),
             pause: None,
             stall_ms: 0..0,
+            is_stall_seen: false,
             throttle_age_us: 0,
             throttles: VecDeque::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(a + u64::from(capacity)),
@@ -188,7 +191,8 @@ impl Cluster {
                 if self.paused_until_ms(to).is_some() {
                     to.0 = self.layout.nearest(replica)[1];
                 }
-                let offer = Offer::new(HolderId(holder), SenderId(sender), class, 1);
+                let waited_us = 1_000 * (self.now_ms - sent_ms) as u32 * u32::from(self.is_stall_seen);
+                let offer = Offer { waited_us, ..Offer::new(HolderId(holder), SenderId(sender), class, 1) };
                 let admitted = self.admit(to, offer);
                 let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
                 self.record.add(holder, class, copy);

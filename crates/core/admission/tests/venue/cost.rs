@@ -1,5 +1,7 @@
 //! Messages that cost more than one.
 
+use std::collections::VecDeque;
+
 use tidewater_admission::{Admitted, Offer};
 use tidewater_types::peer::Bill;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
@@ -89,4 +91,33 @@ fn in_an_overload_only_a_holder_that_is_throttled_is_heavy() {
     let within_share: Vec<_> = (0..100_000).map_while(|_| cancel(now_us).ok()).collect();
     assert!(within_share.len() > 1_000 && !within_share.contains(&Admitted::Heavy));
     assert_eq!(cancel(now_us + 4_000), Ok(Admitted::Heavy));
+}
+
+#[test]
+fn a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges() {
+    const COST: u32 = 32_000;
+    let capacity = 400_000;
+    let (holder, sender, class) = (HolderId(20), SenderId(20), Class::Take);
+    let mut cluster = Cluster::new(CONTINENTAL, capacity, &[Load::new(100..3_000, 2_000.0, TAKES)]);
+    // When each was admitted. The engine runs one every 32 ms, and rejects those that have waited a second.
+    let (mut queued_ms, mut ran_ms) = (VecDeque::new(), Vec::new());
+    for ms in 1_000..20_000 {
+        cluster.run_until(ms);
+        cluster.admit(HOME, Offer::new(HolderId(22), SenderId(22), class, 1_000));
+        queued_ms.extend(cluster.admit(HOME, Offer::new(holder, sender, class, 1)).then_some(ms));
+        queued_ms.retain(|&at_ms| at_ms + 1_000 > ms);
+        let is_due = |at_ms: &mut u64| *at_ms + BILL_MS as u64 <= ms && ms % 32 == 0;
+        if queued_ms.pop_front_if(is_due).is_some() {
+            ran_ms.push(ms);
+            for worker in ReplicaId::all().map(|replica| (replica, HOME.1)) {
+                let (now_us, bill) =
+                    (cluster.clock_us(worker), Bill { holder, sender, class, listed: 1, extra: COST - 1 });
+                cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
+            }
+        }
+    }
+    // Its share is 12.5 in 2 s.
+    let ran = |from_ms: u64| ran_ms.iter().filter(|ms| (from_ms..from_ms + 2_000).contains(ms)).count();
+    let counts: Vec<_> = (3_000..18_000).step_by(500).map(ran).collect();
+    assert!(counts.iter().all(|count| (10..=15).contains(count)), "{counts:?}");
 }

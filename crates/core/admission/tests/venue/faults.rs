@@ -78,3 +78,19 @@ fn a_stall_buys_nothing_for_a_holder_with_many_keys_at_every_replica() {
     }
     assert!(most.iter().all(|&error| error <= 0.1), "{most:.2?}");
 }
+
+#[test]
+fn a_stall_inside_the_venue_throttles_nobody_who_is_within_a_share() {
+    let flood = Load::new(2..3, 2_600.0, CANCELS);
+    let crowd = Load::new(100..200, 100.0, CANCELS).served();
+    let within = |per_s| Load::new(20..21, per_s, CANCELS).served();
+    // Under its floor, under the level, and far over its floor in a venue that is half idle.
+    for loads in [[flood.clone(), within(350.0)], [flood, within(700.0)], [crowd, within(800.0)]] {
+        for stall_ms in [3_000..3_300, 3_050..3_750, 3_100..5_100] {
+            let mut cluster = Cluster::new(CONTINENTAL, 2_000, &loads);
+            (cluster.stall_ms, cluster.is_stall_seen) = (stall_ms, true);
+            cluster.run_until(7_000);
+            cluster.record.assert_none_wrongly_throttled(Class::Cancel);
+        }
+    }
+}

@@ -72,6 +72,26 @@ fn copies_that_the_venue_kept_waiting_are_no_burst_and_buy_no_more_than_the_floo
     assert!(greedy < 1_000, "{greedy} were admitted at once");
 }
 
+#[test]
+fn a_gateways_repeats_use_no_share_and_buy_a_flooder_none() {
+    let loads = [Load::new(2..3, 4_000.0, CANCELS), Load::new(4..10, 6_000.0, CANCELS)];
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &loads);
+    let mut repeated = 0;
+    for ms in (1_000..6_000).step_by(10) {
+        cluster.run_until(ms);
+        assert!(cluster.admit(HOME, cancel(20, 1)), "throttled at {ms} ms");
+        for spare in [1, 3, 5].map(|replica| (ReplicaId(replica), HOME.1)) {
+            assert!(cluster.admit(spare, Offer { is_repeat: true, ..cancel(20, 1) }));
+            repeated +=
+                u32::from(cluster.admit(spare, Offer { is_repeat: true, ..cancel(2, 1) }) && ms >= 2_000);
+        }
+    }
+    let [flooder, other] =
+        [2..3, 4..5].map(|it| cluster.record.admitted_per_s(it, Class::Cancel, 2_000..6_000));
+    let flooder = flooder + f64::from(repeated) / 4.0;
+    assert!(flooder < 1.1 * other, "{flooder} a second against {other}");
+}
+
 /// A refused copy counts at its list price, so a second after its last bill such a holder is within its floor again, and
 /// to throttle it would break `wrongly_throttled`. To admit it breaks `unfair`.
 #[test]
