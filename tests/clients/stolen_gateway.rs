@@ -67,6 +67,7 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
         ticket,
         holder: HolderId(2),
         insist: true,
+        is_repeat: false,
         age_us: 0,
         unread_us: 0,
         entry,
@@ -75,7 +76,11 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
     let mut out = Outbox::default();
     out.send(
         WORKER,
-        ToWorker::Submit { copies: (0..).zip(entries.clone()).map(copy).collect(), watermark: None },
+        ToWorker::Submit {
+            copies: (0..).zip(entries.clone()).map(copy).collect(),
+            watermark: None,
+            sent_us: 0,
+        },
     );
     let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
     out.send(

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use tidewater_types::failover::CopyBudget;
+use tidewater_types::failover::{CopyBudget, Peers};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Class, Height, Micros, NodeId};
@@ -14,6 +14,7 @@ use crate::routes::Workers;
 const COPIES_PER_TURN: usize = 4096;
 /// Second copies of cancels that can go out at once: all that a worker holds, outside a burst.
 const SAVED_HEDGES: u32 = 1024;
+const TELL_TIME_EVERY_US: Micros = 1_000_000;
 
 pub struct Dispatch {
     held: VecDeque<Ticket>,
@@ -24,6 +25,7 @@ pub struct Dispatch {
     aside: Vec<(NodeId, Submission)>,
     hedges: CopyBudget,
     pub hedged_total: u64,
+    tell_time_at_us: Micros,
 }
 
 fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
@@ -31,11 +33,16 @@ fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
         ticket: ticket.0,
         holder: copy.holder,
         insist: mem::take(&mut copy.insist),
+        is_repeat: copy.in_doubt || copy.spare.is_some(),
         age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
         unread_us: copy.unread_us,
         entry: copy.entry.clone(),
         signatory: copy.signatory.clone(),
     }
+}
+
+fn nothing(now_us: Micros) -> ToWorker {
+    ToWorker::Submit { copies: Vec::new(), watermark: None, sent_us: now_us }
 }
 
 impl Dispatch {
@@ -48,6 +55,7 @@ impl Dispatch {
             aside,
             hedges: CopyBudget::new(SAVED_HEDGES, SAVED_HEDGES),
             hedged_total: 0,
+            tell_time_at_us: 0,
         }
     }
 
@@ -68,7 +76,10 @@ impl Dispatch {
         pending: &mut Pending,
         out: &mut Outbox,
     ) -> bool {
-        self.engage(workers.iter().flat_map(|workers| workers.peers.engaged(now_us)), out);
+        self.engage(now_us, workers.iter().flat_map(|workers| workers.peers.engaged(now_us)), out);
+        if let Some(workers) = &workers {
+            self.tell_time(now_us, &workers.peers, out);
+        }
         let shed = mem::take(&mut self.shed);
         let Some((rank, workers)) = workers.and_then(|it| Some((it.peers.current_rank()?, it))) else {
             while self.held.pop_front_if(|ticket| pending.get(*ticket).is_none()).is_some() {}
@@ -86,26 +97,37 @@ impl Dispatch {
             copies.extend(self.aside.extract_if(.., |(to, _)| to == worker).map(|(_, copy)| copy));
             let watermark = Some(last.filter(|_| more).unwrap_or(watermark));
             if mem::replace(last, watermark) != watermark || !copies.is_empty() {
-                out.send(*worker, ToWorker::Submit { copies, watermark });
+                out.send(*worker, ToWorker::Submit { copies, watermark, sent_us: now_us });
             }
         }
         while let Some(&(worker, _)) = self.aside.first() {
             let copies = self.aside.extract_if(.., |(to, _)| *to == worker).map(|(_, copy)| copy).collect();
-            out.send(worker, ToWorker::Submit { copies, watermark: None });
+            out.send(worker, ToWorker::Submit { copies, watermark: None, sent_us: now_us });
         }
         more
     }
 
     /// The seal waits for a lane only while it shows watermarks, so they overlap when traffic moves.
-    fn engage(&mut self, engaged: impl Iterator<Item = NodeId> + Clone, out: &mut Outbox) {
+    fn engage(&mut self, now_us: Micros, engaged: impl Iterator<Item = NodeId> + Clone, out: &mut Outbox) {
         for (worker, _) in
             self.marked.extract_if(.., |(worker, _)| engaged.clone().all(|other| other != *worker))
         {
-            out.send(worker, ToWorker::Submit { copies: Vec::new(), watermark: None });
+            out.send(worker, nothing(now_us));
         }
         for worker in engaged {
             if self.marked.iter().all(|&(other, _)| other != worker) {
                 self.marked.push((worker, None));
+            }
+        }
+    }
+
+    /// A spare's first copies may come in a bunch. It can tell so only if it knows how quick the link usually is.
+    fn tell_time(&mut self, now_us: Micros, peers: &Peers, out: &mut Outbox) {
+        if now_us >= self.tell_time_at_us {
+            self.tell_time_at_us = now_us + TELL_TIME_EVERY_US;
+            let fit = (0..peers.len()).filter(|&rank| peers.is_fit(rank)).map(|rank| peers.node(rank));
+            for spare in fit.filter(|&node| self.marked.iter().all(|&(marked, _)| marked != node)) {
+                out.send(spare, nothing(now_us));
             }
         }
     }

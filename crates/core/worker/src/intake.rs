@@ -66,7 +66,9 @@ impl Intake {
         let mut kind = LaneKind::of(class);
         if let Some(class) = class {
             let waited_us = copy.age_us.saturating_add(copy.unread_us);
-            match self.admission.admit(now_us, Offer { waited_us, ..Offer::of(copy.holder, entry, class) }) {
+            let offer =
+                Offer { waited_us, is_repeat: copy.is_repeat, ..Offer::of(copy.holder, entry, class) };
+            match self.admission.admit(now_us, offer) {
                 Ok(Admitted::Light) => {}
                 Ok(Admitted::Heavy) => kind = LaneKind::Heavy,
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
-use tidewater_admission::Lateness;
+use tidewater_admission::{Lateness, Transit};
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
@@ -57,6 +57,7 @@ pub struct Worker {
     /// one of their four holders, so until they are here no other disk should be given up.
     owed: Vec<(LaneId, u64)>,
     gateways: BTreeSet<GatewayId>,
+    transits: BTreeMap<GatewayId, Transit>,
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
@@ -115,6 +116,7 @@ impl Worker {
             lanes: Vec::new(),
             owed: Vec::new(),
             gateways: BTreeSet::new(),
+            transits: BTreeMap::new(),
             streams: BTreeSet::new(),
             arrived: Vec::new(),
             to_show: None,
@@ -153,7 +155,9 @@ impl Worker {
     fn handle(&mut self, now: Now, from: NodeId, message: ToWorker, out: &mut Outbox) -> Result<(), Halt> {
         let now_us = now.mono_us;
         match (from, message) {
-            (NodeId::Gateway(gateway), ToWorker::Submit { copies, watermark }) => {
+            (NodeId::Gateway(gateway), ToWorker::Submit { mut copies, watermark, sent_us }) => {
+                let held_us = self.transits.entry(gateway).or_default().note(now_us, sent_us);
+                copies.iter_mut().for_each(|copy| copy.unread_us = copy.unread_us.saturating_add(held_us));
                 self.submit(now, gateway, &copies, out);
                 self.intake.arrivals.note(now_us, gateway, watermark);
             }
@@ -465,6 +469,8 @@ impl Machine for Worker {
             NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
             NodeId::Gateway(gateway) if up => {
                 self.gateways.insert(gateway);
+                // It may have restarted, on another clock.
+                self.transits.remove(&gateway);
                 out.send(peer, ToGateway::Health { healthy: self.health_told == Some(true) });
                 out.send(peer, ToGateway::CutOff(self.is_cut_off));
             }

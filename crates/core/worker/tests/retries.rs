@@ -68,10 +68,21 @@ fn receive(worker: &mut Worker, parent: Tip) -> Tip {
 
 fn is_duplicate(worker: &mut Worker, number: u64) -> bool {
     let (holder, entry) = (HolderId(2), cancel(number));
-    let copy =
-        Submission { ticket: 0, holder, insist: false, age_us: 0, unread_us: 0, entry, signatory: None };
-    let out =
-        give(worker, NodeId::Gateway(GatewayId(0)), ToWorker::Submit { copies: vec![copy], watermark: None });
+    let copy = Submission {
+        ticket: 0,
+        holder,
+        insist: false,
+        is_repeat: false,
+        age_us: 0,
+        unread_us: 0,
+        entry,
+        signatory: None,
+    };
+    let out = give(
+        worker,
+        NodeId::Gateway(GatewayId(0)),
+        ToWorker::Submit { copies: vec![copy], watermark: None, sent_us: 0 },
+    );
     match &out.0[..] {
         [] => false,
         [Command::Send(_, Message::Gateway(ToGateway::Declined(it)))] if it[0].1 == Decline::Duplicate => {

@@ -4,7 +4,7 @@
 //! Times here are for `continental`. A gateway keeps links to four replicas, so every quorum includes one of
 //! them: its home, a neighbour, and one in each other region. It dials the other three when it has no good
 //! spare, or no block for 275 ms. While all is well, a spare executor sends it one message a block, and a
-//! spare worker none.
+//! spare worker none. It tells a spare worker its time once a second.
 //!
 //! | what it sees | what it does |
 //! |---|---|

@@ -231,3 +231,14 @@ fn cancels_go_to_a_spare_before_their_worker_counts_as_silent() {
         assert_eq!(rig.metric("gateway_hedged_total") > 0.0, is_hedged);
     }
 }
+
+#[test]
+fn a_spare_is_told_the_time_beforehand_and_that_its_copy_is_a_repeat() {
+    let mut rig = Rig::new();
+    rig.run_ms(1_100);
+    assert_eq!(rig.watermarks.get(&worker(1)), Some(&None));
+    rig.submit_cancel(1);
+    assert!(!rig.submission().1.is_repeat);
+    rig.run_ms(70);
+    assert!(rig.submission().1.is_repeat);
+}

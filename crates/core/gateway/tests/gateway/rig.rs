@@ -401,7 +401,7 @@ impl Rig {
 
     fn serve(&mut self, node: NodeId, message: Message) {
         match message {
-            Message::Worker(ToWorker::Submit { copies, watermark }) => {
+            Message::Worker(ToWorker::Submit { copies, watermark, .. }) => {
                 self.submissions.extend(copies.into_iter().map(|copy| (node, copy)));
                 self.watermarks.insert(node, watermark);
             }

@@ -21,6 +21,7 @@ fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, ag
         ticket: now_ms,
         holder: HolderId(sender.0),
         insist: false,
+        is_repeat: false,
         age_us: 0,
         unread_us: 0,
         entry,

@@ -12,8 +12,8 @@ use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, U
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToWorker {
     /// From a gateway. `watermark` says: all that reached me before I published this block has now been
-    /// sent. `None` says that the gateway has moved to another worker.
-    Submit { copies: Vec<Submission>, watermark: Option<Height> },
+    /// sent. `None` says that the gateway uses another worker. `sent_us` is by the gateway's own clock.
+    Submit { copies: Vec<Submission>, watermark: Option<Height>, sent_us: Micros },
     /// From a gateway: the copies that it refused itself, under [`Throttle::ration_per_s`].
     Shed(Vec<Shed>),
     /// From a gateway.
@@ -50,9 +50,11 @@ pub struct Submission {
     pub holder: HolderId,
     /// Skip the duplicate filter: the copy that the worker saw before has not been committed in time.
     pub insist: bool,
+    /// The gateway has sent it to a worker before, and has not heard what became of it.
+    pub is_repeat: bool,
     /// How long ago the copy reached the gateway. The worker takes it off its own time to make the stamp.
     pub age_us: u32,
-    /// How long it may have lain unread before that, while the gateway was paused.
+    /// How long it may have lain unread besides: while the gateway was paused, and, as the worker adds, on the way.
     pub unread_us: u32,
     pub entry: Entry,
     pub signatory: Option<Box<Signatory>>,
