@@ -37,6 +37,8 @@ use crate::{ConnectionId, Done, Job};
 
 /// A full gateway's clients are sent away over this time, so that they do not all reach the others at once.
 const DRAIN_US: Micros = 800_000;
+/// A client whose last copies take longer than this is told that its new ones are refused.
+const WITHHOLD_US: Micros = 300_000;
 const DRAIN_STEP_US: Micros = 10_000;
 const DRAINED_PER_STEP: usize = MAX_CONNECTIONS / (DRAIN_US / DRAIN_STEP_US) as usize;
 
@@ -130,7 +132,8 @@ impl Gateway {
         let (began_us, next_us) = self.draining.get_or_insert((now_us, now_us));
         if now_us >= *next_us {
             *next_us = now_us + DRAIN_STEP_US;
-            // A client that always has copies waiting is refused more at the end.
+            // A client that always has copies waiting may add no more at the end. It sends them elsewhere after its
+            // `Goodbye`, where a refusal would fail them.
             self.sessions.send_away(DRAINED_PER_STEP, now_us >= *began_us + DRAIN_US);
         }
         self.copies.len() == 0 && self.queries.len() == 0
@@ -156,6 +159,9 @@ impl Gateway {
     pub fn handle_request(&mut self, now: Now, connection: ConnectionId, request: Request) {
         let Some(session) = self.sessions.get(connection) else { return };
         session.heard_us = now.mono_us;
+        if let (Request::Submit { id, .. }, Some(withheld)) = (&request, &mut session.withheld) {
+            return withheld.push(*id);
+        }
         match request {
             Request::Submit { id, ref entry }
                 if let Action::MintAgent { public_key, proof } = &entry.action
@@ -338,6 +344,14 @@ impl Gateway {
         }
         if !holds {
             self.sessions.count_bad_signature(connection);
+        }
+    }
+
+    fn refuse_withheld(&mut self, now: Now) {
+        if self.draining.is_some_and(|(began_us, _)| now.mono_us >= began_us + DRAIN_US + WITHHOLD_US) {
+            for (connection, id) in self.sessions.stop_withholding() {
+                self.refuse(now, connection, id, Refusal::Unavailable);
+            }
         }
     }
 

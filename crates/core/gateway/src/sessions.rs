@@ -50,6 +50,8 @@ pub struct Session {
     pub can_move: bool,
     /// The gateway is stopping, and waits only for the copies that it already has of this client's.
     pub is_leaving: bool,
+    /// The ids of those that have come since, while its `Goodbye` is near. They are as if they had crossed it.
+    pub withheld: Option<Vec<u32>>,
     pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
@@ -115,6 +117,7 @@ impl Sessions {
             wants_details: false,
             can_move: false,
             is_leaving: false,
+            withheld: None,
             seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -251,12 +254,21 @@ impl Sessions {
     /// Sends away up to `most` clients that can move and have no copy waiting. If `hurried`, the others may add none.
     pub fn send_away(&mut self, most: usize, hurried: bool) {
         if hurried {
-            self.open.values_mut().for_each(|session| session.is_leaving = session.can_move);
+            for session in self.open.values_mut().filter(|it| it.can_move && !it.is_leaving) {
+                (session.is_leaving, session.withheld) = (true, Some(Vec::new()));
+            }
         }
         let ready = self.open.iter().filter(|(_, it)| it.can_move && it.pending == 0);
         for id in ready.map(|(&id, _)| id).take(most).collect::<Vec<_>>() {
             self.dismiss(id, "unavailable: this gateway is stopping");
         }
+    }
+
+    /// Returns the copies that were withheld. No more will be.
+    pub fn stop_withholding(&mut self) -> Vec<(ConnectionId, u32)> {
+        let withheld =
+            self.open.iter_mut().filter_map(|(&connection, it)| Some((connection, it.withheld.take()?)));
+        withheld.flat_map(|(connection, ids)| ids.into_iter().map(move |id| (connection, id))).collect()
     }
 
     /// Does nothing if the connection has closed.

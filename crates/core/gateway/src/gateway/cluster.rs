@@ -247,6 +247,7 @@ impl Machine for Gateway {
         }
         self.review_routes(now, out);
         self.sessions.dismiss_silent(now_us);
+        self.refuse_withheld(now);
 
         self.watermarks.await_header(|height| self.feeds.owes_header(height));
         let watermark = self.watermarks.release(now_us);

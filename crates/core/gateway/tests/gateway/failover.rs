@@ -240,6 +240,23 @@ fn a_draining_gateway_is_not_ready_and_sends_a_client_away_once_its_copies_are_a
 }
 
 #[test]
+fn a_draining_gateway_fails_no_copy_of_a_busy_client_whose_last_are_answered_in_time() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_order(1);
+    rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+    for _ in 0..90 {
+        rig.gateway.drain(rig.now.mono_us);
+        rig.run_ms(10);
+    }
+    rig.submit_cancel(2);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, Verdict::Ack), (1, outcome(false))]);
+    assert!(rig.gateway.drain(rig.now.mono_us), "the cancel was taken");
+    rig.settle();
+    assert!(matches!(rig.take_replies()[..], [Reply::Goodbye { .. }]));
+}
+
+#[test]
 fn a_draining_gateway_refuses_a_busy_client_more_and_answers_all_that_it_took() {
     let mut rig = Rig::new();
     let entry = rig.submit_order(1);
@@ -249,10 +266,20 @@ fn a_draining_gateway_refuses_a_busy_client_more_and_answers_all_that_it_took() 
         rig.run_ms(10);
     }
     rig.submit_cancel(2);
+    for _ in 0..15 {
+        rig.gateway.drain(rig.now.mono_us);
+        rig.run_ms(10);
+    }
+    rig.submit_cancel(3);
     rig.notify(&entry, ran(&entry));
     assert_eq!(
         rig.verdicts(),
-        [(1, Verdict::Ack), (2, Verdict::Refused(Refusal::Unavailable)), (1, outcome(false))]
+        [
+            (1, Verdict::Ack),
+            (2, Verdict::Refused(Refusal::Unavailable)),
+            (3, Verdict::Refused(Refusal::Unavailable)),
+            (1, outcome(false))
+        ]
     );
     assert!(rig.gateway.drain(rig.now.mono_us));
     rig.settle();
