@@ -10,7 +10,7 @@ declined as a duplicate, and its gateway waited several blocks for the original 
 long after the second that a fault excuses.
 
 **Fix.** The primary tells its workers which lanes have ended. They forget the entries of those lanes' uncommitted
-batches. It costs one read of each such batch.
+batches. It costs one read of each such batch. `fault-kill-all` then had no `late` message in two runs.
 
 **Tests.** `a_batch_that_its_lane_ended_without_turns_no_retry_away`, and
 `a_restart_of_everything_on_slow_machines_keeps_every_promise`. That restart is also among the random seeds.
