@@ -93,31 +93,48 @@ fn in_an_overload_only_a_holder_that_is_throttled_is_heavy() {
     assert_eq!(cancel(now_us + 4_000), Ok(Admitted::Heavy));
 }
 
-#[test]
-fn a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges() {
-    const COST: u32 = 32_000;
-    let capacity = 400_000;
+const TAKE_COST: u32 = 32_000;
+const TAKES_CAPACITY: u32 = 400_000;
+
+/// From 1 s on, one holder floods takes that prove costly, and another ones with a high list price. Returns what each
+/// has spent in every 2 s from 3 s on.
+fn flood_with_costly_takes() -> Vec<[u32; 2]> {
     let (holder, sender, class) = (HolderId(20), SenderId(20), Class::Take);
-    let mut cluster = Cluster::new(CONTINENTAL, capacity, &[Load::new(100..3_000, 2_000.0, TAKES)]);
+    let mut cluster = Cluster::new(CONTINENTAL, TAKES_CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
     // When each was admitted. The engine runs one every 32 ms, and rejects those that have waited a second.
-    let (mut queued_ms, mut ran_ms) = (VecDeque::new(), Vec::new());
+    let (mut queued_ms, mut spent) = (VecDeque::new(), Vec::new());
     for ms in 1_000..20_000 {
         cluster.run_until(ms);
-        cluster.admit(HOME, Offer::new(HolderId(22), SenderId(22), class, 1_000));
+        let listed = cluster.admit(HOME, Offer::new(HolderId(22), SenderId(22), class, 1_000));
         queued_ms.extend(cluster.admit(HOME, Offer::new(holder, sender, class, 1)).then_some(ms));
         queued_ms.retain(|&at_ms| at_ms + 1_000 > ms);
-        let is_due = |at_ms: &mut u64| *at_ms + BILL_MS as u64 <= ms && ms % 32 == 0;
-        if queued_ms.pop_front_if(is_due).is_some() {
-            ran_ms.push(ms);
-            for worker in ReplicaId::all().map(|replica| (replica, HOME.1)) {
-                let (now_us, bill) =
-                    (cluster.clock_us(worker), Bill { holder, sender, class, listed: 1, extra: COST - 1 });
-                cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
-            }
+        let ran = queued_ms.pop_front_if(|at_ms| *at_ms + BILL_MS as u64 <= ms && ms % 32 == 0).is_some();
+        spent.push([TAKE_COST * u32::from(ran), 1_000 * u32::from(listed)]);
+        for worker in ReplicaId::all().map(|replica| (replica, HOME.1)).filter(|_| ran) {
+            let bill = Bill { holder, sender, class, listed: 1, extra: TAKE_COST - 1 };
+            let now_us = cluster.clock_us(worker);
+            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
         }
     }
+    let sums = |window: &[[u32; 2]]| [0, 1].map(|who| window.iter().map(|it| it[who]).sum());
+    spent[2_000..].windows(2_000).step_by(100).map(sums).collect()
+}
+
+#[test]
+fn a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges() {
     // Its share is 12.5 in 2 s.
-    let ran = |from_ms: u64| ran_ms.iter().filter(|ms| (from_ms..from_ms + 2_000).contains(ms)).count();
-    let counts: Vec<_> = (3_000..18_000).step_by(500).map(ran).collect();
+    let counts: Vec<_> =
+        flood_with_costly_takes().iter().step_by(5).map(|[costly, _]| costly / TAKE_COST).collect();
     assert!(counts.iter().all(|count| (10..=15).contains(count)), "{counts:?}");
+}
+
+/// Its first takes are admitted before any bill, and leave it in debt. The level swings as it pays that off.
+#[test]
+#[should_panic(expected = "known issue: after a flood of costly takes begins")]
+fn known_issue_the_start_of_a_flood_of_costly_takes_leaves_the_venue_at_its_capacity() {
+    let used =
+        |[costly, listed]: [u32; 2]| f64::from(costly + listed + 4_000) / f64::from(2 * TAKES_CAPACITY);
+    let used: Vec<_> = flood_with_costly_takes().into_iter().map(used).collect();
+    let is_fair = used.iter().all(|part| (0.9..=1.1).contains(part));
+    assert!(is_fair, "known issue: after a flood of costly takes begins, the capacity's use is {used:.2?}");
 }
