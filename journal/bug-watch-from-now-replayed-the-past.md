@@ -8,6 +8,7 @@
   for a new block since the hello, and another test showed that a gateway which was cut off later passed that. `height`
   waits for a gateway that knows of a block.
 - **Cost:** Subscribing from now waits for one block. With no quorum it waits for the client's patience, and then
-  reads the header of each update until one is from after the call.
-- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up` and
-  `a_subscription_that_begins_in_an_outage_passes_over_older_blocks`.
+  starts after the newest block that was shown. So a cut of all the client's gateways that outlasts its patience still
+  replays the blocks since the cut.
+- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up`.
+  `test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` shows what is left.

@@ -14,10 +14,6 @@ pub struct Subscription {
     topic: Topic,
     /// The first block not delivered yet. `None` while a book waits for its snapshot.
     cursor: Option<Height>,
-    /// Set if it began in an outage, with a cursor that may be old. Blocks from before this time are passed over.
-    since: Option<UnixMillis>,
-    /// An update whose time is being looked up.
-    undated: Option<(Height, Update)>,
     feed: Option<Feed>,
     /// It has run, or has lost a connection, whose subscriptions may count against the limit for a while yet.
     is_resuming: bool,
@@ -30,16 +26,14 @@ impl Sender {
     /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot.
     pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
-        let (cursor, since) = match (from, topic) {
-            (Some(_), _) | (None, Topic::Book(_)) => (from, None),
-            (None, _) => self.present().await.map(|(height, since)| (Some(Height(height.0 + 1)), since))?,
+        let cursor = match (from, topic) {
+            (Some(_), _) | (None, Topic::Book(_)) => from,
+            (None, _) => Some(Height(self.present().await?.0 + 1)),
         };
         let mut subscription = Subscription {
             sender: self.clone(),
             topic,
             cursor,
-            since,
-            undated: None,
             feed: None,
             is_resuming: false,
             backoff: Backoff::new(),
@@ -50,8 +44,10 @@ impl Sender {
     }
 
     /// A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old block as
-    /// its newest, but its clock runs on. If no other is shown in time, this gives that one, and the time of the call.
-    async fn present(&self) -> Result<(Height, Option<UnixMillis>), Error> {
+    /// its newest, but its clock runs on. If no other is shown in time, this gives that one.
+    ///
+    /// Those after it must not be passed over by their times: a block that an outage holds up keeps its time.
+    async fn present(&self) -> Result<Height, Error> {
         let (link, mut highest, mut asked) = (&self.client().link, Height(0), UnixMillis::MAX);
         let asking = async {
             let mut backoff = Backoff::new();
@@ -68,8 +64,8 @@ impl Sender {
             }
         };
         match link.patiently(asking).await {
-            Err(Error::Unreachable(_)) if highest > Height(0) => Ok((highest, Some(asked))),
-            height => Ok((height?, None)),
+            Err(Error::Unreachable(_)) if highest > Height(0) => Ok(highest),
+            height => height,
         }
     }
 }
@@ -77,36 +73,12 @@ impl Sender {
 impl Subscription {
     /// The block to pass as `from` to carry on after what [`Self::next`] has returned.
     pub fn cursor(&self) -> Option<Height> {
-        self.undated.as_ref().map(|&(height, _)| height).or(self.cursor)
+        self.cursor
     }
 
     /// The next block's update. It waits through any outage, and is safe to cancel. A book that has
     /// fallen behind the kept history starts again with a snapshot; any other topic then fails.
     pub async fn next(&mut self) -> Result<(Height, Update), Error> {
-        while let Some(since) = self.since {
-            let height = match self.undated {
-                Some((height, _)) => height,
-                None => {
-                    let update = self.receive().await?;
-                    self.undated.insert(update).0
-                }
-            };
-            match self.sender.header(Some(height)).await {
-                Err(Error::Unreachable(_)) => {}
-                // Once the clock has been set back, times say nothing.
-                Ok(header) if header.time < since && since <= self.sender.client().now() => {
-                    self.undated = None
-                }
-                header => self.since = header.map(|_| None)?,
-            }
-        }
-        match self.undated.take() {
-            Some(update) => Ok(update),
-            None => self.receive().await,
-        }
-    }
-
-    async fn receive(&mut self) -> Result<(Height, Update), Error> {
         loop {
             let Some(feed) = &mut self.feed else {
                 if Instant::now() < self.resume_at {

@@ -16,10 +16,11 @@ U = TypeVar("U")
 _ReadHeader: TypeAlias = Callable[[int | None], Awaitable[Header]]
 
 
-async def _present(link: Link, read_header: _ReadHeader) -> tuple[int, int | None]:
+async def _present(link: Link, read_header: _ReadHeader) -> int:
     """A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old
-    block as its newest, but its clock runs on. If no other is shown in time, this gives that one, and the
-    time of the call."""
+    block as its newest, but its clock runs on. If no other is shown in time, this gives that one.
+
+    Those after it must not be passed over by their times: a block that an outage holds up keeps its time."""
     backoff, highest, asked_ms = Backoff(), 0, 1 << 64
     try:
         async with link.patiently():
@@ -29,12 +30,12 @@ async def _present(link: Link, read_header: _ReadHeader) -> tuple[int, int | Non
                     # The clock may be set back meanwhile.
                     highest, asked_ms = max(highest, pong.height), min(asked_ms, pong.time_ms)
                     if (header := await read_header(None)).time_ms >= asked_ms:
-                        return header.height, None
+                        return header.height
                 await asyncio.sleep(backoff.next_wait_s())
     except Unreachable:
         if highest == 0:
             raise
-        return highest, asked_ms
+        return highest
 
 
 class Subscription(Generic[U]):
@@ -43,16 +44,10 @@ class Subscription(Generic[U]):
     It waits through any outage, and a wait is safe to cancel. A book that has fallen behind the kept
     history starts again with a snapshot; any other topic then raises `QueryFailed`."""
 
-    def __init__(
-        self, link: Link, sender: int, read_header: _ReadHeader, topic: dict[str, Any], cursor: int | None
-    ) -> None:
+    def __init__(self, link: Link, sender: int, topic: dict[str, Any], cursor: int | None) -> None:
         self.cursor = cursor
         """The first block not delivered yet. `None` while a book waits for its snapshot."""
-        self._link, self._sender, self._read_header = link, sender, read_header
-        self._since_ms: int | None = None
-        """Set if it began in an outage, with a cursor that may be old. Older blocks are passed over."""
-        self._undated: tuple[int, U] | None = None
-        """An update whose time is being looked up."""
+        self._link, self._sender = link, sender
         self._request = {"type": "subscribe", "sender": sender, "topic": topic}
         self._is_book = topic["type"] == "book"
         self._stream: tuple[Connection, int, Feed] | None = None
@@ -66,11 +61,10 @@ class Subscription(Generic[U]):
     async def open(
         cls, link: Link, sender: int, read_header: _ReadHeader, topic: dict[str, Any], start: int | None
     ) -> Self:
-        self = cls(link, sender, read_header, topic, start)
+        self = cls(link, sender, topic, start)
         if start is None and not self._is_book:
             # "Now" is pinned here: a connection may end before the first update tells us where we are.
-            height, self._since_ms = await _present(link, read_header)
-            self.cursor = height + 1
+            self.cursor = await _present(link, read_header) + 1
         async with link.patiently():
             self._subscribe(await link.connection(sender))
         return self
@@ -90,24 +84,6 @@ class Subscription(Generic[U]):
 
     async def __anext__(self) -> tuple[int, U]:
         while not self._closed:
-            height, update = self._undated = self._undated or await self._receive()
-            # Once the clock has been set back, times say nothing.
-            if self._since_ms is not None and self._since_ms <= self._link.clock.now_ms():
-                try:
-                    is_old = (await self._read_header(height)).time_ms < self._since_ms
-                except Unreachable:
-                    if self._link.closed:
-                        raise
-                    continue
-                if is_old:
-                    self.cursor, self._undated = height + 1, None
-                    continue
-            self.cursor, self._since_ms, self._undated = height + 1, None, None
-            return height, update
-        raise StopAsyncIteration
-
-    async def _receive(self) -> tuple[int, U]:
-        while not self._closed:
             if self._stream is None:
                 if (wait_s := self._resume_at_s - time.monotonic()) > 0:
                     await asyncio.sleep(wait_s)
@@ -118,7 +94,7 @@ class Subscription(Generic[U]):
             if not isinstance(reply, wire.FeedEnded) or reply.error.code == "unavailable":
                 self._is_resuming = True
             if isinstance(reply, wire.Feed):
-                self._backoff = Backoff()
+                self.cursor, self._backoff = reply.height + 1, Backoff()
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
             self._resume_at_s = time.monotonic() + self._backoff.next_wait_s()

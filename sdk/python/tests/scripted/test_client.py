@@ -334,21 +334,37 @@ async def test_now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up(
     peer.height, peer.is_stuck = stuck_at, True
     watching = asyncio.create_task(sender.watch_trades("A"))
     for height in (HEIGHT + 1, HEIGHT + 9):
-        await asyncio.sleep(0.2)
+        await asyncio.sleep(2.5 if stuck_at == HEIGHT else 0.2)
         peer.height = height
     peer.is_stuck = False
     assert (await watching).cursor == HEIGHT + 10
 
 
-async def test_a_subscription_that_begins_in_an_outage_passes_over_older_blocks(venue: Venue) -> None:
+async def test_a_subscription_that_begins_in_an_outage_skips_no_block(venue: Venue) -> None:
     sender, peer = await venue.login(patience_s=5)
-    peer.is_stuck, before_ms = True, time.time_ns() // 10**6 - 1
+    peer.is_stuck = True
     trades = await sender.watch_trades("A")
+    assert trades.cursor == 101
     await send_trades(peer, await peer.request("subscribe"), range(101, 104))
-    first = asyncio.ensure_future(anext(trades))
-    for time_ms in (before_ms, time.time_ns() // 10**6):
-        await peer.answer_header(await asyncio.wait_for(peer.request("query"), 50), time_ms)
-    assert [(await first)[0], (await anext(trades))[0]] == [102, 103]
+
+    async def date_before_the_call() -> None:
+        while True:
+            await peer.answer_header(await peer.request("query"), 1)
+
+    dating = asyncio.create_task(date_before_the_call())
+    heights = [(await asyncio.wait_for(anext(trades), 50))[0] for _ in range(3)]
+    dating.cancel()
+    assert heights == [101, 102, 103]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a long cut looks like an outage")
+async def test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long(venue: Venue) -> None:
+    sender, peer = await venue.login(patience_s=5)
+    peer.is_stuck = True
+    trades = await sender.watch_trades("A")
+    # The venue had sealed these before the call.
+    peer.height, peer.is_stuck = HEIGHT + 9, False
+    assert trades.cursor == HEIGHT + 10
 
 
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:

@@ -23,7 +23,8 @@ async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
         peer.is_stuck.store(true, Relaxed);
         let healing = async {
             for height in [HEIGHT.0 + 1, HEIGHT.0 + 9] {
-                tokio::time::sleep(Duration::from_millis(200)).await;
+                tokio::time::sleep(Duration::from_millis(if stuck_at == HEIGHT.0 { 2_500 } else { 200 }))
+                    .await;
                 peer.height.store(height, Relaxed);
             }
             peer.is_stuck.store(false, Relaxed);
@@ -34,7 +35,7 @@ async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
 }
 
 #[tokio::test]
-async fn a_subscription_that_begins_in_an_outage_passes_over_older_blocks() {
+async fn a_subscription_that_begins_in_an_outage_skips_no_block() {
     let mut venue = Venue::of(1, 0).await;
     venue.options.patience = Duration::from_secs(5);
     let (sender, mut peer) = venue.login().await;
@@ -45,7 +46,8 @@ async fn a_subscription_that_begins_in_an_outage_passes_over_older_blocks() {
         let (id, from) = subscribed(&mut peer).await;
         assert_eq!(from, Some(Height(101)));
         (101..=103).for_each(|height| peer.reply(feed(id, height)));
-        for time in [before, local_ms()] {
+        // As of blocks that the outage has held up.
+        for time in [before, before, local_ms()] {
             let Request::Query { id, .. } = peer.request().await else { panic!("no query") };
             peer.reply(Reply::Answer {
                 id,
@@ -55,7 +57,7 @@ async fn a_subscription_that_begins_in_an_outage_passes_over_older_blocks() {
         std::future::pending().await
     };
     tokio::select! {
-        heights = async { [trades.next().await.unwrap().0.0, trades.next().await.unwrap().0.0] } => assert_eq!(heights, [102, 103]),
+        heights = async { [trades.next().await.unwrap().0.0, trades.next().await.unwrap().0.0] } => assert_eq!(heights, [101, 102]),
         () = script => {}
     }
 }
