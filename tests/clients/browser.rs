@@ -52,23 +52,24 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
     browser.open(&format!("file://{}/sdk/browser/index.html?gateway={gateway}", env!("CARGO_MANIFEST_DIR")));
     browser.await_text("#ticker", "mark 50000");
 
-    // The form is sent twice, and the order first gets the refusal of a copy that the browser sent by itself, and then no answer.
+    // The form is sent twice. The order's first answer is lost, or is the refusal of a copy that the browser sent by itself.
     let secret = hex::encode(venue.key("alice").to_bytes());
-    browser.run(&format!(
-        "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.001';
-         it.price.value = '49999'; const real = fetch; let lost = 0;
-         window.fetch = async (url, how) => {{
-             const response = await real(url, how);
-             if (url.pathname === '/v1/actions' && lost++ < 2) {{
-                 if (lost === 2) throw new TypeError('Failed to fetch');
+    for (placed, faults) in [(1, "['lost']"), (2, "['refused', 'lost']")] {
+        browser.run(&format!(
+            "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.001';
+             it.price.value = '49999'; const real = fetch, faults = {faults};
+             document.querySelector('#outcome').textContent = '';
+             window.fetch = async (url, how) => {{
+                 const response = await real(url, how), fault = url.pathname === '/v1/actions' && faults.shift();
+                 if (fault === 'lost') throw new TypeError('Failed to fetch');
+                 if (!fault) return response;
                  return Response.json({{ error: {{ code: 'unavailable', message: 'not here' }} }}, {{ status: 503 }});
-             }}
-             return response;
-         }};
-         document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"
-    ));
-    browser.await_text("#outcome", r#""duplicate":true"#);
-    assert_eq!(alice.open_orders(crate::support::ALICE).await.unwrap().len(), 1);
+             }};
+             document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"
+        ));
+        browser.await_text("#outcome", r#""duplicate":true"#);
+        assert_eq!(alice.open_orders(crate::support::ALICE).await.unwrap().len(), placed);
+    }
 
     bob.execute(order(BOB, Side::Sell, MARK - 1, TimeInForce::ImmediateOrCancel)).await.unwrap();
     browser.await_text("#day", "24 h volume 0.001");
