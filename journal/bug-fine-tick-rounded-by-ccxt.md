@@ -13,7 +13,7 @@ limits of its market orders, as another test showed, so its other orders, whose 
 taken as they are.
 
 **Cost.** ccxt can take and close positions in such a market, but can rest orders only if it is listed in a larger unit.
-An `Ioc` limit that is meant to be round there is taken half a step stricter, and the reply says so if nothing fills.
+An `Ioc` limit of ccxt's that is meant to be round there is taken half a step stricter, and the reply says so if nothing fills.
 
 **Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded` and
 `test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit`, in `tests/hyperliquid/test_markets.py`.

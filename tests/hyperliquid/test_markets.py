@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import ccxt
 import pytest
+from hyperliquid.exchange import Exchange
 from venue import ALO, GTC, IOC, Link, status, tidewater
 
 
@@ -53,8 +54,40 @@ def test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit(link
     with pytest.raises(ccxt.InvalidOrder, match="could not immediately match"):
         venue.create_order("FLOKI/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"timeInForce": "Ioc"})
     tidewater("operator", "price", name, "0.00001251")
-    assert "taken as 0.0000125" in status(link.sdk(link.key).market_open("FLOKI", True, 1_000_000, 0.00001251, 0.001))["error"]
+    refusal = status(link.sdk(link.key).market_open("FLOKI", True, 1_000_000, 0.00001251, 0.001))["error"]
+    assert "could not immediately match" in refusal
     assert venue.create_order("FLOKI/USDC:USDC", "market", "buy", 1_000_000, 0.00001299)["average"] == 0.00001299
+
+
+def quoted(link: Link, other: Link, market: tuple[str, str, str, str], ask: float) -> Exchange:
+    """The link's SDK, in a new market in which a million are offered at `ask`."""
+    name = listed(*market)
+    time.sleep(0.2)
+    maker, taker = other.sdk(other.key), link.sdk(link.key)
+    tidewater("operator", "price", name, market[1])
+    assert "resting" in status(maker.order(market[0], False, 1_000_000, ask, ALO))
+    return taker
+
+
+def test_the_sdk_closes_and_takes_at_a_round_limit_with_a_fine_tick(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("WOJAK", "0.00001275", "0.00000001", "1000"), 0.000013)
+    assert "filled" in status(exchange.order("WOJAK", True, 1_000_000, 0.000013, IOC))
+    tidewater("operator", "price", "WOJAK-PERP", "0.00001275")
+    assert "resting" in status(other.sdk(other.key).order("WOJAK", True, 1_000_000, 0.0000122, ALO))
+    assert "error" in status(exchange.market_close("WOJAK", px=0.0000124, slippage=0.001))
+    assert "filled" in status(exchange.market_close("WOJAK", px=0.0000124))
+
+
+def test_the_sdk_keeps_its_slippage_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("MOG", "0.000001251", "0.000000001", "1000"), 0.00000126)
+    assert "taken as 0.000001255" in status(exchange.market_open("MOG", True, 1_000_000, 0.000001251, 0.005))["error"]
+    assert "filled" in status(exchange.market_open("MOG", True, 1_000_000, 0.000001251))
+
+
+@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: a limit that was meant looks like a rounded one")
+def test_known_issue_the_sdk_takes_at_its_limit_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("REKT", "0.000001251", "0.000000001", "1000"), 0.00000126)
+    assert status(exchange.order("REKT", True, 1_000_000, 0.00000126, IOC))["filled"]
 
 
 def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:

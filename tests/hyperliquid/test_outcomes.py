@@ -145,6 +145,13 @@ def test_a_builders_fee_is_refused_since_none_is_charged(link: Link, other: Link
     assert link.open_prices() == ["49000"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ccxt's own fee is accepted and never charged")
+def test_known_issue_ccxts_builder_fee_is_charged_or_refused(link: Link, other: Link) -> None:
+    other.rest(False, 0.001, 50_000)
+    link.post(link.signed({**bid(50_000, IOC), "builder": {"b": "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6", "f": 10}}))
+    assert all(float(it.get("builderFee", 0)) > 0 for it in link.info.user_fills(link.address))
+
+
 def test_a_modify_with_bad_terms_cancels_the_old_order(link: Link) -> None:
     cloid = Cloid.from_int(1)
     for size, price, is_by_cloid in [(0.001, 49_000.5, False), (0.0015, 49_000, True), (0, 49_000, False)]:

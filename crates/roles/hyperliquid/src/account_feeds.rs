@@ -4,7 +4,6 @@ use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use axum::extract::ws::Utf8Bytes;
-use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
@@ -16,7 +15,7 @@ use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
 use tokio::time::sleep;
 
 use crate::accounts::Account;
-use crate::channel::{QUERIES_AT_ONCE, unpack};
+use crate::channel::unpack;
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::history::shown;
@@ -224,18 +223,17 @@ impl Follower {
         }
         self.account.link.channel.catch_up(height).await?;
         self.account.link.channel.sealed().await?;
-        let found = stream::iter(missing).map(|name| self.account.order_at(name, self.gap.after));
         // To try again could be to search in vain for ever. A client that subscribes again has no such gap.
-        let states: Vec<_> = found.buffered(QUERIES_AT_ONCE).try_collect().await.map_err(|failure| {
+        let states = self.account.orders_at(&missing, self.gap.after).await.map_err(|failure| {
             Failure::declined(format!(
                 "an order's update is missing, so subscribe again: {}",
                 failure.message
             ))
         })?;
-        if states.iter().flatten().any(|it| it.order.status == OrderStatus::Open) {
+        if states.iter().any(|it| it.order.status == OrderStatus::Open) {
             return Err(Failure::unavailable());
         }
-        Ok(states.into_iter().flatten().map(shown).collect())
+        Ok(states.into_iter().map(shown).collect())
     }
 
     async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {

@@ -1,5 +1,6 @@
 //! Answers about a link's account as it stands.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -189,13 +190,16 @@ impl Account {
     }
 
     pub async fn open(&self) -> Result<Vec<Standing>> {
-        Ok(self
-            .open_pages()
-            .await?
-            .into_iter()
-            .flat_map(|(_, orders)| orders)
-            .map(Standing::of_open)
-            .collect())
+        let (mut pages, mut later) = (self.open_pages().await?, HashSet::new());
+        // An order that is modified between two pages hands its cloid on to one in the later.
+        let cloid = |it: &LabelledOrder| Some((it.open.order.sender, it.label?));
+        for (at, (_, orders)) in pages.iter_mut().enumerate().rev() {
+            orders.retain(|it| cloid(it).is_none_or(|cloid| !later.contains(&cloid)));
+            if at > 0 {
+                later.extend(orders.iter().filter_map(cloid));
+            }
+        }
+        Ok(pages.into_iter().flat_map(|(_, orders)| orders).map(Standing::of_open).collect())
     }
 
     pub async fn open_orders(&self) -> Result<String> {

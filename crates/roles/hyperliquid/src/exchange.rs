@@ -9,12 +9,14 @@ use serde_json::json;
 use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
 use tidewater_types::{Action, Effect, Rejection, UnixMillis};
+use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::actions::{Approval, Request};
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
 use crate::links::{AGENTS_FRESH_FOR, Link};
+use crate::markets::Rounding;
 use crate::names::{Keys, MAX_ITEMS};
 use crate::shapes::text;
 use crate::signature::{Signature, action_hash, approval_digest};
@@ -24,6 +26,7 @@ use crate::turns::network;
 use crate::{Address, authority};
 
 const DONE: &str = r#"{"status":"ok","response":{"type":"default"}}"#;
+const NO_BUILDER_FEE: &str = "a builder's fee is not offered at this venue: leave it out, or make it 0";
 
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
@@ -43,7 +46,11 @@ fn written<'de, D: Deserializer<'de>>(field: D) -> std::result::Result<Option<Op
 }
 
 /// `None` if the request changes nothing.
-async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Request, Signed<'a>)>> {
+async fn authenticate<'a>(
+    link: &'a Arc<Link>,
+    body: &str,
+    stopping: CancellationToken,
+) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
     if vault_address.flatten().is_some() {
         return Err(Failure::invalid(
@@ -51,12 +58,10 @@ async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Req
         ));
     }
     let request: Request = serde_json::from_str(action.get())?;
-    if request.asks_for_builder_fee() {
-        return Err(Failure::invalid(
-            "a builder's fee is not offered at this venue: leave it out, or make it 0",
-        ));
-    }
     let (keys, signer, expires_after) = match &request {
+        Request::ApproveBuilderFee(_) if request.asks_for_builder_fee() => {
+            return Err(Failure::invalid(NO_BUILDER_FEE));
+        }
         Request::ApproveBuilderFee(_) => return Ok(None),
         // Only what is inside this action is signed.
         Request::ApproveAgent(it) => {
@@ -82,10 +87,8 @@ async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Req
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
     let agent = (signer != link.token.wallet).then_some(signer);
-    Ok(Some((
-        request,
-        Signed { channel: &link.channel, keys, agent, expires_after, is_exact: vault_address.is_some() },
-    )))
+    let rounding = if vault_address.is_some() { Rounding::Sdk } else { Rounding::Ccxt };
+    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, rounding, stopping })))
 }
 
 impl Caller {
@@ -94,11 +97,21 @@ impl Caller {
         let link = self.link().await?;
         let (party, is_proven) =
             ((link.channel.identity.holder, network(self.address)), &self.connection().is_proven);
-        let checked =
-            self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body)).await?;
+        let checked = self
+            .service
+            .gates
+            .pass(party, is_proven, body.len(), authenticate(&link, body, self.stopping.clone()))
+            .await?;
         let Some((request, signed)) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
         match request {
+            Request::Order { ref orders, .. } if request.asks_for_builder_fee() => {
+                let trader = Trader::to_place(&signed, &account, orders).await?;
+                Box::pin(each("order", orders, |at, it| {
+                    trader.refuse(at, it, None, Failure::invalid(NO_BUILDER_FEE))
+                }))
+                .await
+            }
             Request::Order { orders, .. } => {
                 let trader = Trader::to_place(&signed, &account, &orders).await?;
                 each("order", &orders, |at, it| trader.place(at, it)).await
@@ -174,9 +187,10 @@ async fn each<'a, T, F: Future<Output = Result<Status>>>(
     let results = join_all(items.iter().enumerate().map(|(at, item)| run(at, item))).await;
     let failures = || results.iter().filter_map(|result| result.as_ref().err());
     // A client takes an item's error as final, so one that is in doubt must fail the whole request.
-    let whole = failures().find(|failure| failure.is_in_doubt()).or_else(|| {
-        failures().next().filter(|_| failures().filter(|failure| failure.is_passing()).count() == items.len())
-    });
+    let is_shared = |failure: &&Failure| failure.is_passing() || failure.message == NO_BUILDER_FEE;
+    let whole = failures()
+        .find(|failure| failure.is_in_doubt())
+        .or_else(|| failures().next().filter(|_| failures().filter(is_shared).count() == items.len()));
     let whole = whole.cloned();
     let statuses =
         results.into_iter().map(|result| result.unwrap_or_else(|failure| Status::Error(failure.message)));

@@ -1,6 +1,6 @@
 //! Answers about the past orders of a link's account.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use axum::http::StatusCode;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -151,8 +151,33 @@ impl Account {
         self.order(OrderRef { sender: self.sender(), key }).await
     }
 
+    /// The orders that had these names after block `height`. A look-up by name reads all the orders that were placed at
+    /// about the same time, so many are first sought by pages.
+    pub async fn orders_at(&self, names: &[OrderRef], height: Height) -> Result<Vec<OrderState>> {
+        let mut found: HashMap<_, _> = names.iter().map(|&name| (name, None)).collect();
+        if names.len() > QUERIES_AT_ONCE {
+            let (mut missing, mut pages_left) = (found.len(), names.len());
+            let enough = |rows: &mut Vec<Row<OrderState>>| {
+                for Row { item, .. } in rows.drain(..) {
+                    if let Some(place @ None) = found.get_mut(&item.order.name) {
+                        (*place, missing) = (Some(item), missing - 1);
+                    }
+                }
+                pages_left -= 1;
+                missing == 0 || pages_left == 0
+            };
+            pages(back_from(height), |span| self.orders(Which::All, span), enough).await?;
+        }
+        let known: Vec<_> = names.iter().map(|&name| (name, found[&name])).collect();
+        let states = stream::iter(known).map(|(name, state)| async move {
+            if state.is_some() { Ok(state) } else { self.order_at(name, height).await }
+        });
+        let states = states.buffered(QUERIES_AT_ONCE);
+        Ok(states.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
     /// The order that had this name after block `height`. Quotes pass their names on.
-    pub async fn order_at(&self, name: OrderRef, height: Height) -> Result<Option<OrderState>> {
+    async fn order_at(&self, name: OrderRef, height: Height) -> Result<Option<OrderState>> {
         if is_quote(name) {
             self.search(Which::All, back_from(height), |it| it.order.name == name).await
         } else {

@@ -11,8 +11,9 @@ use axum::http::header::CONTENT_TYPE;
 use axum::http::request::Parts;
 use axum::response::IntoResponse;
 use axum::routing::{get, post};
-use tidewater_api::{Place, limits};
+use tidewater_api::{Closing, Place, limits};
 use tokio::time::timeout;
+use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::channel::Channel;
@@ -74,6 +75,7 @@ pub struct Caller {
     pub service: Arc<Service>,
     pub place: Arc<Place>,
     pub address: SocketAddr,
+    pub stopping: CancellationToken,
     token: Option<Token>,
 }
 
@@ -87,7 +89,8 @@ impl FromRequestParts<Arc<Service>> for Caller {
         let token = token.map_err(|why| Failure::new(StatusCode::UNAUTHORIZED, why))?;
         let address = parts.extensions.remove().expect("the listener adds it");
         let place = parts.extensions.remove().expect("the listener adds it");
-        Ok(Self { service: service.clone(), place, address, token })
+        let stopping = parts.extensions.get::<Closing>().expect("the listener adds it").no_requests.clone();
+        Ok(Self { service: service.clone(), place, address, stopping, token })
     }
 }
 

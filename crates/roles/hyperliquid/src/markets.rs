@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, MarketView, Query};
 use tidewater_types::risk::MarketRisk;
-use tidewater_types::units::{UnitError, format_fixed, parse_micros};
+use tidewater_types::units::{UnitError, format_fixed};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Side, TimeInForce};
 use tokio::time::Instant;
@@ -21,10 +21,20 @@ const LISTINGS_FRESH_FOR: Duration = Duration::from_millis(100);
 const TICKERS_FRESH_FOR: Duration = Duration::from_millis(10);
 const DAYS_FRESH_FOR: Duration = Duration::from_secs(1);
 
-/// ccxt rounds every price to this many decimals, less those of a size,
-const PRICE_DECIMALS: usize = 6;
+/// Clients round a price to this many decimals, less those of a size,
+const PRICE_DECIMALS: i32 = 6;
 /// and to this many digits.
-const PRICE_DIGITS: usize = 5;
+const PRICE_DIGITS: u32 = 5;
+/// The SDK raises an error for a price that has more.
+const MOST_SDK_DECIMALS: i32 = 8;
+
+#[derive(Clone, Copy)]
+pub enum Rounding {
+    /// It rounds only the `Ioc` limit that it works out for a market order.
+    Sdk,
+    /// It rounds every price, and keeps no more decimals where a size's are below 0.
+    Ccxt,
+}
 
 pub struct Coin {
     pub id: MarketId,
@@ -32,17 +42,27 @@ pub struct Coin {
     pub spec: MarketSpec,
 }
 
-fn decimals(number: &str) -> usize {
-    number.split_once('.').map_or(0, |(_, fraction)| fraction.len())
+fn decimals(number: &str) -> i32 {
+    number.split_once('.').map_or(0, |(_, fraction)| fraction.len() as i32)
 }
 
-pub fn size_decimals(spec: &MarketSpec) -> usize {
-    decimals(&spec.format_lots(1))
+/// The number in units of its last decimal, if it has at most this many.
+fn steps(number: &str, decimals: usize) -> Option<u64> {
+    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
+    let fraction = Some(fraction.trim_end_matches('0')).filter(|it| it.len() <= decimals)?;
+    format!("{whole}{fraction:0<decimals$}").parse().ok()
 }
 
-/// Whether the clients keep too few decimals for the tick.
-fn is_too_fine(spec: &MarketSpec) -> bool {
-    decimals(&spec.format_price(Price(1))) + size_decimals(spec) > PRICE_DECIMALS
+fn tick_decimals(spec: &MarketSpec) -> i32 {
+    decimals(&spec.format_price(Price(1)))
+}
+
+/// Where the tick needs it, a lot's trailing zeros count as decimals below 0, so that the SDK keeps more of a price.
+pub fn size_decimals(spec: &MarketSpec) -> i32 {
+    let lot = spec.format_lots(1);
+    let zeros = (lot.len() - lot.trim_end_matches('0').len()) as i32;
+    let needed = (tick_decimals(spec).min(MOST_SDK_DECIMALS) - PRICE_DECIMALS).max(0);
+    decimals(&lot) - zeros.min(needed)
 }
 
 impl Coin {
@@ -60,18 +80,25 @@ impl Coin {
     /// `Ioc` limit is moved to the strictest that can have been meant. No price is right for an order that may rest.
     ///
     /// Showing the market in a larger unit is no way out: orders name it by number, and clients read its unit once.
-    pub fn safe_limit(&self, text: &str, side: Side, time_in_force: TimeInForce) -> Result<String> {
-        let step = 10u64.pow(size_decimals(&self.spec) as u32);
-        let is_cut =
-            |micros: &u64| micros.is_multiple_of(step) && micros / step < 10u64.pow(PRICE_DIGITS as u32 - 1);
-        let Some(micros) = parse_micros(text).ok().filter(|it| is_cut(it) && is_too_fine(&self.spec)) else {
-            return Ok(text.to_owned());
+    pub fn safe_limit(
+        &self,
+        text: &str,
+        side: Side,
+        time_in_force: TimeInForce,
+        rounding: Rounding,
+    ) -> Result<String> {
+        let is_ioc = time_in_force == TimeInForce::ImmediateOrCancel;
+        let most = match rounding {
+            Rounding::Sdk if !is_ioc => return Ok(text.to_owned()),
+            Rounding::Sdk => PRICE_DECIMALS - size_decimals(&self.spec),
+            Rounding::Ccxt => PRICE_DECIMALS - size_decimals(&self.spec).max(0),
         };
-        if time_in_force == TimeInForce::ImmediateOrCancel {
-            let tenths = 10 * i128::from(micros) - 5 * i128::from(side.sign()) * i128::from(step);
-            return Ok(format_fixed(tenths.max(0), 7));
+        let is_cut = |steps: &u64| tick_decimals(&self.spec) > most && *steps < 10u64.pow(PRICE_DIGITS - 1);
+        let Some(steps) = steps(text, most as usize).filter(is_cut) else { return Ok(text.to_owned()) };
+        if is_ioc {
+            let tenths = 10 * i128::from(steps) - 5 * i128::from(side.sign());
+            return Ok(format_fixed(tenths.max(0), most as usize + 1));
         }
-        let most = PRICE_DECIMALS - size_decimals(&self.spec);
         Err(Failure::of_terms(format!(
             "ccxt rounds prices of {} to {most} decimals, which may move them by many ticks. Send an Ioc order, or a \
              price that has more, or say that it is exact with \"vaultAddress\": null, as the SDK does",
@@ -255,10 +282,23 @@ mod tests {
     }
 
     #[test]
+    fn a_size_has_decimals_below_0_only_where_the_tick_needs_it_and_the_lot_allows_it() {
+        let markets = [
+            ("0.000001", "1000"),
+            ("0.0000001", "1000"),
+            ("0.000000001", "1000"),
+            ("0.00000025", "4"),
+            ("1", "0.001"),
+        ];
+        assert_eq!(markets.map(|(tick, lot)| size_decimals(&coin("A", tick, lot).spec)), [0, -1, -2, 0, 3]);
+    }
+
+    #[test]
     fn a_price_that_may_have_been_cut_is_refused_or_made_safe() {
         let coin = coin("ODD", "0.00000025", "4");
-        let limit =
-            |text, side, how| coin.safe_limit(text, side, how).and_then(|it| coin.limit(&it, side, how)).ok();
+        let limit = |text, side, how| {
+            coin.safe_limit(text, side, how, Rounding::Ccxt).and_then(|it| coin.limit(&it, side, how)).ok()
+        };
         assert_eq!(
             ["0.000013", "0.00001275", "0.013"].map(|it| limit(
                 it,

@@ -103,9 +103,11 @@ impl Standing {
         }
     }
 
-    /// Clients take the size less what is unfilled for what has filled, so a cut counts as neither.
+    /// Clients take the size less what is unfilled for what has filled, so a cut counts as neither. Only a reduce-only
+    /// order is cut. The size of any other includes what it has inherited, if it is an amendment.
     pub fn with(self, filled: Size, unfilled: Size) -> Self {
-        Self { size: Size(filled.0.saturating_add(unfilled.0)), unfilled, ..self }
+        let size = if self.reduce_only { Size(filled.0.saturating_add(unfilled.0)) } else { self.size };
+        Self { size, unfilled, ..self }
     }
 
     pub fn of_open(LabelledOrder { open, label, filled }: LabelledOrder) -> Self {

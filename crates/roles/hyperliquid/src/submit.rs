@@ -13,10 +13,12 @@ use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::login::LinkTerms;
 use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
 use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
 
 use crate::Address;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
+use crate::markets::Rounding;
 use crate::names::{Keys, Void};
 
 /// The pause between copies of an order that is in doubt.
@@ -29,8 +31,9 @@ pub struct Signed<'a> {
     /// Who signed it, unless the wallet did.
     pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
-    /// Its client is known to send prices as it was given them, except the `Ioc` limit that it works out for a market order.
-    pub is_exact: bool,
+    pub rounding: Rounding,
+    /// Set once the gateway is about to exit.
+    pub stopping: CancellationToken,
 }
 
 /// What a message did.
@@ -52,6 +55,7 @@ pub fn expired() -> Failure {
 impl Signed<'_> {
     /// A client that is told that its order is in doubt asks for it by cloid, perhaps at another gateway, which cannot know
     /// of it. So it is told that only once the order can no longer run, and until then the order is sent again.
+    /// A gateway that stops cannot wait that long.
     async fn verdict(&self, key: Key, action: &Action) -> (Verdict, Option<Traded>) {
         let expires = self.expires_after.filter(|&time| time < key.deadline() + KEY_LIFETIME_MS);
         let terms = LinkTerms { agent: self.agent.map(|it| it.0), expires };
@@ -63,7 +67,7 @@ impl Signed<'_> {
         let end = Instant::now() + Duration::from_millis(left_ms);
         let entry = self.channel.unsettled.add(order.label, key, end);
         let mut said = send().await;
-        while said.0 == Verdict::InDoubt && Instant::now() < end {
+        while said.0 == Verdict::InDoubt && Instant::now() < end && !self.stopping.is_cancelled() {
             sleep(RESEND_AFTER).await;
             let again = Box::pin(send()).await;
             // A refusal says nothing of the first copy.
@@ -71,7 +75,9 @@ impl Signed<'_> {
                 said = again;
             }
         }
-        self.channel.unsettled.remove(entry);
+        if said.0 != Verdict::InDoubt {
+            self.channel.unsettled.remove(entry);
+        }
         said
     }
 

@@ -1,6 +1,8 @@
 //! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
 
+mod open_orders;
 mod order_updates;
+mod resends;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -26,13 +28,14 @@ use tidewater_types::{
 };
 use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::channel::Channel;
 use crate::failure::Failure;
 use crate::market_data::MarketData;
 use crate::market_feeds::{Public, follow};
-use crate::markets::Markets;
+use crate::markets::{Markets, Rounding};
 use crate::names::{Cloid, Keys, OrderName, oid};
 use crate::submit::Signed;
 use crate::{Address, Service, Token};
@@ -84,6 +87,18 @@ fn catching_up(
     bridge
 }
 
+fn signed(channel: &Channel, expires_after: Option<UnixMillis>) -> Signed<'_> {
+    let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
+    Signed {
+        channel,
+        keys,
+        agent: None,
+        expires_after,
+        rounding: Rounding::Ccxt,
+        stopping: CancellationToken::new(),
+    }
+}
+
 /// What the copies of a request are told that expires a second after [`START`], if the gateway's clock shows `times`.
 async fn expiring(opened_at: UnixMillis, times: &[UnixMillis]) -> Vec<Result<Effect, String>> {
     let (clock, mut ran) = (Arc::new(AtomicU64::new(opened_at)), HashMap::new());
@@ -102,9 +117,7 @@ async fn expiring(opened_at: UnixMillis, times: &[UnixMillis]) -> Vec<Result<Eff
         _ => unreachable!(),
     });
     let (channel, mut results) = (Channel::open(&bridge, None, || ()).await.unwrap(), Vec::new());
-    let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
-    let signed =
-        Signed { channel: &channel, keys, agent: None, expires_after: Some(START + 1_000), is_exact: false };
+    let signed = signed(&channel, Some(START + 1_000));
     for (at, &time) in times.iter().enumerate() {
         clock.store(time, Relaxed);
         if at > 0 {
@@ -358,8 +371,11 @@ async fn doubting(sealed: UnixMillis, verdicts: Vec<Verdict>) -> Account {
 }
 
 async fn place_with_cloid(account: &Account, expires_after: Option<UnixMillis>) -> Result<Effect, Failure> {
-    let (channel, keys) = (&account.link.channel, Keys::new(START, &[1; 32], Address::default()).unwrap());
-    let signed = Signed { channel, keys, agent: None, expires_after, is_exact: false };
+    send_with_cloid(&signed(&account.link.channel, expires_after)).await
+}
+
+async fn send_with_cloid(signed: &Signed<'_>) -> Result<Effect, Failure> {
+    let keys = &signed.keys;
     let action =
         Placement { order: order(), after: None, deadline: Some(keys.tag()) }.labelled(Some(cloid(1).0));
     Ok(signed.send([keys.of_order(0, 0)], &[action]).await?.effect)
@@ -380,6 +396,19 @@ async fn an_order_with_a_cloid_is_called_in_doubt_only_once_it_can_no_longer_run
         Verdict::Outcome { outcome: Outcome { height: Height(2), effect: Effect::Done }, duplicate: true };
     let account = doubting(START, vec![Verdict::InDoubt, Verdict::Refused(Refusal::Unavailable), ran]).await;
     assert_eq!(place_with_cloid(&account, None).await.unwrap(), Effect::Done);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_that_stops_answers_an_order_in_doubt_before_it_exits() {
+    let account = doubting(START, vec![Verdict::InDoubt]).await;
+    let signed = signed(&account.link.channel, None);
+    let stop = async {
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        signed.stopping.cancel();
+    };
+    let (said, ()) = tokio::join!(timeout(Duration::from_secs(2), send_with_cloid(&signed)), stop);
+    assert!(said.expect("an answer").unwrap_err().is_in_doubt());
+    assert!(!is_unknown(&account, cloid(1)).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -4,14 +4,14 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidewater_types::action::SelfTrade;
+use tidewater_types::action::{Fingerprint, SelfTrade};
 use tidewater_types::block::OrderRef;
 use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
-use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Action, Effect, Fate, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::accounts::Account;
@@ -105,10 +105,8 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
         };
-        let may_be_cut =
-            is_tagged && (!self.signed.is_exact || time_in_force == TimeInForce::ImmediateOrCancel);
-        let price = if may_be_cut {
-            coin.safe_limit(&asked.price, side, time_in_force)?
+        let price = if is_tagged {
+            coin.safe_limit(&asked.price, side, time_in_force, self.signed.rounding)?
         } else {
             asked.price.clone()
         };
@@ -124,18 +122,57 @@ impl<'a> Trader<'a> {
         })
     }
 
+    fn form(&self, asked: &actions::Order, old: Option<Key>, is_tagged: bool) -> Result<Action> {
+        let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
+        let deadline = if is_tagged { Some(self.signed.keys.tag()) } else { self.signed.expires_after };
+        Ok(Placement { order: self.order(asked, is_tagged)?, after, deadline }.labelled(label))
+    }
+
     /// The item's action, and then the untagged form in which an earlier release may have run it.
     fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
-        let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
-        let form = |is_tagged, deadline| -> Result<_> {
-            Ok(Placement { order: self.order(asked, is_tagged)?, after, deadline }.labelled(label))
-        };
-        Ok([form(true, Some(self.signed.keys.tag()))?, form(false, self.signed.expires_after)?])
+        Ok([self.form(asked, old, true)?, self.form(asked, old, false)?])
+    }
+
+    /// The outcome of an item that an earlier release has run, and that this one refuses.
+    async fn earlier(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Option<Ran>> {
+        let Ok(form) = self.form(asked, old, false) else { return Ok(None) };
+        for key in (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt)) {
+            let Some((content, effect)) = self.ran(key).await? else { break };
+            if content == form.fingerprint() {
+                return Ok(Some(Ran { key, effect, traded: None }));
+            }
+        }
+        Ok(None)
+    }
+
+    /// It does not wait for a copy that may be on its way, since no gateway of this release sends one.
+    async fn ran(&self, key: Key) -> Result<Option<(Fingerprint, Effect)>> {
+        let _turn = self.queries.acquire().await;
+        match self.signed.channel.fate(key).await? {
+            Fate::Ran { content, outcome } => Ok(Some((content, outcome.effect))),
+            Fate::Committed { .. } => Err(Failure::in_doubt()),
+            Fate::TooOld => Err(QueryError::TooOld.into()),
+            Fate::Unseen | Fate::NeverRan => Ok(None),
+        }
+    }
+
+    /// An item's status by [`Self::earlier`], or else `refusal`.
+    pub async fn refuse(
+        &self,
+        item: usize,
+        asked: &actions::Order,
+        old: Option<Key>,
+        refusal: Failure,
+    ) -> Result<Status> {
+        self.status(self.earlier(item, asked, old).await?.ok_or(refusal)?, asked).await
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, &self.forms(asked, old)?).await?, asked).await
+        match self.forms(asked, old) {
+            Ok(forms) => self.status(self.signed.send(keys, &forms).await?, asked).await,
+            Err(refusal) => Box::pin(self.refuse(item, asked, old, refusal)).await,
+        }
     }
 
     async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
@@ -206,8 +243,14 @@ impl<'a> Trader<'a> {
     /// share, and the first to take it decides.
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
-        self.order(asked, true)?;
+        let refusal = self.order(asked, true).err();
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
+            // An earlier release may have run it.
+            _ if let Some(refusal) = &refusal => {
+                self.order(asked, false)?;
+                self.ran(key).await?.ok_or_else(|| refusal.clone())?;
+                None
+            }
             Some(old) => self.signed.claim(key, &self.forms(asked, Some(old))?).await?.map(Some),
             None => self.signed.claim(key, &[self.signed.keys.void(Void::Gone)]).await?.map(|_| None),
         };
@@ -239,7 +282,9 @@ impl<'a> Trader<'a> {
         };
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
-        if old.is_some() && self.forms(asked, old)?.iter().any(|form| form.fingerprint() == content) {
+        let is_first =
+            |is_tagged| self.form(asked, old, is_tagged).is_ok_and(|it| it.fingerprint() == content);
+        if old.is_some() && (is_first(true) || is_first(false)) {
             return Ok(Some(Ran { key, effect: outcome.effect, traded: None }));
         }
         // One that came too late is in no account's history.

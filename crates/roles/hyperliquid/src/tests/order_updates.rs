@@ -68,3 +68,30 @@ async fn an_order_that_a_large_sweep_had_ended_is_told_when_its_record_comes() {
     let removed = Record::Removed { order: NAME, account, market, size, cause };
     assert_eq!(heard(vec![(10, 0)], 15, removed).await, ["canceled", "10"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_orders_of_a_large_sweep_are_read_by_pages() {
+    let (name, asked) = (|at| OrderRef { key: Key::new(START + at, 0), ..NAME }, Arc::new(AtomicU64::new(0)));
+    let state = |name| {
+        let status = OrderStatus::Removed(Removal::CancelAll);
+        let order = PastOrder { name, order: order(), filled: Size(0), status };
+        OrderState { order, label: None, unfilled: Size(1), changed: START, after: None }
+    };
+    let count = asked.clone();
+    let account = account(answering(Arc::new(START.into()), move |query| {
+        let Query::Past(PastQuery::OrderStates { which, .. }) = query else { unreachable!() };
+        count.fetch_add(1, Relaxed);
+        Answer::Past(PastAnswer::OrderStates(match which {
+            Which::Named(name) => page(Some(state(name)), false),
+            // The pages lack the oldest.
+            _ => {
+                let rows = (1..500).rev().flat_map(|at| page(Some(state(name(at))), false).rows).collect();
+                Page { rows, more: false, incomplete: true }
+            }
+        }))
+    }))
+    .await;
+    let names: Vec<_> = (0..500).map(name).collect();
+    let states = account.orders_at(&names, Height(10)).await.unwrap();
+    assert_eq!((states.iter().map(|it| it.order.name).collect::<Vec<_>>(), asked.load(Relaxed)), (names, 2));
+}
