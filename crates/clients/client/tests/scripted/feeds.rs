@@ -45,7 +45,7 @@ async fn a_subscription_that_begins_in_an_outage_skips_no_block() {
     let script = async {
         let (id, from) = subscribed(&mut peer).await;
         assert_eq!(from, Some(Height(101)));
-        (101..=103).for_each(|height| peer.reply(feed(id, height)));
+        (101..=104).for_each(|height| peer.reply(feed(id, height)));
         // As of blocks that the outage has held up.
         for time in [before, before, local_ms()] {
             let Request::Query { id, .. } = peer.request().await else { panic!("no query") };
