@@ -17,4 +17,5 @@ An `Ioc` limit of ccxt's that is meant to be round there is taken half a step st
 
 **Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded` and
 `test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit`, in `tests/hyperliquid/test_markets.py`.
-`test_known_issue_ccxt_rests_an_order_at_a_fine_tick` shows what is left.
+`test_known_issue_ccxt_rests_an_order_at_a_fine_tick` and
+`test_known_issue_a_market_order_of_ccxts_fills_within_its_slippage_at_a_fine_tick` show what is left.

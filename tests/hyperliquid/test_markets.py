@@ -90,6 +90,14 @@ def test_known_issue_the_sdk_takes_at_its_limit_where_it_cannot_reach_the_tick(l
     assert status(exchange.order("REKT", True, 1_000_000, 0.00000126, IOC))["filled"]
 
 
+@pytest.mark.xfail(strict=True, raises=ccxt.InvalidOrder, reason="known issue: ccxt cuts a market order's limit to 6 decimals")
+def test_known_issue_a_market_order_of_ccxts_fills_within_its_slippage_at_a_fine_tick(link: Link, other: Link) -> None:
+    quoted(link, other, ("TURBO", "0.00001275", "0.00000001", "1000"), 0.0000128)
+    venue = client(link)
+    tidewater("operator", "price", "TURBO-PERP", "0.00001275")
+    assert venue.create_order("TURBO/USDC:USDC", "market", "buy", 1_000_000, 0.00001275)["average"] == 0.0000128
+
+
 def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:
     for market, symbol, size, price in [
         (("kBONK", "0.01251", "0.00001", "1"), "KBONK/USDC:USDC", 1_000, 0.01251),
