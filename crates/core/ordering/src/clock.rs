@@ -90,9 +90,10 @@ impl Clock {
         time.max(reached)
     }
 
-    /// Whether it is ahead of most wall clocks, so that they cannot have told it how long it was stopped.
-    pub fn is_ahead(&self) -> bool {
-        self.error_ms > AGREE_MS as i64
+    /// Whether it may have been ahead of most wall clocks, so that they cannot have told it how long it was stopped.
+    /// One that is told to ease was ahead on purpose, even if the stop has used that lead up.
+    pub fn may_lead(&self, now_us: Micros) -> bool {
+        now_us < self.easing_until_us || self.error_ms > AGREE_MS as i64
     }
 
     pub fn error_seconds(&self) -> f64 {

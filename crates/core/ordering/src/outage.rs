@@ -6,7 +6,7 @@
 //! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers, so that its makers cannot cancel |
 //! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
 //! | While a committed seal waits, and no executor has made a block for a long block's time | So would those |
-//! | After a cold start on slow wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
+//! | After a cold start with a clock that may lead the wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
 //! | After an outage, for one long block at most | A seal that was written as it began has made the gap too short |
 
 use tidewater_types::dag::{Standing, Start};
@@ -21,7 +21,7 @@ pub struct Outage {
     pub is_starting: bool,
     /// Since when some shard has had fewer than four workers in reach.
     short_since_us: Option<Micros>,
-    /// The venue's clock is ahead of the wall clocks.
+    /// The venue's clock may have been ahead of the wall clocks when it stopped.
     pub is_unmeasured: bool,
     /// The newest block that this replica's executor has made.
     pub executed: Height,

@@ -372,7 +372,7 @@ impl Primary {
         let (now_us, view) = (now.mono_us, &self.view);
         let time_us =
             1_000 * self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
-        self.view.outage.is_unmeasured = self.clock.is_ahead();
+        self.view.outage.is_unmeasured = self.clock.may_lead(now_us);
         if !matches!(self.role, Role::Leading(_)) {
             return;
         }

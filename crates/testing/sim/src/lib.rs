@@ -93,7 +93,10 @@ use std::thread;
 pub use clients::Kind;
 pub use nemesis::{Ambush, Blow};
 pub use outcome::{Coverage, Outcome};
-pub use story::clock_steps::{page_through_clock_steps, restart_on_slow_clocks, step_clocks};
+pub use story::clock_steps::{
+    page_through_clock_steps, restart_on_clocks_that_hide_it, restart_on_slow_clocks, restart_while_easing,
+    step_clocks,
+};
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};
 pub use story::{describe, run, run_ambush};

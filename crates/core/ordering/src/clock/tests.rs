@@ -79,6 +79,17 @@ fn a_clock_that_is_ahead_keeps_running_also_after_a_cold_start() {
 }
 
 #[test]
+fn a_clock_that_eases_cannot_measure_a_stop_whatever_is_left_of_its_lead() {
+    for left_ms in [20_000, 500, -500] {
+        let mut clock = Clock::default();
+        clock.obey(0, ClockOrder::Ease, Epoch(0));
+        clock.read(0, vec![START_MS; 7], START_MS.strict_add_signed(left_ms));
+        assert!(clock.may_lead(0) && clock.complaint().is_none(), "{left_ms}");
+    }
+    assert!(!running(0).may_lead(0));
+}
+
+#[test]
 fn the_operators_command_moves_it_on_once() {
     let mut clock = running(0);
     clock.obey(1_000_000, ClockOrder::Set(Epoch(0)), Epoch(0));

@@ -37,7 +37,24 @@ pub fn step_clocks(seed: u64) -> Result<(), Failure> {
 
 /// The primaries start again after some seconds, on clocks that cannot tell them so. The gateways have counted them.
 pub fn restart_on_slow_clocks(seed: u64) -> Result<(), Failure> {
-    tell(seed, restart)
+    tell(seed, |story, traders| restart(story, traders, -30_000))
+}
+
+/// The same, on clocks that are behind by a little less than the outage, so that they show a short one and seem right.
+pub fn restart_on_clocks_that_hide_it(seed: u64) -> Result<(), Failure> {
+    tell(seed, |story, traders| restart(story, traders, -3_700))
+}
+
+/// The same on right clocks, while the venue's is ahead on purpose: it was set back, and has skipped the times that it used.
+pub fn restart_while_easing(seed: u64) -> Result<(), Failure> {
+    tell(seed, |story, traders| {
+        story.world.run_for(8_000 * MS)?;
+        story.world.nodes.iter_mut().for_each(|node| node.clock_error_ms = -10_000);
+        story.set_clock()?;
+        story.world.run_for(6_000 * MS)?;
+        story.end_the_reopening()?;
+        restart(story, traders, -10_000)
+    })
 }
 
 /// The operator has the venue follow its clocks forward, and back twice, so that its times come round again. The clocks
@@ -84,12 +101,12 @@ fn certify_across_a_set_back(story: &mut Story) -> Result<(), Failure> {
     Ok(())
 }
 
-fn restart(story: &mut Story, traders: &mut Traders) -> Result<(), Failure> {
+fn restart(story: &mut Story, traders: &mut Traders, error_ms: i64) -> Result<(), Failure> {
     story.trade_by_a_gateways_time(traders)?;
     let world = &mut story.world;
     let back_us = world.now_us() + 4_000 * MS;
     for index in 0..world.nodes.len() {
-        world.nodes[index].clock_error_ms = -30_000;
+        world.nodes[index].clock_error_ms = error_ms;
         if matches!(world.nodes[index].id, NodeId::Primary(_) | NodeId::Executor(_)) {
             world.stop(index, false);
             world.start_at(back_us, index);
