@@ -4,8 +4,11 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
+use std::sync::Arc;
 
-use tidewater_types::{NodeId, ReplicaId, Shard};
+use tidewater_archive::{Archive, NewPiece};
+use tidewater_store::Folder;
+use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, in_replicas};
 use crate::mock_store;
@@ -166,13 +169,30 @@ fn a_store_with_a_damaged_file_still_gives_a_backup() {
         .unwrap();
 
     let (endpoint, _requests) = mock_store::serve(dir.join("stored"));
-    let mut backup = command(&dir, &format!("backup rest --from {}", mock_store::URL));
-    backup.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("NO_PROXY", "*")]);
-    let output = backup.env("AWS_ENDPOINT_URL", endpoint).output().unwrap();
-    let said = String::from_utf8(output.stderr).unwrap();
-    assert!(output.status.code() == Some(1) && said.contains("It is left out"), "{said}");
+    let back_up = |to: &str| {
+        let mut backup = command(&dir, &format!("backup {to} --from {}", mock_store::URL));
+        backup.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("NO_PROXY", "*")]);
+        let output = backup.env("AWS_ENDPOINT_URL", &endpoint).output().unwrap();
+        let said = String::from_utf8(output.stderr).unwrap();
+        assert!(output.status.code() == Some(1) && said.contains("It is left out"), "{said}");
+        said
+    };
+    back_up("rest");
     assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify rest")), whole);
     assert_eq!(number_after("reaches block ", &succeed(&dir, "restore rest")), whole);
+
+    // Input after the newest snapshot cannot be made again, so the backup ends before it.
+    let stored = dir.join("stored");
+    let archive = Archive::open(Arc::new(Folder(stored.clone()))).unwrap();
+    let mut replay = archive.replay(Height(whole)).unwrap();
+    replay.header.height = Height(whole + 2);
+    let later = NewPiece::input(vec![Arc::new(replay)]);
+    let mut file = fs::File::create(stored.join(later.piece.name())).unwrap();
+    later.write(&mut file).unwrap();
+    fs::write(stored.join(format!("input-{:016}-{:016}", whole + 1, whole + 2)), "damaged").unwrap();
+    let said = back_up("start");
+    assert!(said.contains(&format!("lacks the input of block {}", whole + 1)), "{said}");
+    assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify start")), whole);
 }
 
 /// The epochs of restores that are each planned from a saved cluster file, with these words.

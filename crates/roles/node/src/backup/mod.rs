@@ -58,11 +58,21 @@ fn roll_forward(cluster: &ClusterFile, folder: &Path, last: u64) -> io::Result<R
 }
 
 /// Makes a copy of an archive fit to begin a chain, and returns its last block's anchor. `logs_reach` is the number
-/// of the last block that the logs beside it seal, if it has any.
-fn settle_archive(cluster: &ClusterFile, folder: &Path, logs_reach: Option<u64>) -> io::Result<Arc<Anchor>> {
+/// of the last block that the logs beside it seal, if it has any. What follows a gap in the input is removed, if
+/// `on_gap` lets it be.
+fn settle_archive(
+    cluster: &ClusterFile,
+    folder: &Path,
+    logs_reach: Option<u64>,
+    on_gap: impl FnOnce(anyhow::Error) -> anyhow::Result<()>,
+) -> anyhow::Result<Arc<Anchor>> {
     tidewater_upgrade::upgrade_folder(NodeId::Executor(ReplicaId(0)), folder)?;
     let end = roll_forward(cluster, folder, logs_reach.unwrap_or(u64::MAX))?;
-    logs_reach.map_or_else(|| end.check_complete(), |_| Ok(()))?;
     let anchor = end.anchor().clone();
-    end.store(folder).map(|()| anchor)
+    match logs_reach.map_or_else(|| end.check_complete(), |_| Ok(())) {
+        Err(gap) if anchor.height.number() > 0 => on_gap(gap.into())?,
+        checked => checked?,
+    }
+    end.store(folder)?;
+    Ok(anchor)
 }

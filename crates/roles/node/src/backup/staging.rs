@@ -76,7 +76,7 @@ impl Staged {
         for (&node, folder) in nodes.iter().zip(&folders) {
             if matches!(node, NodeId::Executor(_) | NodeId::Follower(_)) {
                 source.files_for(node).try_for_each(|(name, path)| folder.add(name, path))?;
-                let anchor = settle_archive(cluster, &folder.0, logs.map(|logs| logs.height.number()))?;
+                let anchor = settle_archive(cluster, &folder.0, logs.map(|logs| logs.height.number()), Err)?;
                 // With no logs, a primary's chain begins at the last block of its executor's archive.
                 let primary = nodes.iter().position(|&it| Some(it) == node.replica().map(NodeId::Primary));
                 if let (Some(primary), None) = (primary, logs) {

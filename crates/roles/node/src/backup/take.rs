@@ -54,7 +54,7 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     let mut names = Vec::new();
     if stopped.is_empty() {
         copy_archive(node, &folder, to)?;
-        settle_archive(cluster, to, None)
+        settle_archive(cluster, to, None, Err)
             .with_context(|| format!("{} is of no use as a backup", folder.display()))?;
         names = data::names(to)?;
     } else {
@@ -74,8 +74,8 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     finish(cluster, epoch, names, to)
 }
 
-/// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's. A file that is damaged
-/// is left out if `on_damage` lets it be.
+/// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's. A file that is damaged,
+/// or that follows a gap in the input, is left out if `on_damage` lets it be.
 pub fn back_up_archive(
     cluster: &ClusterFile,
     archive: &dyn Files,
@@ -103,7 +103,8 @@ fn copy_files(
             checked => checked.with_context(|| format!("cannot check {name}"))?,
         }
     }
-    let anchor = settle_archive(cluster, to, None).context("the archive is of no use as a backup")?;
+    let on_gap = |gap: anyhow::Error| on_damage(gap.context("the archive has history beyond a gap"));
+    let anchor = settle_archive(cluster, to, None, on_gap).context("the archive is of no use as a backup")?;
     finish(cluster, anchor.height.epoch(), data::names(to)?, to)
 }
 
