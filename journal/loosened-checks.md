@@ -8,7 +8,7 @@ The rule is that a check may be eased only if it was wrong, and that what replac
 | check | was easing it justified? | today | to put back |
 |---|---|---|---|
 | A gateway's silence, 6 s | No | Put back in `e677754` | Nothing |
-| 750 ms for restarted primaries | It was a narrowing, but of something that the contract lacks | [Taken out](bug-restart-had-750-ms-more.md) | Nothing |
+| 750 ms for restarted primaries | It was a narrowing, but of something that the contract lacks | [Replaced by the exact check](bug-restart-had-750-ms-more.md) | Nothing |
 | A slow disk counted four times | No | Put back in `e879f73` | The killed leader, in the random seeds |
 | Resent keys left out of `priority` | The check was wrong, but too much went | Replaced in `04c0027` | Nothing |
 | A cold start's blocks as outage | No | Put back in `bd97331` | Nothing |
@@ -37,7 +37,8 @@ their processes were started. But 750 ms is not in the contract, and it errs bot
 may then make no block for 900, and pass. One that needs over 1 s to load its snapshots fails. An exact check would
 record when the fourth primary says that it has caught up, and allow the usual gap from then. The bound of 1 s on the
 whole start should stay beside it, since the manual promises that and a node's own word could otherwise excuse anything.
-The allowance must not be raised to make `fault-kill-all` pass. It has since been [taken out](bug-restart-had-750-ms-more.md).
+The allowance must not be raised to make `fault-kill-all` pass. It has since been
+[replaced by that check](bug-restart-had-750-ms-more.md).
 
 ## A slow disk in the simulator
 

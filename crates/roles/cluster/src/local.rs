@@ -101,6 +101,13 @@ impl LocalCluster {
         }
     }
 
+    /// Whether that node answers, and waits for nothing.
+    pub fn is_ready(&self, node: NodeId) -> bool {
+        let mut reports = status::fetch(&self.file, &[node], PATIENCE).into_iter().flatten().flatten();
+        let own = reports.find(|report| report.node.0 == node);
+        own.is_some_and(|report| report.status.waiting_for.is_none_or(|what| what.starts_with(WRONG_CLOCKS)))
+    }
+
     /// The reports of the nodes that answer.
     pub fn statuses(&self) -> Vec<Report> {
         status::fetch(&self.file, &self.live(), PATIENCE).into_iter().flatten().flatten().collect()

@@ -60,6 +60,18 @@ impl<'a> Faults<'a> {
         !self.during(span).any(|fault| fault.gateways.contains(&gateway))
     }
 
+    /// When replicas were catching up, if it was a restart of primaries that brought the quorum back at `at_us`.
+    pub fn catching_up_us(&self, at_us: Micros) -> Option<Range<Micros>> {
+        let is_the_end =
+            |fault: &&Fault| fault.killed && !fault.primaries.is_empty() && fault.end_us == Some(at_us);
+        let is_back = self.no_quorum.iter().any(|outage| outage.end == at_us);
+        self.faults
+            .iter()
+            .filter(is_the_end)
+            .find_map(|fault| fault.catching_up_us.clone())
+            .filter(|_| is_back)
+    }
+
     /// The parts of `span` in which the venue had a quorum.
     pub fn with_quorum(&self, span: Range<Micros>) -> Vec<Range<Micros>> {
         let mut parts = Vec::new();

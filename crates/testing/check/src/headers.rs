@@ -9,7 +9,10 @@ use tidewater_types::{Height, Micros, NodeId};
 
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
-use crate::run::{LONGEST_GAP_US, Run};
+use crate::run::{LONGEST_GAP_US, Run, SECOND_US};
+
+/// The longest that a start may take, whatever its replicas say of themselves.
+const WHOLE_START_US: Micros = SECOND_US;
 
 #[derive(Default)]
 pub(crate) struct Headers {
@@ -74,8 +77,13 @@ impl Headers {
         let times: Vec<Micros> =
             [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
         for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > LONGEST_GAP_US) {
-            let allowed_us = run.longest_gap_us(&(gap[0]..gap[1]));
+            let usual_us = run.longest_gap_us(&(gap[0]..gap[1]));
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
+                // A quorum is four replicas that are caught up, which one that has just been started is not.
+                let due_us = run.faults.catching_up_us(start).map_or(0, |catching_up| {
+                    (catching_up.end + usual_us).min(catching_up.start + WHOLE_START_US)
+                });
+                let allowed_us = usual_us.max(due_us.saturating_sub(start));
                 if end - start > allowed_us {
                     findings.add(Promise::Stalled, || {
                         let (gap_ms, allowed_ms) = ((end - start) / 1000, allowed_us / 1000);

@@ -8,13 +8,16 @@ use std::time::Duration;
 use anyhow::Result;
 use tidewater_check::history;
 use tidewater_cluster::{self as cluster, LocalCluster};
-use tidewater_types::{Micros, NodeId};
+use tidewater_types::{Micros, NodeId, QUORUM, ReplicaId};
 use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
 
 use crate::{Meter, Site, clock, facts};
 
 /// How long a node has to stop, and again to be ready.
 const RESTARTING: Duration = Duration::from_secs(60);
+/// How long restarted replicas are asked whether they have caught up, and how often. The checker waits no longer.
+const CATCHING_UP_US: Micros = 1_000_000;
+const ASK_EVERY: Duration = Duration::from_millis(10);
 
 pub(super) struct FaultInjector<'a> {
     pub cluster: &'a LocalCluster,
@@ -101,6 +104,7 @@ impl FaultInjector<'_> {
         self.announce(&record.label);
         let Some(end_us) = end_us else { return Ok(record) };
         thread::sleep(clock::until(end_us));
+        let ending_us = clock::now_us();
         match cut {
             Some(cut) => self.cluster.heal(cut),
             None if fault.harm == Harm::Pause => self.resume(target, &mut holds())?,
@@ -112,7 +116,29 @@ impl FaultInjector<'_> {
             thread::sleep(clock::until(clock::now_us() + delay_us));
         }
         self.announce(&format!("end of: {}", record.label));
-        Ok(history::Fault { end_us: Some(clock::now_us()), ..record })
+        let end_us = Some(clock::now_us());
+        let has_restarted = record.killed && !record.primaries.is_empty();
+        let caught_up_us = has_restarted.then(|| self.await_a_quorum(ending_us + CATCHING_UP_US));
+        Ok(history::Fault { end_us, catching_up_us: caught_up_us.map(|it| ending_us..it), ..record })
+    }
+
+    /// When the fourth replica said that it had caught up, or else `until_us`. Each is asked apart, since one may be paused.
+    fn await_a_quorum(&self, until_us: Micros) -> Micros {
+        let said_us = Mutex::new(Vec::new());
+        let said_us = || said_us.lock().expect("asking does not panic");
+        thread::scope(|scope| {
+            for replica in ReplicaId::all() {
+                scope.spawn(move || {
+                    while clock::now_us() < until_us && said_us().len() < QUORUM {
+                        if self.cluster.is_ready(NodeId::Primary(replica)) {
+                            return said_us().push(clock::now_us());
+                        }
+                        thread::sleep(ASK_EVERY);
+                    }
+                });
+            }
+        });
+        said_us().get(QUORUM - 1).copied().unwrap_or(until_us)
     }
 
     fn resume(&self, target: Target, holds: &mut Holds) -> Result<()> {

@@ -1,5 +1,6 @@
 //! What the checker must be told about a run. Times are on the clock of the events.
 
+use std::ops::Range;
 use std::path::Path;
 use std::{fs, io};
 
@@ -96,6 +97,9 @@ pub struct Fault {
     pub end_us: Option<Micros>,
     /// Its nodes lost their memory, and must catch up when it ends.
     pub killed: bool,
+    /// From when its killed primaries began to be started until four replicas said that they had caught up, if that was seen.
+    #[serde(default)]
+    pub catching_up_us: Option<Range<Micros>>,
     /// It was a restart by SIGTERM, which clients should not notice.
     #[serde(default)]
     pub planned: bool,

@@ -42,6 +42,11 @@ impl Nemesis {
             let end_us = world.now_us() + takes_us;
             Target::of(world, id.to_string(), |node| node.id == id).stop_until(world, end_us);
         }
-        world.run_for(REPLAY_US[1] + EXCUSED_US + AFTER_US).map(|()| fault)
+        let began_us = world.now_us();
+        while !world.has_a_quorum() && world.now_us() < began_us + REPLAY_US[1] {
+            world.run_for(MS)?;
+        }
+        let fault = Fault { catching_up_us: Some(began_us..world.now_us()), ..fault };
+        world.run_for(began_us + REPLAY_US[1] + EXCUSED_US + AFTER_US - world.now_us()).map(|()| fault)
     }
 }

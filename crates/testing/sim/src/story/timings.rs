@@ -31,6 +31,8 @@ pub struct Timings {
     pub longest_pause_us: Micros,
     /// The longest time with no new block, from when the blow has been dealt.
     pub longest_gap_us: Micros,
+    /// The same, from when four replicas said that they had caught up.
+    pub longest_gap_with_quorum_us: Micros,
 }
 
 impl Timings {
@@ -71,10 +73,9 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     let struck_us = story.world.now_us();
     let down =
         blow.map_or(Ok(Vec::new()), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US))?;
-    let (sent, longest_gap_us) = story.send_steadily(&mut traders, MEASURED_US)?;
+    let (sent, mut timings) = story.send_steadily(&mut traders, MEASURED_US)?;
     story.send_steadily(&mut traders, 300 * MS)?;
 
-    let mut timings = Timings { longest_gap_us, ..Timings::default() };
     for (kind, gateway, ticket, sent_us) in sent {
         if !down.contains(&scenario.homes[usize::from(gateway.0)]) {
             let answered_us = story.world.clients.intents[ticket].answered_us;
@@ -95,16 +96,16 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
 type Sent = (Kind, GatewayId, usize, Micros);
 
 impl Story<'_> {
-    /// Also returns the longest gap between blocks meanwhile.
+    /// Also returns the longest gaps between blocks meanwhile.
     fn send_steadily(
         &mut self,
         traders: &mut Traders,
         span_us: Micros,
-    ) -> Result<(Vec<Sent>, Micros), Failure> {
+    ) -> Result<(Vec<Sent>, Timings), Failure> {
         let (world, mut sent) = (&mut self.world, Vec::new());
         let (end_us, gateways) = (world.now_us() + span_us, Vec::from_iter(world.clients.gateways()));
-        let (mut newest, mut newest_us, mut longest_gap_us) =
-            (world.witness.newest.height, world.now_us(), 0);
+        let (mut newest, mut newest_us) = (world.witness.newest.height, world.now_us());
+        let (mut timings, mut quorum_us) = (Timings::default(), None);
         while world.now_us() < end_us {
             let kind = pick(&mut world.random, &[Kind::Cancel, Kind::Cancel, Kind::Quote, Kind::Take]);
             let (now_us, gateway) = (world.now_us(), pick(&mut world.random, &gateways));
@@ -113,11 +114,14 @@ impl Story<'_> {
             let ticket = world.clients.submit(now_us, Entry { sender, key, action }, Some(gateway), 0);
             sent.push((kind, gateway, ticket, now_us));
             world.run_for(EVERY_US / gateways.len() as u64)?;
-            longest_gap_us = longest_gap_us.max(world.now_us() - newest_us);
+            quorum_us = quorum_us.or_else(|| world.has_a_quorum().then_some(now_us));
+            let with_quorum_us = quorum_us.map_or(0, |it| world.now_us() - newest_us.max(it));
+            timings.longest_gap_us = timings.longest_gap_us.max(world.now_us() - newest_us);
+            timings.longest_gap_with_quorum_us = timings.longest_gap_with_quorum_us.max(with_quorum_us);
             if world.witness.newest.height != newest {
                 (newest, newest_us) = (world.witness.newest.height, world.now_us());
             }
         }
-        Ok((sent, longest_gap_us))
+        Ok((sent, timings))
     }
 }

@@ -127,6 +127,13 @@ impl<'a> World<'a> {
         Ok(())
     }
 
+    /// Whether four replicas say that they have caught up.
+    pub fn has_a_quorum(&mut self) -> bool {
+        let now_us = self.now_us();
+        let primaries = self.nodes.iter_mut().filter(|node| matches!(node.id, NodeId::Primary(_)));
+        primaries.map(|node| usize::from(node.is_ready(now_us))).sum::<usize>() >= tidewater_types::QUORUM
+    }
+
     /// Starts a node that is down, unless it is started or stopped again first.
     pub fn start_at(&mut self, at_us: Micros, index: Index) {
         self.agenda.add(at_us, (index, Event::Start { boot: self.nodes[index].boot }));
