@@ -129,7 +129,7 @@ fn damage_to_a_pieces_version_stops_nothing() {
 #[test]
 fn damage_to_a_pieces_version_and_table_stops_nothing_and_the_bytes_are_kept() {
     let mut world = World::with_venue(2, frequent());
-    world.trade_ms(4_500, 1);
+    world.trade_ms(6_000, 1);
     let (disk, names) = (world.node(NODE).disk.clone(), world.files(NODE, "input"));
     let damage = |(name, hit): (&String, fn(usize, usize) -> bool)| {
         let mut bytes = disk.read(name, 0, usize::MAX).unwrap();
@@ -138,9 +138,10 @@ fn damage_to_a_pieces_version_and_table_stops_nothing_and_the_bytes_are_kept() {
         store(&disk, name, bytes.clone());
         (format!("unknown-{name}"), bytes)
     };
-    let hits = [|at, _| at == 8, |at, table_end| at < table_end, |at, table_end| at >= table_end];
+    let hits =
+        [|at, _| at == 8, |at, table_end| at < table_end, |at, table_end| at >= table_end, |_, _| true];
     let damaged: Vec<_> = names.iter().zip(hits).map(damage).collect();
-    assert_eq!(damaged.len(), 3);
+    assert_eq!(damaged.len(), 4);
     world.wait_ms(60_000);
     assert_eq!(world.node(NODE).halted, None);
     world.assert_whole(NODE);
