@@ -25,10 +25,14 @@ whole. Only margin for the whole jump does, and that is a leverage of 1 with no 
 **The bound.** The pair gains at most the deficit: what the move takes beyond all of one account's equity, before
 liquidation can act. In an open market with a book, that needs a jump of about the maintenance rate or more.
 
-An outsider gives back at most its own profit from the same move in the same market. No price passes the
+An outsider gives back at most its own profit from the same move in the same market, or from
+[the same halt](bug-halted-market-pays-for-an-uptick.md). No price passes the
 [settled value](bug-bankrupt-closed-against-bankrupt.md), no [pledge](bug-drift-in-a-halt-drains-cover.md) passes that
-profit, and nobody joins the winners meanwhile. Its deposit and earlier profit are safe, and the fund pays no more than
-the market's cover. Accounts of one owner are netted first. The search checks these limits after every block.
+profit, and nobody joins the winners meanwhile. The fund pays no more than the market's cover. Accounts of one owner are
+netted first. The search checks these limits after every block.
+
+A move is measured from the settled value, and not from the outsider's entry. So if it only wins back a loss, what it
+gives up can be part of its deposit.
 
 **Test.** `money::deficits::a_pair_s_deficit_costs_an_outsider_only_profit_from_the_same_jump` shows the bound, and
 `known_issue_two_owners_on_opposite_sides_gain_nothing_from_a_jump` is expected to fail.

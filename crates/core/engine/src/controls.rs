@@ -129,6 +129,10 @@ impl Engine {
         self.is_matching() && self.now >= self.totals.controls.liquidates_from
     }
 
+    pub(crate) fn is_trading_stopped(&self) -> bool {
+        self.totals.controls.stopped
+    }
+
     /// Whether positions in this market may be closed by force.
     pub(crate) fn liquidates_in(&self, market: MarketId) -> bool {
         let market = &self.markets[market];
@@ -160,6 +164,7 @@ impl Engine {
         match control {
             Control::StopTrading | Control::StartTrading => {
                 self.decide(Setting::Stop, key)?;
+                self.end_drifts();
                 let controls = &mut self.totals.controls;
                 controls.stopped = control == Control::StopTrading;
                 controls.was_closed |= controls.stopped;

@@ -157,10 +157,11 @@ impl Engine {
             let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
             let basis = if is_unsettled { market.basis } else { Basis::at(market.worth()) };
             if (market.basis, market.is_unsettled) != (basis, is_unsettled) {
-                self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
                 if !is_unsettled {
+                    self.follow_drift(id);
                     self.confirm_pledges(id);
                 }
+                self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
             }
         }
     }

@@ -72,8 +72,13 @@ pub const SETTLING_STEPS: usize = sized(262_144, 48);
 pub const QUICK_SETTLING_STEPS: usize = sized(4096, 12);
 /// One search can read them all.
 pub const MAX_PLEDGES: usize = SETTLING_STEPS / 2;
-/// How often one search finds backers for the same account. A ring of hedged accounts could pass a deficit on for ever.
-pub const PLEDGING_VISITS: usize = 8;
+/// How often one search finds backers for the same account: by splitting its deficit, before it counts as part of a ring
+/// that has no other way out, and at all.
+pub const SPLITTING_VISITS: usize = 8;
+pub const CIRCLING_VISITS: usize = 32;
+pub const PLEDGING_VISITS: usize = 256;
+/// Through how many hedged accounts profit from earlier in a halt is followed.
+pub const RECALLED_CHAIN: usize = 64;
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
 /// Orders removed and positions closed in delisted markets, in one block.

@@ -75,6 +75,7 @@ impl Engine {
 
     fn liquidate_and_settle(&mut self, budget: usize) {
         self.renew_settling_budget();
+        self.end_drifts();
         let behind = self.follow_rebounds();
         let mut found = self.find_distressed(budget);
         self.settle_markets(&behind);

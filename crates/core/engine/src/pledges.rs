@@ -2,12 +2,14 @@
 //!
 //! A pledge comes from the market's cover, or from a winner's profit in the move that caused the deficit. Margin and
 //! liquidation count it as paid, so the market can settle. But no balance changes until the position is closed, and a
-//! pledge shrinks as the price comes back or the account gets money. So a wrong price in a halt costs nobody anything.
+//! pledge shrinks as the price comes back or the account gets money.
 //!
 //! A change that rests on an unsettled move is *provisional*. It stands if the same block settles that market, and is
 //! otherwise undone. It is never more than a position has gained or lost by the move.
 
+mod backers;
 mod backing;
+mod recall;
 mod release;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -82,7 +84,9 @@ pub struct Pledges {
     provisional_gains: Amounts<(AccountId, MarketId)>,
     #[borsh(skip)]
     provisional_covers: Amounts<MarketId>,
-    /// Sums of the pledges that stand: by debtor, and by cover.
+    /// Sums of the pledges that stand: by backer, by debtor, and by cover.
+    #[borsh(skip)]
+    backings: Amounts<(AccountId, MarketId)>,
     #[borsh(skip)]
     debts: Amounts<(AccountId, MarketId)>,
     #[borsh(skip)]
@@ -92,11 +96,13 @@ pub struct Pledges {
     unguarded: BTreeSet<AccountId>,
     /// The debtor with which the next block goes on.
     next: AccountId,
+    /// For each market in which nobody can trade, how far it has been settled since anybody could. In billionths a lot.
+    drifts: Amounts<MarketId>,
 }
 
 impl Pledges {
     pub fn sum(&self) -> Sum {
-        Sum::of(&(self.sum, self.next))
+        Sum::of(&(self.sum, self.next, &self.drifts))
     }
 
     /// Works out what a snapshot leaves out.
@@ -143,7 +149,10 @@ impl Pledges {
         self.each.add(pledge, amount);
         self.sum.add(row(self.each.of(pledge)));
         self.debts.add((pledge.debtor, pledge.market), amount);
-        self.covers.add(pledge.market, if pledge.backer.is_none() { amount } else { 0 });
+        match pledge.backer {
+            Some(backer) => self.backings.add((backer, pledge.market), amount),
+            None => self.covers.add(pledge.market, amount),
+        }
     }
 
     fn add_provisionally(&mut self, pledge: Pledge, amount: i128) {
@@ -200,6 +209,11 @@ impl Engine {
     pub(crate) fn net_gain(&self, account: AccountId, market: MarketId) -> i128 {
         let lots = self.ledger.positions.by_id((account, market)).map_or(0, |it| it.lots);
         self.markets[market].unsettled_gain(lots) + self.pledges.provisional_gains.of((account, market))
+    }
+
+    /// What the account could give up, at both the settled values and the marks.
+    fn spare(&self, account: AccountId) -> i128 {
+        self.settled_equity(account, |_| true).min(self.settled_equity(account, |_| false))
     }
 
     /// Lets the provisional changes in a market that has just been settled stand.

@@ -1,22 +1,13 @@
-//! Finds backers for the deficits that wait, once their doubt would reach a market that can liquidate.
+//! Splits the deficits that wait among their markets, once their doubt would reach a market that can liquidate.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_types::{AccountId, MarketId};
 
-use super::Pledge;
+use super::backers::{Search, Share};
 use crate::Engine;
-use crate::limits::{MAX_OWN_ACCOUNTS, MAX_PLEDGES, PLEDGING_VISITS, QUICK_SETTLING_STEPS};
-use crate::liquidation::part_of;
+use crate::limits::{PLEDGING_VISITS, QUICK_SETTLING_STEPS, SPLITTING_VISITS};
 use crate::settling_budget::Steps;
-
-/// The first of a market's winners, best entry price first.
-#[derive(Default)]
-struct Winners {
-    listed: Vec<AccountId>,
-    /// How many have nothing more to give: while they stay solvent, and at all.
-    passed: [usize; 2],
-}
 
 impl Engine {
     /// The unsettled markets that cannot liquidate now, or should first have their pledges put right.
@@ -26,11 +17,12 @@ impl Engine {
     }
 
     /// Whether doubt in a waiting market may keep an open one unsettled, or a position there from being liquidated.
-    /// Until then it can simply wait too.
+    /// Until then it can simply wait too, unless deleveraging would put a share on a market that only turns back.
     pub(crate) fn does_doubt_spread(&self) -> bool {
         let waiting = self.waiting_markets();
         let open = || self.markets.ids().filter(|&id| self.liquidates_in(id));
-        if waiting.iter().any(|&id| self.pledges.is_provisional(id)) {
+        let are_several = waiting.len() > 1 || self.pledges.drifts.0.len() > 1;
+        if waiting.iter().any(|&id| self.pledges.is_provisional(id) || are_several && self.turns_back(id)) {
             return true;
         }
         if waiting.is_empty() || open().next().is_none() {
@@ -57,13 +49,14 @@ impl Engine {
     /// Pledges, provisionally, each waiting market's share of every deficit. Returns the accounts that it has read.
     pub(crate) fn back_deficits(&mut self) -> BTreeSet<AccountId> {
         let mut visits = BTreeMap::new();
-        self.with_settling_steps(|engine, steps| engine.visit_losers(&mut visits, steps));
+        self.with_settling_steps(|engine, steps| engine.visit_losers(&mut Search::new(steps, &mut visits)));
         self.guard_accounts().into_iter().chain(visits.into_keys()).collect()
     }
 
-    fn visit_losers(&mut self, visits: &mut BTreeMap<AccountId, usize>, steps: &mut Steps) -> Option<()> {
-        let (waiting, mut suspects) = (self.waiting_markets(), BTreeSet::new());
-        for market in waiting.iter().map(|&id| &self.markets[id]) {
+    /// The losers of these markets who may be bankrupt.
+    fn suspects(&mut self, markets: &BTreeSet<MarketId>, steps: &mut Steps) -> Option<BTreeSet<AccountId>> {
+        let mut suspects = BTreeSet::new();
+        for market in markets.iter().map(|&id| &self.markets[id]) {
             let Some(losers) = market.winners().map(|side| side.opposite()) else { continue };
             let (index, worth) = (&mut self.ledger.risk_index, i128::from(losers.sign()) * market.worth());
             let known = index.bankrupt(market.id, losers, steps.left() + 1);
@@ -72,97 +65,57 @@ impl Engine {
                 suspects.insert(account);
             }
         }
-        let (mut turns, mut winners) = (VecDeque::new(), BTreeMap::new());
-        for account in suspects {
-            steps.take(self.ledger.review(&self.markets, account))?;
-            visits.insert(account, 0);
-            turns.extend(self.ledger.accounts[account.0].is_bankrupt().then_some(account));
-        }
-        while let Some(debtor) = turns.pop_front() {
-            let visit = visits.entry(debtor).or_insert(0);
-            *visit += 1;
-            steps.take(if *visit > 1 { self.ledger.open_positions(debtor).count() } else { 0 })?;
-            if *visit > PLEDGING_VISITS {
-                continue;
-            }
-            let markets = self.ledger.open_positions(debtor).map(|(_, it)| it.market);
-            let losses =
-                Vec::from_iter(markets.map(|id| (id, -self.net_gain(debtor, id))).filter(|it| it.1 > 0));
-            let mut all: i128 = losses.iter().map(|(_, loss)| loss).sum();
-            let mut deficit = -self.ledger.standing(&self.markets, debtor).equity;
-            for (market, loss) in losses {
-                let share = part_of(deficit.max(0), loss, all).min(loss);
-                (deficit, all) = (deficit - share, all - loss);
-                if share > 0 && waiting.contains(&market) {
-                    let queue = winners.entry(market).or_default();
-                    for backer in self.find_backers(market, debtor, share, queue, steps)? {
-                        turns.extend(
-                            (self.ledger.standing(&self.markets, backer).equity < 0).then_some(backer),
-                        );
-                    }
-                }
-            }
-        }
-        Some(())
+        Some(suspects)
     }
 
-    /// Takes `wanted` from the owner's other accounts, the cover, the winners who stay solvent, and last from those who
-    /// don't. Returns the accounts that gave.
-    fn find_backers(
-        &mut self,
-        market: MarketId,
-        debtor: AccountId,
-        mut wanted: i128,
-        winners: &mut Winners,
-        steps: &mut Steps,
-    ) -> Option<Vec<AccountId>> {
-        let mut backers = Vec::new();
-        let mut take = |engine: &mut Self, steps: &mut Steps, wanted: &mut i128, backer, most: i128| {
-            let (amount, pledges) = (most.min(*wanted), &engine.pledges);
-            if amount > 0 {
-                steps.take(1)?;
-                (pledges.each.0.len() + pledges.provisional.0.len() < engine.budget(MAX_PLEDGES))
-                    .then_some(())?;
-                engine.pledge_provisionally(Pledge { market, debtor, backer }, amount);
-                backers.extend(backer);
-                *wanted -= amount;
+    fn visit_losers(&mut self, search: &mut Search) -> Option<()> {
+        let (waiting, mut bankrupt) = (self.waiting_markets(), Vec::new());
+        for account in self.suspects(&waiting, search.steps)? {
+            search.steps.take(self.ledger.review(&self.markets, account))?;
+            search.visits.insert(account, 0);
+            bankrupt.extend(self.ledger.accounts[account.0].is_bankrupt().then_some(account));
+        }
+        // Those who have backers go first, and together.
+        let (mut debtors, others): (Vec<_>, _) =
+            bankrupt.into_iter().partition(|&it| self.pledges.to(it) > 0);
+        let (mut queued, mut turns) = (BTreeSet::from_iter(others.clone()), VecDeque::from(others));
+        loop {
+            self.recall_profits(&debtors, search)?;
+            let mut shares = Vec::new();
+            for debtor in debtors {
+                let visit = *search.visits.entry(debtor).and_modify(|count| *count += 1).or_insert(1);
+                search.steps.take(if visit > 1 { self.ledger.open_positions(debtor).count() } else { 0 })?;
+                shares.extend(self.split_deficit(debtor, visit));
             }
-            Some(())
+            shares.retain(|share| waiting.contains(&share.market));
+            self.find_backers(shares, search)?;
+            for backer in std::mem::take(&mut search.backers) {
+                let is_due = self.ledger.standing(&self.markets, backer).equity < 0
+                    && search.visits.get(&backer) < Some(&PLEDGING_VISITS);
+                turns.extend((is_due && queued.insert(backer)).then_some(backer));
+            }
+            let Some(next) = turns.pop_front() else { return Some(()) };
+            queued.remove(&next);
+            debtors = vec![next];
+        }
+    }
+
+    /// By what each position has lost, and last by what is only [taken back](Self::taken_back). In a ring of hedged
+    /// accounts a part of that would come back for ever, so later visits try each market in turn with all of it.
+    fn split_deficit(&mut self, debtor: AccountId, visit: usize) -> Vec<Share> {
+        let mut deficit = -self.ledger.standing(&self.markets, debtor).equity;
+        let markets = self.ledger.open_positions(debtor).map(|(_, it)| it.market);
+        let mut losses =
+            Vec::from_iter(markets.map(|id| (id, -self.net_gain(debtor, id))).filter(|it| it.1 > 0));
+        let rounds = if visit > SPLITTING_VISITS {
+            let first = visit % losses.len().max(1);
+            losses.rotate_left(first);
+            losses.into_iter().map(|it| vec![it]).collect()
+        } else {
+            let parts = losses.into_iter().map(|(id, loss)| (id, loss, self.taken_back(debtor, id)));
+            let (new, taken_back) = parts.map(|(id, loss, back)| ((id, loss - back), (id, back))).unzip();
+            vec![new, taken_back]
         };
-        let side = self.markets[market].winners()?;
-        let owner = self.ledger.owner(debtor).expect("it has a position");
-        for other in Vec::from_iter(self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS)) {
-            if self.ledger.positions.by_id((other, market)).is_some_and(|it| it.side() == Some(side)) {
-                steps.take(1)?;
-                take(self, steps, &mut wanted, Some(other), self.net_gain(other, market))?;
-            }
-        }
-        let freed = (-self.pledges.provisional_covers.of(market)).max(0);
-        take(self, steps, &mut wanted, None, self.cover(market) + freed)?;
-        for (pass, may_bankrupt) in [false, true].into_iter().enumerate() {
-            while wanted > 0 {
-                let at = winners.passed[pass];
-                if at == winners.listed.len() {
-                    winners.listed = self.ledger.risk_index.by_entry(market, side, 2 * at + 1);
-                }
-                let Some(&other) = winners.listed.get(at) else { break };
-                if !self.pledges.unguarded.contains(&other) {
-                    steps.take(self.ledger.open_positions(other).count())?;
-                }
-                let equity = self.ledger.standing(&self.markets, other).equity;
-                let most = self.net_gain(other, market).min(if may_bankrupt { i128::MAX } else { equity });
-                winners.passed[pass] += usize::from(most <= wanted);
-                take(self, steps, &mut wanted, Some(other), most)?;
-            }
-        }
-        // Funding is rounded against both sides, so the winners may have gained a few units less than was lost.
-        if (1..=self.ledger.accounts.len() as i128).contains(&wanted) {
-            steps.take(winners.listed.len())?;
-            let backer =
-                winners.listed.iter().copied().find(|&it| self.settled_equity(it, |_| true) >= wanted);
-            backer.inspect(|_| self.pledge(Pledge { market, debtor, backer }, wanted));
-            backers.extend(backer);
-        }
-        Some(backers)
+        rounds.into_iter().flat_map(|losses| Share::in_proportion(debtor, &mut deficit, losses)).collect()
     }
 }

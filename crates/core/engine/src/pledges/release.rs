@@ -30,11 +30,7 @@ impl Engine {
                 }
                 debtors.dedup();
                 for debtor in debtors {
-                    let regained = engine.net_gain(debtor, market);
-                    for (pledge, amount) in engine.shares_back(market, debtor, regained) {
-                        let lost = pledge.backer.map_or(amount, |it| -engine.net_gain(it, market));
-                        engine.pledge_provisionally(pledge, -lost.clamp(0, amount));
-                    }
+                    engine.follow_rebound(market, debtor);
                 }
             }
         });
@@ -42,15 +38,41 @@ impl Engine {
         behind
     }
 
-    /// How up to `amount` is given back: to the winners in proportion, and then to the cover.
+    /// The owner's other accounts pledged all that they won on the way down, so they first get back what they now lose.
+    fn follow_rebound(&mut self, market: MarketId, debtor: AccountId) {
+        let give_back = |engine: &mut Self, pledge: Pledge, amount: i128| {
+            let lost = pledge.backer.map_or(amount, |it| -engine.net_gain(it, market));
+            engine.pledge_provisionally(pledge, -lost.clamp(0, amount));
+        };
+        for (pledge, amount) in Vec::from_iter(self.pledges.each.to(market, debtor)) {
+            if self.is_own(pledge) {
+                give_back(self, pledge, self.net_gain(debtor, market).clamp(0, amount));
+            }
+        }
+        for (pledge, amount) in self.shares_back(market, debtor, self.net_gain(debtor, market)) {
+            if !self.is_own(pledge) {
+                give_back(self, pledge, amount);
+            }
+        }
+    }
+
+    fn is_own(&self, pledge: Pledge) -> bool {
+        pledge.backer.is_some_and(|it| self.ledger.owner(it) == self.ledger.owner(pledge.debtor))
+    }
+
+    /// How up to `amount` is given back, in the reverse of the order in which it was taken: to other winners, to the
+    /// cover, and to the owner's accounts. Accounts share in proportion.
     fn shares_back(&self, market: MarketId, debtor: AccountId, amount: i128) -> Vec<(Pledge, i128)> {
-        let mut shares = Vec::from_iter(self.pledges.each.to(market, debtor));
-        let mut all: i128 = shares.iter().filter(|it| it.0.backer.is_some()).map(|it| it.1).sum();
-        let mut left = amount.max(0);
-        for (pledge, share) in shares.iter_mut().rev() {
-            let pledged = *share;
-            *share = pledge.backer.map_or(left, |_| part_of(left, pledged, all)).min(pledged);
-            (left, all) = (left - *share, all - pledged);
+        let rank = |it: &(Pledge, i128)| (self.is_own(it.0), it.0.backer.is_none());
+        let (mut shares, mut left) = (Vec::from_iter(self.pledges.each.to(market, debtor)), amount.max(0));
+        shares.sort_by_key(rank);
+        for equals in shares.chunk_by_mut(|a, b| rank(a) == rank(b)) {
+            let mut all: i128 = equals.iter().map(|it| it.1).sum();
+            for (_, share) in equals.iter_mut().rev() {
+                let pledged = *share;
+                *share = part_of(left, pledged, all).min(pledged);
+                (left, all) = (left - *share, all - pledged);
+            }
         }
         shares
     }
@@ -63,7 +85,7 @@ impl Engine {
             self.pledges.next = next.unwrap_or(AccountId(0));
             let Some(debtor) = next.filter(|_| steps < self.budget(QUICK_SETTLING_STEPS / 4)) else { break };
             steps += self.ledger.open_positions(debtor).count();
-            let mut spare = self.settled_equity(debtor, |_| true).min(self.settled_equity(debtor, |_| false));
+            let mut spare = self.spare(debtor);
             for (market, _) in Vec::from_iter(self.pledges.debts.by_market(debtor)) {
                 for (pledge, amount) in self.shares_back(market, debtor, spare) {
                     self.pledge(pledge, -amount);

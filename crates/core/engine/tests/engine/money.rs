@@ -5,6 +5,7 @@ mod doubt;
 mod funding;
 mod halts;
 mod invariants;
+mod paths;
 mod pledges;
 mod search;
 

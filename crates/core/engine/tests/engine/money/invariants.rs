@@ -49,6 +49,8 @@ pub struct Watch {
     cover: i128,
     penalties: i128,
     pub pledges: Pledges,
+    /// By market: how far its base lies below its highest and above its lowest, since its last trade.
+    swings: Vec<[i128; 2]>,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
 }
@@ -59,6 +61,7 @@ impl Watch {
         let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
         let (fund, deleveraged) = (audit.insurance.0, vec![0; audit.markets.len()]);
         Self {
+            swings: vec![[0; 2]; audit.markets.len()],
             fund,
             audit,
             bases,
@@ -135,11 +138,12 @@ impl Watch {
                 _ => {}
             }
         }
-        self.check_relief(&before, records)?;
+        self.check_relief(&before, records, &engine.pledges().collect())?;
         let (bases, earlier) =
             (self.bases.clone(), std::mem::replace(&mut self.pledges, engine.pledges().collect()));
         self.move_bases(engine);
         let moves = Vec::from_iter(self.bases.iter().zip(bases).map(|(new, old)| new - old));
+        self.follow_swings(records, &moves);
         self.check_pledges(&before, &earlier, &moves)?;
         self.check_newcomers(&before)?;
         self.check_solvency()
@@ -202,7 +206,7 @@ impl Watch {
 
     /// Deleveraging and the fund act only on accounts with negative equity at the marks, and give them only what they
     /// lack. A price may be rounded up to a tick, and a size to a lot. Profit that others' deficits need may count as lost.
-    fn check_relief(&self, before: &Audit, records: &[Record]) -> Verdict {
+    fn check_relief(&self, before: &Audit, records: &[Record], later: &Pledges) -> Verdict {
         let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
         for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
             *equities.get_mut(&account).unwrap() -= gain;
@@ -219,7 +223,9 @@ impl Watch {
                 .map(|(it, base)| (it.id, exact(self.mark(it.id)) - base));
             let gains = moves
                 .map(|(id, moved)| ceil(i128::from(lots_in(before, account, id)) * moved, BILLION).max(0));
-            gains.sum::<i128>().min(deficits) + sum(&self.pledges, |it| it.backer == Some(account))
+            let [old, new] =
+                [&self.pledges, later].map(|pledges| sum(pledges, |it| it.backer == Some(account)));
+            new.max(old + gains.sum::<i128>().min(deficits))
         };
         let (mut bankrupt, mut traded) = (BTreeSet::new(), 0);
         for (at, record) in records.iter().enumerate() {

@@ -3,6 +3,7 @@
 //! Markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
 //! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
 
+mod paths;
 mod scenarios;
 
 use std::collections::BTreeMap;
@@ -489,6 +490,19 @@ fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
 #[test]
 fn no_gang_gains_by_drift_in_a_long_halt() {
     assert_nothing_found(Rules::CURRENT, FEW, 10, Search::run_drift_in_a_halt);
+}
+
+#[test]
+fn no_path_of_prices_in_a_halt_moves_a_deficit() {
+    assert_nothing_found(Rules::CURRENT, FEW, 1, |it| it.run_paths_in_a_halt(false));
+}
+
+/// A winner's profit may be lost in another halted market just when it is needed, and come back later.
+#[test]
+#[should_panic(expected = "known issue: halted markets that swing together move a deficit")]
+fn known_issue_no_swing_of_several_halted_markets_moves_a_deficit() {
+    let found = search(Rules::CURRENT, &FEW, 4000, |it| it.run_paths_in_a_halt(true));
+    assert!(found.is_empty(), "known issue: halted markets that swing together move a deficit: {found:#?}");
 }
 
 #[test]

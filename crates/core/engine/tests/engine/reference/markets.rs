@@ -180,6 +180,7 @@ impl Exchange {
     pub fn halt(&mut self, id: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
         self.check_listed(id)?;
         self.decide(format!("halt {id}"), key)?;
+        self.end_drifts();
         self.market_mut(id).halted = halted;
         self.market_mut(id).pause.is_owed |= halted;
         Ok(())
@@ -191,6 +192,7 @@ impl Exchange {
             Control::SetClock => {}
             Control::StopTrading | Control::StartTrading => {
                 self.decide("stop".into(), key)?;
+                self.end_drifts();
                 self.controls.stopped = control == Control::StopTrading;
                 self.controls.pause.is_owed |= self.controls.stopped;
             }

@@ -78,6 +78,8 @@ struct Exchange {
     pledges: pledges::Pledges,
     /// Changes to those, which stand if their block settles the market.
     provisional: pledges::Pledges,
+    /// How far each market has been settled since anybody could trade in it.
+    drifts: BTreeMap<MarketId, i128>,
     withdrawals: u64,
     controls: Controls,
     /// The margin that the last check found lacking.

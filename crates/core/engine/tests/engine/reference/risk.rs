@@ -12,13 +12,13 @@ use super::pledges::{add, net};
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
 
-const BILLION: i128 = 1_000_000_000;
+pub const BILLION: i128 = 1_000_000_000;
 
 pub fn ceil(a: i128, b: i128) -> i128 {
     a / b + i128::from(a % b > 0)
 }
 
-fn floor(a: i128, b: i128) -> i128 {
+pub fn floor(a: i128, b: i128) -> i128 {
     a / b - i128::from(a % b < 0)
 }
 
@@ -47,7 +47,7 @@ impl Market {
             + ceil(self.doubted_move().abs(), BILLION)
     }
 
-    fn moved(&self) -> i128 {
+    pub fn moved(&self) -> i128 {
         self.lot() * BILLION - self.settled
     }
 
@@ -190,6 +190,9 @@ impl Exchange {
             add(&mut self.pledges, pledge, amount);
         }
         for id in self.market_ids() {
+            if self.is_frozen(id) && !held.contains(&id) {
+                *self.drifts.entry(id).or_default() += self.market(id).moved();
+            }
             let market = self.market_mut(id);
             market.is_unsettled = held.contains(&id);
             market.settled = market.lot() * BILLION - market.doubted_move();
@@ -241,6 +244,7 @@ impl Exchange {
     }
 
     pub fn liquidate(&mut self) {
+        self.end_drifts();
         self.follow_rebounds();
         self.settle_markets();
         if self.does_doubt_spread() {

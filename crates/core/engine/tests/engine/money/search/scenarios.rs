@@ -11,7 +11,7 @@ use crate::money::invariants::TICK_VALUE;
 use crate::venue::DOLLAR;
 
 /// The market that outsiders have given a cover. The gang is alone in the others.
-const MAIN: MarketId = MarketId(1);
+pub(super) const MAIN: MarketId = MarketId(1);
 /// A near price, in thousandths of the mark, at a leverage of 50.
 const STEP: u32 = 4;
 
@@ -34,7 +34,7 @@ impl Search {
         self.let_prices_act()
     }
 
-    fn let_prices_act(&mut self) -> Verdict {
+    pub(super) fn let_prices_act(&mut self) -> Verdict {
         (0..2).try_for_each(|_| self.block(1_100))
     }
 
@@ -52,7 +52,7 @@ impl Search {
         })
     }
 
-    fn cover_main(&mut self) -> Verdict {
+    pub(super) fn cover_main(&mut self) -> Verdict {
         let (more, cover) =
             (self.pick(&[8_000, 40_000, 400_000]) * DOLLAR, self.pick(&[0, 70_000, 70_000]) * DOLLAR);
         self.venue.fund_insurance(more);
