@@ -21,7 +21,8 @@ winners now bear that, up to their profit in the halt. Only holding back all pro
 that would liquidate hedged accounts in the open markets.
 
 The result is also not that of one jump. If several halted markets swing, one can be left with more of a deficit than was
-lost in it. Repeated wobbles can pass pledges from one winner to another, and through a hedged one to a cover.
+lost in it. Repeated wobbles can pass pledges from one winner to another, and through a hedged one to a cover. With only one
+market swinging, seed 29,288 of the search, alone among 30,000, still leaves too much there. Its cause is not known.
 
 **Test.** `money::paths::a_halted_market_that_ends_where_it_began_bears_no_deficit`, in the engine's tests, and the
 search's `no_path_of_prices_in_a_halt_moves_a_deficit`. The two `known_issue_` tests in `money::paths` are expected to

@@ -107,6 +107,7 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
             assert!(equities.iter().all(|&equity| equity >= 0), "{equities:?}");
             assert!(equities.iter().sum::<i128>() <= 5_300 * DOLLAR, "{equities:?}");
         } else {
+            assert_eq!(venue.run(friend.0, withdraw(friend, 5_290)), Effect::Done);
             venue.operate(Operation::Deposit { account: loser.1, amount: Money(20_000 * DOLLAR) });
             venue.seal();
             assert_eq!(venue.account(winner).initial_margin.0, 2_000 * DOLLAR);
