@@ -1,12 +1,13 @@
-//! Replacing the authority of a running venue.
+//! Whom a venue's authority vouches for, and replacing it while the venue runs.
 
 use std::fs;
 use std::sync::Arc;
 
+use rustls::pki_types::ServerName;
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 use tidewater_config::tls::{self, Authority, Rotation};
 use tidewater_config::{Folder, HostList};
-use tidewater_types::{NodeId, ReplicaId};
+use tidewater_types::{GatewayId, NodeId, ReplicaId};
 
 const NODE: NodeId = NodeId::Primary(ReplicaId(0));
 
@@ -14,7 +15,11 @@ const NODE: NodeId = NodeId::Primary(ReplicaId(0));
 type Running = (Arc<ClientConfig>, Arc<ServerConfig>);
 
 fn can_link((client, _): &Running, (_, server): &Running) -> bool {
-    let mut from = Connection::from(ClientConnection::new(client.clone(), tls::node_name(NODE)).unwrap());
+    can_connect(client, server, tls::node_name(NODE))
+}
+
+fn can_connect(client: &Arc<ClientConfig>, server: &Arc<ServerConfig>, name: ServerName<'static>) -> bool {
+    let mut from = Connection::from(ClientConnection::new(client.clone(), name).unwrap());
     let mut to = Connection::from(ServerConnection::new(server.clone()).unwrap());
     while from.is_handshaking() || to.is_handshaking() {
         let mut bytes = Vec::new();
@@ -66,4 +71,27 @@ fn nodes_one_step_apart_link_and_the_old_authority_ends_with_the_last() {
     // It trusts both, and shows a certificate of the old one.
     let (old, last) = (&stages[1], stages.last().unwrap());
     assert!(!can_link(old, last) && !can_link(last, old));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a removed gateway's key still passes for a gateway")]
+fn known_issue_a_client_with_only_the_authority_refuses_a_removed_gateway() {
+    let dir = tempfile::tempdir().unwrap();
+    let (folder, path) = (Folder::new(dir.path()), dir.path().join("hosts.toml"));
+    let init = |hosts: &str| {
+        fs::write(&path, hosts).unwrap();
+        HostList::load(&path).unwrap().provision_replacing(&folder, &Default::default()).unwrap().0
+    };
+    let is_trusted = |server| {
+        let client = tls::client_config(&folder.ca_certificate()).unwrap();
+        can_connect(&client, server, tls::GATEWAY_NAME.try_into().unwrap())
+    };
+    let (hosts, gateway) = (include_str!("../../../../deploy/hosts.toml"), GatewayId(1));
+    let host = folder.host(init(hosts).host(NodeId::Gateway(gateway)));
+    let stolen = tls::gateway_config(&host, gateway).unwrap();
+    assert!(is_trusted(&stolen));
+
+    let after = init(&hosts.replace(r#"{ home = 3, host = "10.0.1.30" },"#, ""));
+    assert!(!after.contains(NodeId::Gateway(gateway)));
+    assert!(!is_trusted(&stolen), "known issue: a removed gateway's key still passes for a gateway");
 }

@@ -171,6 +171,20 @@ fn a_segment_that_cannot_be_read_is_named_and_nothing_is_lost() {
     assert_eq!((condition, found), (Condition::Whole, records));
 }
 
+/// The other replicas hold what it held, so a node could start without it, as it does with a damaged one.
+#[test]
+#[should_panic(expected = "known issue: a bad sector stops the node at each start")]
+fn known_issue_a_header_that_stays_unreadable_costs_only_time() {
+    let (disk, files) = trimmed_log();
+    disk.set_unreadable(Some(file_name(files[0])));
+    let opened = (0..10).find_map(|_| {
+        disk.settle();
+        Log::open(disk.handle(), |_, _: Record| {}).ok()
+    });
+    let (_, condition) = opened.expect("known issue: a bad sector stops the node at each start");
+    assert_eq!(condition, Condition::Damaged);
+}
+
 #[test]
 fn a_lost_segment_is_not_taken_for_a_trimmed_one() {
     let (whole, files) = trimmed_log();
