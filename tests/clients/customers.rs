@@ -273,6 +273,13 @@ async fn a_replacement_that_was_undone_can_be_made_again() {
     }
     assert_says(ok("operator sender 2"), &hex::encode(keys::public(&venue.key("alice")).0));
 
+    // The file has gone to its customer, and its name to one who is not onboarded yet.
+    let handed_over = hex::encode(keys::public(&venue.key("alice")).0);
+    fs::remove_file(file("alice")).unwrap();
+    ok("keygen alice");
+    run(venue.path(), "operator replace-key alice", 2);
+    assert_says(ok("operator sender 2"), &handed_over);
+
     // With no old key, as after a replacement by a release that kept none.
     fs::remove_file(file("bob")).unwrap();
     ok("keygen bob");

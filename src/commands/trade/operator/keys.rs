@@ -74,11 +74,14 @@ async fn customer(session: &Session, who: &str) -> Result<SenderId> {
     }
     let mut owners = BTreeSet::new();
     for (_, old) in key_files::all_old(&path) {
-        owners.extend(session.key_owner(keys::public(&old)).await?.map(|owner| owner.identity.sender));
+        // If that key is still replaced, no restore has undone anything, and the name has passed to someone else.
+        let owner = session.key_owner(keys::public(&old)).await?;
+        owners.extend(owner.filter(|it| it.public_key == keys::public(&old)).map(|it| it.identity.sender));
     }
     let (Some(sender), None) = (owners.pop_first(), owners.pop_first()) else {
         bail!(
-            "{unknown:#}. If a restore undid its replacement, run `replace-key NUMBER {who}` with its sender's number"
+            "{unknown:#}. If a restore undid its replacement, run `replace-key NUMBER {who}` with its sender's number. \
+             Check that with `operator sender NUMBER` first, since a restore can give a number to someone else"
         );
     };
     remark(format_args!("The venue knows only an earlier key of {}, as sender {sender}.", path.display()));
