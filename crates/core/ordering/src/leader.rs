@@ -20,6 +20,8 @@ use crate::view::View;
 
 /// The most vertices of one replica that wait for an anchor.
 const MOST_WAITING: usize = 16;
+/// The longest that disks which seem slow are spared. Disks that take up to 300 ms get their next seal sooner.
+const IDLE_DISKS_US: Micros = 500_000;
 /// Verifying can start at every such block.
 const SEQUENCER_EVERY_BLOCKS: u64 = 16;
 
@@ -175,7 +177,11 @@ impl Leader {
         let seals = anchor.start == Start::Warm && added_us == 0;
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
         let orders_nothing = self.proposed_us.is_some_and(is_recent) && anchor.cut == parent.cut;
-        if (orders_nothing || seals && view.spares_the_disks()) && gist(&anchor) == gist(parent) {
+        // Only a sync shows that the disks are well again, so they are not left idle for long.
+        let is_idle =
+            parent.id == view.chain.committed().id && now_us > view.commits.committed_us() + IDLE_DISKS_US;
+        let is_needless = if seals && view.spares_the_disks() { !is_idle } else { orders_nothing };
+        if is_needless && gist(&anchor) == gist(parent) {
             return None;
         }
 

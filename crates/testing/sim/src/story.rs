@@ -2,6 +2,8 @@
 
 pub mod clock_steps;
 pub mod histories;
+#[cfg(test)]
+mod hung_disks;
 mod pages;
 pub mod timings;
 
