@@ -69,6 +69,11 @@ impl Watermarks {
         }
     }
 
+    /// A mint whose connection has closed may never be checked, and will not be sent.
+    pub fn forget_mints(&mut self, mut is_closed: impl FnMut(ConnectionId) -> bool) {
+        self.mints.retain(|&((connection, _), ..)| !is_closed(connection));
+    }
+
     pub fn published(&mut self, height: Height) {
         self.unannounced = self.headless.replace(height).or(self.unannounced);
     }

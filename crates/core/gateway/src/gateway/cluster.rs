@@ -261,6 +261,7 @@ impl Machine for Gateway {
             self.refuse(now, connection, id, Refusal::Unavailable);
         }
         self.signatures.poll(&mut self.sessions, &mut self.jobs);
+        self.watermarks.forget_mints(|connection| self.sessions.get(connection).is_none());
         let reader = self.routes.reader();
         // A new executor is asked which logins have ended before it is asked for blocks to feed them.
         let more_logins = self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);

@@ -149,6 +149,16 @@ fn a_mint_counts_from_its_arrival_and_seals_wait_a_while_for_its_proof_to_be_che
 }
 
 #[test]
+fn seals_wait_for_no_mint_whose_connection_has_closed() {
+    let mut rig = Rig::new();
+    let arrived = rig.gateway.published();
+    flood_with_mints(&mut rig, 1);
+    rig.gateway.close(ConnectionId(100));
+    rig.run_ms(30);
+    assert!(rig.watermarks[&worker(0)] > Some(arrived));
+}
+
+#[test]
 fn one_holders_mints_delay_no_login_however_many_connections_they_use() {
     let mut rig = Rig::new();
     let challenge = rig.open(OTHER);
