@@ -12,6 +12,7 @@ mod health;
 mod intake;
 mod missing_batches;
 mod repair;
+mod settings;
 mod watermark;
 mod worker;
 

@@ -20,6 +20,7 @@ use crate::health::{Condition, Health};
 use crate::intake::Intake;
 use crate::missing_batches::MissingBatches;
 use crate::repair::Repair;
+use crate::settings::Settings;
 
 const HEARTBEAT_US: Micros = 10_000;
 /// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
@@ -43,6 +44,7 @@ pub struct Worker {
     /// The longest round trip that the layout gives.
     given_round_trip_us: Micros,
     intake: Intake,
+    settings: Settings,
     batch_store: BatchStore,
     repair: Repair,
     missing_batches: MissingBatches,
@@ -106,6 +108,7 @@ impl Worker {
             timers: Timers::of(&layout),
             given_round_trip_us: layout.longest_round_trip_us(),
             intake: Intake::new(replica, shard, &layout, incarnation),
+            settings: Settings::default(),
             batch_store: BatchStore::open(disk)?,
             repair: Repair::new(replica, &layout),
             missing_batches: MissingBatches::new(replica, &layout),
@@ -149,7 +152,12 @@ impl Worker {
     }
 
     fn condition(&self, now_us: Micros) -> Condition {
-        self.health.condition(now_us, self.since.is_some(), &self.intake.authors)
+        match self.health.condition(now_us, self.since.is_some(), &self.intake.authors) {
+            Condition::Healthy | Condition::Slow(_) if !self.settings.are_known() => {
+                Condition::Unavailable("an executor that is caught up")
+            }
+            condition => condition,
+        }
     }
 
     fn handle(&mut self, now: Now, from: NodeId, message: ToWorker, out: &mut Outbox) -> Result<(), Halt> {
@@ -192,12 +200,15 @@ impl Worker {
             }
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
-            (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
+            (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Policy(policy)) => {
+                self.settings.set_policy(from, policy, &mut self.intake.admission)
+            }
+            (NodeId::Worker(..), ToWorker::AskSettings) => self.settings.answer(from, out),
             (NodeId::Executor(_), ToWorker::Bills(bills)) => {
                 bills.into_iter().for_each(|bill| self.intake.admission.pay(now_us, bill))
             }
-            (NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
-                self.intake.admission.set_restrictions(&limits)
+            (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
+                self.settings.set_restrictions(from, limits, &mut self.intake.admission)
             }
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 if std::mem::replace(&mut self.is_cut_off, progress.cut_off) != progress.cut_off {
@@ -478,7 +489,12 @@ impl Machine for Worker {
                 self.gateways.remove(&gateway);
                 self.intake.arrivals.note(now.mono_us, gateway, None);
             }
-            NodeId::Executor(_) | NodeId::Follower(_) => _ = self.streams.remove(&peer),
+            NodeId::Executor(_) | NodeId::Follower(_) => {
+                self.streams.remove(&peer);
+                if peer == NodeId::Executor(self.replica) {
+                    self.settings.lose_executor();
+                }
+            }
         }
     }
 
@@ -521,6 +537,9 @@ impl Machine for Worker {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
             self.tell_health(now_us, out);
             self.tell_load(now_us, out);
+            if self.since.is_some() {
+                self.settings.ask(now_us, self.peers(), out);
+            }
             self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;

@@ -30,7 +30,7 @@ pub enum ToWorker {
     Fetched { lane: LaneId, batches: Vec<Batch> },
     /// From an executor: start or stop sending [`ToExecutor::Batches`] for all that arrives from now on.
     Stream(bool),
-    /// From its executor, when the link comes up and at each change.
+    /// From its executor, when the link comes up and at each change, or in answer to `AskSettings`.
     Policy(Policy),
     /// With each `Policy`: the holders that the operator holds to so many orders a second.
     Restrictions(Vec<(HolderId, u32)>),
@@ -40,6 +40,8 @@ pub enum ToWorker {
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].
     Demand(Shard, Bytes),
+    /// From the same shard on another replica, whose executor is down or catching up: send `Policy` and `Restrictions`.
+    AskSettings,
 }
 
 /// One copy on its way to admission. A worker answers it only if it does not enter a batch.

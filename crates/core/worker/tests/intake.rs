@@ -1,0 +1,188 @@
+//! Which copies a worker turns away.
+
+use tidewater_store::FakeDisk;
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed, Tip};
+use tidewater_types::machine::{Command, Machine, Now, Outbox};
+use tidewater_types::peer::{Decline, LaneProgress, Message, Progress, Submission, ToGateway, ToWorker};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::*;
+use tidewater_worker::Worker;
+
+const NOW: Now = Now { mono_us: 1_000_000, wall_ms: 1_800_000_000_000 };
+const ME: ReplicaId = ReplicaId(0);
+const PEER: ReplicaId = ReplicaId(1);
+const PEERS_WORKER: NodeId = NodeId::Worker(PEER, Shard(0));
+
+fn lane(replica: ReplicaId, kind: LaneKind) -> LaneId {
+    LaneId { shard: Shard(0), replica, kind, incarnation: Incarnation(1) }
+}
+
+fn cancel(number: u64) -> Entry {
+    let action = Action::Cancel { order: Key::default() };
+    Entry { sender: SenderId(2), key: Key::new(NOW.wall_ms, number.into()), action }
+}
+
+fn give(worker: &mut Worker, from: NodeId, message: ToWorker) -> Outbox {
+    let mut out = Outbox::default();
+    worker.handle_message(NOW, from, message.into(), &mut out);
+    out
+}
+
+/// The first of the peer's batches is committed.
+fn progress(worker: &mut Worker, has_ended: bool) {
+    let listed = |lane, seq, has_ended| LaneProgress {
+        lane,
+        floor: Tip::default(),
+        committed: Some(seq),
+        has_ended,
+        proposed: seq,
+        held: [0; REPLICAS],
+    };
+    let mut lanes = Vec::from(LaneKind::ALL.map(|kind| listed(lane(ME, kind), 0, false)));
+    lanes.push(listed(lane(PEER, LaneKind::Cancels), 1, has_ended));
+    let progress = Progress {
+        base: 0,
+        committed: 1,
+        time: NOW.wall_ms,
+        stamp_clock: Default::default(),
+        reached: Default::default(),
+        idle_us: 0,
+        round_trip_us: 0,
+        leading: false,
+        capacity: None,
+        active: true,
+        cut_off: false,
+        lanes,
+    };
+    give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+}
+
+/// The peer's next batch, whose one entry has its number.
+fn receive(worker: &mut Worker, parent: Tip) -> Tip {
+    let mut body = Vec::new();
+    Routed::write((GatewayId(0), Stamp(0)), &cancel(parent.seq + 1), None, &mut body).unwrap();
+    let batch = Batch::new(lane(PEER, LaneKind::Cancels), 0, parent, None, body.into());
+    give(worker, NodeId::Worker(PEER, Shard(0)), ToWorker::Batch { batch: batch.clone() });
+    batch.tip
+}
+
+fn submit(worker: &mut Worker, entry: Entry) -> Option<Decline> {
+    let copy = Submission {
+        ticket: 0,
+        holder: HolderId(2),
+        insist: false,
+        is_repeat: false,
+        age_us: 0,
+        unread_us: 0,
+        entry,
+        signatory: None,
+    };
+    let out = give(
+        worker,
+        NodeId::Gateway(GatewayId(0)),
+        ToWorker::Submit { copies: vec![copy], watermark: None, sent_us: 0 },
+    );
+    match &out.0[..] {
+        [] => None,
+        [Command::Send(_, Message::Gateway(ToGateway::Declined(it)))] => Some(it[0].1),
+        other => panic!("{other:?}"),
+    }
+}
+
+fn is_duplicate(worker: &mut Worker, number: u64) -> bool {
+    match submit(worker, cancel(number)) {
+        None => false,
+        Some(Decline::Duplicate) => true,
+        other => panic!("{other:?}"),
+    }
+}
+
+/// Its lanes are open, and it has heard from no executor.
+fn restarted_worker() -> Worker {
+    let layout = Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
+    let mut worker =
+        Worker::open(ME, Shard(0), layout, Incarnation(1), FakeDisk::default().handle()).unwrap();
+    for replica in ReplicaId::all().skip(1) {
+        worker.handle_link(NOW, NodeId::Worker(replica, Shard(0)), true, &mut Outbox::default());
+    }
+    progress(&mut worker, false);
+    worker
+}
+
+/// A message of the class `take`.
+fn take(number: u64) -> Entry {
+    Entry { action: Action::AddAccount, ..cancel(number) }
+}
+
+fn settings(is_restricted: bool) -> [ToWorker; 2] {
+    let restrictions = Vec::from_iter(is_restricted.then_some((HolderId(2), 0)));
+    [ToWorker::Policy(Policy::default()), ToWorker::Restrictions(restrictions)]
+}
+
+fn tell(worker: &mut Worker, from: NodeId, is_restricted: bool) {
+    settings(is_restricted).into_iter().for_each(|message| drop(give(worker, from, message)));
+}
+
+fn is_throttled(worker: &mut Worker, number: u64) -> bool {
+    matches!(submit(worker, take(number)), Some(Decline::Throttled(..)))
+}
+
+fn asks(worker: &mut Worker, after_us: Micros) -> bool {
+    let mut out = Outbox::default();
+    worker.poll(Now { mono_us: NOW.mono_us + after_us, ..NOW }, &mut out).unwrap();
+    out.0.iter().any(|command| {
+        matches!(command, Command::Send(_, it) | Command::Multicast(_, it) if matches!(it, Message::Worker(ToWorker::AskSettings)))
+    })
+}
+
+#[test]
+fn a_restarted_worker_admits_nothing_until_it_knows_the_operators_limits() {
+    let worker = &mut restarted_worker();
+    assert_eq!(submit(worker, take(1)), Some(Decline::Unavailable));
+    assert!(asks(worker, 0));
+    tell(worker, PEERS_WORKER, true);
+    assert!(is_throttled(worker, 2));
+    assert_eq!(submit(worker, cancel(3)), None);
+}
+
+#[test]
+fn a_worker_follows_its_peers_limits_only_while_it_has_no_executor() {
+    let worker = &mut restarted_worker();
+    tell(worker, NodeId::Executor(ME), false);
+    tell(worker, PEERS_WORKER, true);
+    assert!(!asks(worker, 0));
+    assert_eq!(submit(worker, take(1)), None);
+
+    worker.handle_link(NOW, NodeId::Executor(ME), false, &mut Outbox::default());
+    tell(worker, PEERS_WORKER, true);
+    assert!(is_throttled(worker, 2));
+    assert!(asks(worker, 100_000) && asks(worker, 200_000));
+}
+
+#[test]
+fn a_worker_passes_on_only_what_its_own_executor_has_said() {
+    let worker = &mut restarted_worker();
+    tell(worker, PEERS_WORKER, false);
+    assert!(give(worker, PEERS_WORKER, ToWorker::AskSettings).0.is_empty());
+    tell(worker, NodeId::Executor(ME), true);
+    let out = give(worker, PEERS_WORKER, ToWorker::AskSettings);
+    let sent = out.0.into_iter().map(|command| match command {
+        Command::Send(PEERS_WORKER, Message::Worker(message)) => message,
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(sent), settings(true));
+}
+
+#[test]
+fn a_batch_that_its_lane_ended_without_turns_no_retry_away() {
+    let worker = &mut restarted_worker();
+    tell(worker, NodeId::Executor(ME), false);
+    let committed = receive(worker, Tip::default());
+    let stranded = receive(worker, committed);
+    assert_eq!([1, 2].map(|number| is_duplicate(worker, number)), [true, true]);
+
+    progress(worker, true);
+    receive(worker, stranded);
+    assert_eq!([1, 2, 3].map(|number| is_duplicate(worker, number)), [true, false, false]);
+}
