@@ -12,4 +12,4 @@ it, it asks the other replicas' workers every 100 ms. Those that have them at fi
 
 **Still open.** A worker whose executor freezes or falls behind, with its link up, keeps the settings that it had.
 
-**Tests.** The first three in `crates/core/worker/tests/intake.rs`.
+**Tests.** The first three in `crates/core/worker/tests/intake.rs`, and the `known_issue_` one after them.

@@ -174,6 +174,16 @@ fn a_worker_passes_on_only_what_its_own_executor_has_said() {
     assert_eq!(Vec::from_iter(sent), settings(true));
 }
 
+/// A frozen executor keeps its link, and tells of no change.
+#[test]
+#[should_panic(expected = "known issue: a worker relies on a silent executor")]
+fn known_issue_a_worker_whose_executor_is_frozen_looks_for_newer_limits() {
+    let worker = &mut restarted_worker();
+    tell(worker, NodeId::Executor(ME), false);
+    let has_asked = (0..100).any(|step| asks(worker, step * 100_000));
+    assert!(has_asked, "known issue: a worker relies on a silent executor");
+}
+
 #[test]
 fn a_batch_that_its_lane_ended_without_turns_no_retry_away() {
     let worker = &mut restarted_worker();
