@@ -2,7 +2,7 @@
 //!
 //! "Not registered" is final for a client, who may have heard of its registration from a replica that
 //! is ahead of ours. So that answer counts only if it comes from a block sealed after the login began.
-//! That a key works counts only while blocks come, and only from the executor in use, which will also say when it ends.
+//! That a key works counts only as of a recent block, and only from the executor in use, which will say when it ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
@@ -117,7 +117,7 @@ impl Logins {
         logins.retain_mut(|Attempt { connection, final_at, .. }| {
             if self.is_public && login.is_some_and(|login| login.identity.sender.is_privileged()) {
                 sessions.dismiss(*connection, NOT_PRIVATE);
-            } else if login.is_some() && venue.is_live(now)
+            } else if login.is_some() && venue.is_current(now, time)
                 || login.is_none() && time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))
             {
                 finish(*connection, key, login.ok_or(NOT_REGISTERED), sessions);

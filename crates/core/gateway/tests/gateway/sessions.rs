@@ -363,6 +363,18 @@ fn an_executor_that_wakes_with_an_old_answer_logs_nobody_in() {
 }
 
 #[test]
+fn an_old_answer_of_the_executor_in_use_logs_nobody_in() {
+    let mut rig = Rig::new();
+    let (challenge, login) = (rig.open(OTHER), rig.login(&public(BOB)));
+    rig.identities.remove(&public(BOB));
+    rig.log_in(OTHER, BOB, &challenge);
+    let time = rig.venue_ms() - 12_000;
+    rig.hear(executor(0), ToGateway::Identified { time, keys: vec![(public(BOB), login)] });
+    rig.run_ms(600);
+    assert_eq!(complaint(&mut rig), (OTHER, NOT_REGISTERED.into()));
+}
+
+#[test]
 fn a_gateway_with_no_blocks_logs_nobody_in() {
     let mut rig = Rig::new();
     let challenge = rig.open(OTHER);
