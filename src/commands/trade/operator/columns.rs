@@ -78,7 +78,9 @@ impl Columns {
             "{text:.80?} is in a column with no title: is it an amount, or is a comma in a number?"
         );
         let is_meant = |word: &str| match word.trim_end_matches('s') {
-            "deposit" | "amount" | "weight" => is_amount(text),
+            _ if ["deposit", "amount", "weight"].iter().any(|it| word.contains(it)) => {
+                is_amount(without_code(text))
+            }
             "key" => keys::parse_public(text.trim_start_matches("0x")).is_ok(),
             "reference" => self.reference.is_none(),
             _ => false,
@@ -100,8 +102,10 @@ impl Columns {
             deposit < row.len(),
             "it ends before the column `deposit`, and {text:.80?} is under {title:?}: is a cell missing?"
         );
+        // A reference such as `INV 700` only looks like one.
+        let number = if Some(place) == self.reference { text } else { without_code(text) };
         ensure!(
-            Some(place) == self.weight || !is_amount(text),
+            Some(place) == self.weight || !is_amount(number),
             "it has no deposit, and {text:.80?} is under {title:?}: move that, or write a deposit of 0"
         );
         Ok(())
@@ -131,6 +135,12 @@ impl Columns {
 
 fn without_unit(text: &str) -> &str {
     text.trim_end_matches(|it: char| !it.is_ascii_digit())
+}
+
+/// Leaves out a leading `USD` or `USDC`.
+fn without_code(text: &str) -> &str {
+    let rest = text.trim_start_matches(|it: char| it.is_ascii_uppercase());
+    if (3..=4).contains(&(text.len() - rest.len())) { rest } else { text }
 }
 
 /// With any currency, and in either convention.
