@@ -9,6 +9,9 @@ A refusal is final for a client that does not retry, while a copy that crosses a
 **Fix.** Those copies are left unanswered, as if they had crossed the `Goodbye`. Only if that is more than 0.3 s away are
 they refused, so that the gateway is never silent for long.
 
+**Still open.** That mended a lighter copy of the workload. At its full rate about 28,000 copies are still refused, which
+is 0.3 s of each gateway's makers. The cause is not traced.
+
 **Cost.** They wait for about one block before the client moves.
 
 **Tests.** `a_draining_gateway_fails_no_copy_of_a_busy_client_whose_last_are_answered_in_time`, and the test beside it.
