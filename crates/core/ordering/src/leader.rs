@@ -181,7 +181,8 @@ impl Leader {
         let is_idle =
             parent.id == view.chain.committed().id && now_us > view.commits.committed_us() + IDLE_DISKS_US;
         let is_needless = if seals && view.spares_the_disks() { !is_idle } else { orders_nothing };
-        if is_needless && gist(&anchor) == gist(parent) {
+        // A term's first anchor is the record of its promises, which later vertices may no longer show.
+        if is_needless && gist(&anchor) == gist(parent) && self.has_proposed() {
             return None;
         }
 

@@ -15,6 +15,7 @@
 //! | `committed-2` | It says that it has committed that index |
 //! | `restarted`, `recovering`, `worker-restarted` | A new incarnation, or standing, which no anchor has named |
 //! | `handicapped`, `deaf`, `to-b` | Its cost is high; it hears nobody; it hands over to `b` |
+//! | `slow` | Its disks take 100 ms to sync |
 //! | `spoke`, `lost` | It hears only the real primary; this vertex never arrives |
 //! | `then` | It arrives only after all that has fewer of these, in any row |
 //! | `later` | The same, and only once a silent leader has been given up |
@@ -126,6 +127,7 @@ impl Drawing {
             ("lost", _) => cell.is_lost = true,
             ("starved", _) => cell.is_starved = true,
             ("handicapped", _) => gossip.cost = 10_000_000,
+            ("slow", _) => gossip.sync_us = 100_000,
             ("restarted", _) => vertex.incarnation = NEXT_RUN,
             ("recovering", _) => vertex.standing = Standing::Recovering,
             ("worker", "restarted") => vertex.workers[0] = NEXT_RUN,

@@ -251,6 +251,23 @@ fn it_leads_on_four() {
     );
 }
 
+/// An anchor links to the newest vertices. If it waited for the next seal, one might be of a new run, and no promise.
+#[test]
+fn and_writes_them_down_at_once_even_while_it_spares_slow_disks() {
+    check(
+        "
+        a  | slow
+        b* |
+        c  | slow | then b2
+        d  | slow | then b2
+        e  | slow | then b2
+        f  | slow
+        g  | slow
+        ",
+        "b2, leads from a1.1",
+    );
+}
+
 #[test]
 fn but_not_if_one_states_a_vote_that_it_lacks() {
     check(
