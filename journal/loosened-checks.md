@@ -106,8 +106,7 @@ An independent review, by a model that had not written them, found these. None h
 
 - The money search's `check_pledges` allows the whole swing since a market's last fill, and `check_relief` trusts the
   engine's own new pledges (`a1c8439`). Its scenario for wobbles was narrowed to one market after it failed.
-- `stalled` after a restart takes a primary for caught up only once it has a leader, so the election is excused.
 - `a_venue_that_stays_slower…` runs with longer blocks and allows three times the copies, and `a_caller_is_closed…` puts
   its gateway 600 s behind.
-- The expected failures `no_swing_of_several` and `a_cold_start_between_continents` would hide other failures, and no
+- The expected failure `no_swing_of_several` would hide other failures, and no
   fix could make Python's `now_is_not_taken` pass.

@@ -26,6 +26,7 @@ impl Primary {
         for (name, value) in [
             ("leading", u64::from(matches!(self.role, Role::Leading(_)))),
             ("caught_up", u64::from(view.standing == Standing::Active)),
+            ("replayed", u64::from(self.has_replayed())),
             ("term", chain.term().number),
             ("committed_index", chain.committed().id.index),
             ("committed_height", chain.committed().height.0),

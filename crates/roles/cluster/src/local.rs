@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_node::{Directives, Report, Usage};
-use tidewater_types::machine::WRONG_CLOCKS;
+use tidewater_types::machine::{Status, WRONG_CLOCKS};
 use tidewater_types::{NodeId, REPLICAS, ReplicaId};
 
 use crate::cores::Cores;
@@ -101,11 +101,10 @@ impl LocalCluster {
         }
     }
 
-    /// Whether that node answers, and waits for nothing.
-    pub fn is_ready(&self, node: NodeId) -> bool {
+    /// That node's status, if it answers.
+    pub fn status(&self, node: NodeId) -> Option<Status> {
         let mut reports = status::fetch(&self.file, &[node], PATIENCE).into_iter().flatten().flatten();
-        let own = reports.find(|report| report.node.0 == node);
-        own.is_some_and(|report| report.status.waiting_for.is_none_or(|what| what.starts_with(WRONG_CLOCKS)))
+        reports.find(|report| report.node.0 == node).map(|report| report.status)
     }
 
     /// The reports of the nodes that answer.

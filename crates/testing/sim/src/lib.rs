@@ -99,7 +99,7 @@ pub use story::clock_steps::{
 };
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};
-pub use story::{describe, run, run_ambush};
+pub use story::{describe, restart_between_continents, run, run_ambush};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
 

@@ -12,6 +12,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
+use tidewater_config::Topology;
 use tidewater_types::action::Operation;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::risk::Control;
@@ -43,7 +44,7 @@ pub fn run(seed: u64) -> Outcome {
 
 /// What a seed draws, in one line, without running it.
 pub fn describe(seed: u64) -> String {
-    Scenario::draw(seed, Profile::of(seed), &mut Random::seed_from_u64(seed)).to_string()
+    draw(seed, Profile::of(seed)).0.to_string()
 }
 
 /// Runs this ambush and no other. The seed decides the rest.
@@ -56,20 +57,40 @@ pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
     tell(seed, profile, Some(ambush))
 }
 
-fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
+/// Restarts everything on `global`. Unless it `limits_the_whole_start`, the gap counts only from four caught up.
+pub fn restart_between_continents(seed: u64, limits_the_whole_start: bool) -> Outcome {
+    let (mut scenario, random) = draw(seed, Profile::Mild);
+    scenario.set_topology(Topology::Global);
+    let mut story = Story::new(&scenario, random);
+    let failure = story.play(Some(Ambush::RestartEverything)).err();
+    for catching_up_us in story.faults.iter_mut().filter_map(|fault| fault.catching_up_us.as_mut()) {
+        catching_up_us.start = if limits_the_whole_start { catching_up_us.start } else { catching_up_us.end };
+    }
+    story.judge(failure)
+}
+
+fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
     let mut random = Random::seed_from_u64(seed);
-    let mut scenario = Scenario::draw(seed, profile, &mut random);
+    (Scenario::draw(seed, profile, &mut random), random)
+}
+
+fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
+    let (mut scenario, random) = draw(seed, profile);
     // A hole does most harm where no snapshot comes after it, and the workers that are down leave no replica whole.
     if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
         (scenario.layout.shards, scenario.retention.snapshot_every_ms) = (2, 20_000);
     }
-    let world = World::new(&scenario, random);
-    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let mut story = Story::new(&scenario, random);
     let failure = story.play(ambush).err();
     story.judge(failure)
 }
 
-impl Story<'_> {
+impl<'a> Story<'a> {
+    fn new(scenario: &'a Scenario, random: Random) -> Self {
+        let world = World::new(scenario, random);
+        Self { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() }
+    }
+
     fn play(&mut self, ambush: Option<Ambush>) -> Result<(), Failure> {
         self.found()?;
         self.trade(ambush)?;

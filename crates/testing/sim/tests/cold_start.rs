@@ -1,7 +1,7 @@
 //! `stalled` counts from when four restarted replicas have caught up, and gives the whole start 1 s.
 //! Machines take none here, so this is what the rules cost.
 
-use tidewater_sim::{Ambush, Blow, run_ambush, time};
+use tidewater_sim::{Blow, restart_between_continents, time};
 use tidewater_types::Micros;
 
 const STALLED_US: Micros = 250_000;
@@ -26,14 +26,24 @@ fn a_cold_start_by_six_stalls_nothing_once_four_have_caught_up() {
     assert!((1..=STALLED_US).contains(&gap_us), "no block for {gap_us} us");
 }
 
-/// These seeds draw `global`, where four round trips are allowed, or 1 s for the whole start.
+#[test]
+fn a_cold_start_between_continents_keeps_every_promise_once_four_have_caught_up() {
+    for seed in 0..6 {
+        let outcome = restart_between_continents(seed, false);
+        assert!(outcome.failure.is_none(), "{outcome}");
+    }
+}
+
+/// The same runs as above, so nothing but the limit of 1 s on the whole start can fail them.
 #[test]
 #[should_panic(expected = "known issue: a cold start between continents")]
 fn known_issue_a_cold_start_between_continents_stalls_nothing() {
-    for seed in [38, 50, 73, 76, 93, 113] {
-        let outcome = run_ambush(Ambush::RestartEverything, seed);
-        let is_stalled = outcome.failure.as_deref() == Some("broken: stalled");
-        assert!(!is_stalled, "known issue: a cold start between continents takes too long\n{outcome}");
+    for seed in 0..6 {
+        let outcome = restart_between_continents(seed, true);
+        match outcome.failure.as_deref() {
+            Some("broken: stalled") => panic!("known issue: a cold start between continents takes too long"),
+            other => assert!(other.is_none(), "{outcome}"),
+        }
     }
 }
 

@@ -94,6 +94,7 @@ process_resident_memory_bytes  The process's resident memory
 queries                      Queries answered
 ready                        1 if the node is caught up and serving
 refused_links                Greetings refused from replaced, removed or duplicate nodes
+replayed                     1 once this replica has run again all that was committed before it started
 resting_orders               Orders on the books
 serving                      1 while this node is caught up, and answers gateways
 snapshot_bytes               The size of the newest snapshot

@@ -1,14 +1,14 @@
 //! Inflicts a workload's faults on a local cluster, on time, and notes what really happened.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_check::history;
 use tidewater_cluster::{self as cluster, LocalCluster};
-use tidewater_types::{Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::{Micros, NodeId, ReplicaId};
 use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
 
 use crate::{Meter, Site, clock, facts};
@@ -122,23 +122,26 @@ impl FaultInjector<'_> {
         Ok(history::Fault { end_us, catching_up_us: caught_up_us.map(|it| ending_us..it), ..record })
     }
 
-    /// When the fourth replica said that it had caught up, or else `until_us`. Each is asked apart, since one may be paused.
+    /// When four replicas had said that they had caught up, or else `until_us`. Each is asked apart, since one may be paused.
     fn await_a_quorum(&self, until_us: Micros) -> Micros {
-        let said_us = Mutex::new(Vec::new());
-        let said_us = || said_us.lock().expect("asking does not panic");
+        let (catching_up, over_us) = (&Mutex::new(history::CatchingUp::default()), &OnceLock::new());
         thread::scope(|scope| {
             for replica in ReplicaId::all() {
                 scope.spawn(move || {
-                    while clock::now_us() < until_us && said_us().len() < QUORUM {
-                        if self.cluster.is_ready(NodeId::Primary(replica)) {
-                            return said_us().push(clock::now_us());
+                    while clock::now_us() < until_us && over_us.get().is_none() {
+                        if let Some(status) = self.cluster.status(NodeId::Primary(replica)) {
+                            let mut catching_up = catching_up.lock().expect("asking does not panic");
+                            catching_up.note(replica, &status);
+                            if catching_up.is_over() {
+                                over_us.get_or_init(clock::now_us);
+                            }
                         }
                         thread::sleep(ASK_EVERY);
                     }
                 });
             }
         });
-        said_us().get(QUORUM - 1).copied().unwrap_or(until_us)
+        over_us.get().copied().unwrap_or(until_us)
     }
 
     fn resume(&self, target: Target, holds: &mut Holds) -> Result<()> {

@@ -97,7 +97,7 @@ pub struct Fault {
     pub end_us: Option<Micros>,
     /// Its nodes lost their memory, and must catch up when it ends.
     pub killed: bool,
-    /// From when its killed primaries began to be started until four replicas said that they had caught up, if that was seen.
+    /// From when its killed primaries began to be started until [four had caught up](super::CatchingUp), if that was seen.
     #[serde(default)]
     pub catching_up_us: Option<Range<Micros>>,
     /// It was a restart by SIGTERM, which clients should not notice.

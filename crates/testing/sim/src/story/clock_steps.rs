@@ -8,10 +8,9 @@ use tidewater_types::{Action, Effect, Entry, Height, Key, MarketId, NodeId, Pric
 
 use super::Story;
 use crate::clients::{Kind, Traders};
-use crate::nemesis::Nemesis;
 use crate::node::EPOCH_MS;
 use crate::scenario::{Profile, Scenario};
-use crate::world::{Failure, World};
+use crate::world::Failure;
 use crate::{MS, Random};
 
 const STEP_MS: i64 = 2_000;
@@ -22,8 +21,7 @@ const TOLERANCE_MS: u64 = 250;
 fn tell(seed: u64, play: fn(&mut Story, &mut Traders) -> Result<(), Failure>) -> Result<(), Failure> {
     let mut random = Random::seed_from_u64(seed);
     let scenario = Scenario::draw(seed, Profile::Calm, &mut random);
-    let world = World::new(&scenario, random);
-    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let mut story = Story::new(&scenario, random);
     story.found()?;
     story.world.witness.clock_may_lead = true;
     let mut traders = Traders::new(0, &scenario, &mut story.world.random);

@@ -8,18 +8,16 @@ use tidewater_types::{Epoch, Height, NodeId, QUORUM, ReplicaId};
 
 use super::Story;
 use crate::Random;
-use crate::nemesis::Nemesis;
 use crate::node::Index;
 use crate::outcome::Outcome;
 use crate::scenario::{Profile, Scenario};
-use crate::world::{Failure, Unheard, World};
+use crate::world::{Failure, Unheard};
 
 /// Runs one seed of these stories on this thread.
 pub fn run(seed: u64) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
     let scenario = Scenario::draw(seed, Profile::Ambush, &mut random);
-    let world = World::new(&scenario, random);
-    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let mut story = Story::new(&scenario, random);
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);
     let played = story.found().and_then(|()| match seed % 6 {

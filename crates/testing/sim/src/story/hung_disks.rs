@@ -4,9 +4,7 @@ use rand::SeedableRng;
 use tidewater_config::Topology;
 
 use super::Story;
-use crate::nemesis::Nemesis;
 use crate::scenario::{Profile, Scenario};
-use crate::world::World;
 use crate::{MS, Random};
 
 #[test]
@@ -15,8 +13,7 @@ fn a_quiet_venue_goes_on_soon_after_its_disks_have_hung() {
         let mut random = Random::seed_from_u64(seed);
         let mut scenario = Scenario::draw(seed, Profile::Calm, &mut random);
         scenario.set_topology(Topology::Metro);
-        let world = World::new(&scenario, random);
-        let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+        let mut story = Story::new(&scenario, random);
         story.found().unwrap();
         let (world, hang_us, onset_us) = (&mut story.world, 3_000 * MS, 200 * MS);
         world.run_for(1_000 * MS).unwrap();

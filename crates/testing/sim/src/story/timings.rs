@@ -10,9 +10,9 @@ use tidewater_types::{Entry, GatewayId, Micros, NodeId, ReplicaId};
 
 use super::Story;
 use crate::clients::{Kind, Traders};
-use crate::nemesis::{Blow, Nemesis};
+use crate::nemesis::Blow;
 use crate::scenario::{Profile, Scenario, pick};
-use crate::world::{Failure, World};
+use crate::world::Failure;
 use crate::{MS, Random};
 
 const SYNC_US: Micros = 700;
@@ -58,8 +58,7 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     };
     scenario.set_topology(Topology::Continental);
     (scenario.layout.shards, scenario.layout.pace_us) = (2, 2 * MS);
-    let world = World::new(&scenario, random);
-    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let mut story = Story::new(&scenario, random);
     story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
     story.found()?;
     let mut traders = Traders::new(0, &scenario, &mut story.world.random);

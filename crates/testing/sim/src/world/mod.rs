@@ -129,9 +129,15 @@ impl<'a> World<'a> {
 
     /// Whether four replicas say that they have caught up.
     pub fn has_a_quorum(&mut self) -> bool {
-        let now_us = self.now_us();
-        let primaries = self.nodes.iter_mut().filter(|node| matches!(node.id, NodeId::Primary(_)));
-        primaries.map(|node| usize::from(node.is_ready(now_us))).sum::<usize>() >= tidewater_types::QUORUM
+        let (now_us, mut catching_up) = (self.now_us(), tidewater_check::history::CatchingUp::default());
+        for node in &mut self.nodes {
+            if let NodeId::Primary(replica) = node.id
+                && let Some(status) = node.status(now_us)
+            {
+                catching_up.note(replica, &status);
+            }
+        }
+        catching_up.is_over()
     }
 
     /// Starts a node that is down, unless it is started or stopped again first.

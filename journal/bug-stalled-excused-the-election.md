@@ -1,0 +1,18 @@
+# After a restart, `stalled` excused the election and the wait for workers
+
+**Found by** an independent review of changed tests, by a model that had not written them.
+
+**Cause.** `bench` and the simulator took a primary for caught up once it waited for nothing. One that has caught up may still
+wait for a leader or for workers, and the contract gives those no time. So only the limit of 1 s on the whole start bound.
+
+**Fix.** Both now use one rule, `CatchingUp`: the votes of four replicas count, and one executor has replayed. The contract would
+allow waiting for four executors. Primaries show the second fact as the metric `replayed`. The limit of 1 s stays.
+
+The expected failure between continents ignored every failure but `stalled`, and relied on seeds that happened to draw `global`. It now
+fixes the topology. The same runs must keep every promise when only the limit on the whole start is lifted, which they do.
+
+**Still open.** On `global` a cold start needs five or six round trips of 220 ms: links, suspicions, promises, the anchor that readmits
+the replicas, and the first seal. That is within the contract, and over the manual's 1 s.
+
+**Tests.** `four_that_have_caught_up_are_a_quorum_though_they_have_no_leader`, which came with the rule and so was not seen to fail, and
+`a_cold_start_between_continents_keeps_every_promise_once_four_have_caught_up`.
