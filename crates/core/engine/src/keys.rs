@@ -275,6 +275,11 @@ impl Keys {
         }
     }
 
+    /// The creation times of the keys in memory, in order.
+    pub fn times(&self) -> impl Iterator<Item = Range<UnixMillis>> {
+        self.buckets.iter().map(|bucket| bucket.number * BUCKET_MS..(bucket.number + 1) * BUCKET_MS)
+    }
+
     /// Retires every key, and starts again at `now`. Call only between blocks, when no key is queued.
     pub fn set_back(&mut self, now: UnixMillis, set_backs: u32) {
         if let Some(last) = self.buckets.last() {

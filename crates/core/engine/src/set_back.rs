@@ -5,6 +5,7 @@
 //! that was created in them ever runs. When the clock reaches such times it skips them, and then runs slow until
 //! the wall clocks have caught up.
 
+use std::mem;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -19,6 +20,8 @@ use crate::Engine;
 const MOST_RUNS: usize = 16;
 /// A gateway's idea of the time may be a little ahead of the newest anchor's.
 pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
+/// A longer gap is mostly a leap of the clocks, through times that no gateway told.
+const LONGEST_OUTAGE_MS: u64 = 7 * 86_400_000;
 /// After a skip, the clock may run slow for this many times its length.
 const EASE_TIMES: u64 = 25;
 
@@ -55,9 +58,18 @@ impl Times {
         }
     }
 
-    fn set_back(&mut self, SetBack { from, to }: SetBack, rules: Rules) {
+    /// `remembered` are the creation times of the keys that are about to be forgotten, in order.
+    fn set_back(
+        &mut self,
+        SetBack { from, to }: SetBack,
+        remembered: impl Iterator<Item = Range<UnixMillis>>,
+        rules: Rules,
+    ) {
         let lasted = from - self.since + KEY_LIFETIME_MS;
         self.leap(from, to);
+        if rules >= Rules::V3 {
+            self.widen_runs(to, remembered.filter(|times| times.end > from + KEY_LEAD_MS));
+        }
         self.spent.append(&mut self.runs);
         let passed = self.spent.extract_if(.., |times| times.end <= to).map(|times| times.end).max();
         // Keys that were made from the wall clocks have expired meanwhile. Those clocks may still be ahead, so the times
@@ -69,6 +81,26 @@ impl Times {
         }
         self.spent.push(expired);
         self.set_backs += 1;
+    }
+
+    /// Adds the other times after `to` whose keys have had a final answer: those that gateways went on telling through
+    /// an outage, and those of `early` keys.
+    fn widen_runs(&mut self, to: UnixMillis, early: impl Iterator<Item = Range<UnixMillis>>) {
+        for next in 1..self.runs.len() {
+            let (resumed, run) = (self.runs[next].start, &mut self.runs[next - 1]);
+            if run.end > to {
+                run.end = resumed.clamp(run.end, run.end + LONGEST_OUTAGE_MS);
+            }
+        }
+        // The clock eases for as long as one skip needs, so what it skips at one go must be one range.
+        for times in mem::take(&mut self.runs).into_iter().chain(early) {
+            match self.runs.last_mut() {
+                Some(last) if last.end > to && times.start <= last.end + KEY_LEAD_MS => {
+                    last.end = last.end.max(times.end);
+                }
+                _ => self.runs.push(times),
+            }
+        }
     }
 
     fn order(&self, now: UnixMillis) -> Option<ClockOrder> {
@@ -120,7 +152,7 @@ impl Engine {
     /// Call only between blocks, when no key is queued.
     pub(crate) fn set_back(&mut self, back: SetBack) {
         self.now = back.to;
-        self.totals.times.set_back(back, self.rules);
+        self.totals.times.set_back(back, self.keys.times(), self.rules);
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);

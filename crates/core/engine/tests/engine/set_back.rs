@@ -196,3 +196,45 @@ fn a_look_up_names_the_block_that_began_an_epoch_by_its_new_height() {
     let Fate::Ran { outcome, .. } = venue.engine.fate(owner, key) else { panic!("it has not run") };
     assert_eq!(outcome.height, venue.engine.header().height);
 }
+
+/// A gateway that has counted an outage which the venue's clock has not lets such a key in.
+#[test]
+fn a_key_from_far_ahead_has_no_second_outcome_after_a_set_back() {
+    for lead in [2_001, 19_000, 7_200_000] {
+        let (mut venue, (owner, account)) = ahead();
+        let key = Key::new(venue.now + lead, 0);
+        let early = Entry { sender: owner, key, action: Action::Withdraw { account, amount: Money(DOLLAR) } };
+        assert!(runs(&mut venue, &early));
+        correct(&mut venue);
+        venue.wait(key.created() - venue.now);
+        assert!(!runs(&mut venue, &early), "{lead} ms ahead, it had a second outcome");
+    }
+}
+
+/// Whether a withdrawal that expired in an outage of `outage_ms` runs once the clock has gone back by `error_ms`.
+fn revives_a_key_of_the_outage(outage_ms: u64, error_ms: u64) -> bool {
+    let (mut venue, (owner, account)) = ahead();
+    let key = Key::new(venue.now + outage_ms - 12_000, 0);
+    let lost = Entry { sender: owner, key, action: Action::Withdraw { account, amount: Money(DOLLAR) } };
+    venue.wait(outage_ms);
+    assert!(!runs(&mut venue, &lost));
+    assert_eq!(venue.engine.fate(owner, key), Fate::NeverRan);
+    let to = venue.now - error_ms;
+    set_back(&mut venue, to);
+    venue.wait(key.created() - venue.now);
+    runs(&mut venue, &lost)
+}
+
+#[test]
+fn a_key_that_expired_in_an_outage_does_not_run_after_a_set_back() {
+    for (outage_ms, error_ms) in [(26_000, 36_000), (3_600_000, 86_400_000), (86_400_000, YEAR_MS)] {
+        assert!(!revives_a_key_of_the_outage(outage_ms, error_ms), "{outage_ms} ms");
+    }
+}
+
+/// The chain of this venue is that of one whose clock was right until the outage, and leapt at its end.
+#[test]
+#[should_panic(expected = "known issue: the key runs")]
+fn known_issue_a_set_back_into_an_outage_revives_no_key() {
+    assert!(!revives_a_key_of_the_outage(60_000, 20_000), "known issue: the key runs");
+}

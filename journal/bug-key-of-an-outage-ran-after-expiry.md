@@ -1,0 +1,20 @@
+# A key that was made during an outage was called expired, and ran after `set-clock`
+
+**Found by** an independent check of clients' records, by a model that had not written the code.
+
+**How it showed.** A venue 36 s ahead was down for 26 s. A withdrawal from then got `Expired` and `NeverRan`. After the
+clock had been set back, a copy of it ran.
+
+**Cause.** Any gap of over 12 s counted as a leap of the clocks, whose times were left usable. But gateways go on telling
+the time through an outage.
+
+**Fix.** A set-back spends each gap that begins after the time that it goes to, up to a week of it.
+
+**Cost.** The clock skips more, and so runs slow for longer.
+
+**What remains.** If the clock goes back to a time inside an outage, the rest of that outage stays usable. That takes an
+outage longer than the clock's error, and a `set-clock` soon after it. Such a chain is the same as that of a venue that was
+right before the outage and restarted on clocks that were ahead. There, spending the rest would undo the command.
+
+**Tests.** `a_key_that_expired_in_an_outage_does_not_run_after_a_set_back`, which failed without the fix, and
+`known_issue_a_set_back_into_an_outage_revives_no_key`, in the engine's `set_back.rs`.
