@@ -27,7 +27,7 @@ pub struct BackupArgs {
     /// The host's folder, or that of `tidewater up`
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
-    /// Such as primary-4 or follower-0 [default: the first that has data there]
+    /// Such as primary-4 or follower-0 [default: the first that runs there, or else that has data there]
     #[arg(long)]
     node: Option<NodeName>,
     /// Copy this archive instead of a node's: s3://BUCKET/PREFIX, or a folder

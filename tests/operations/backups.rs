@@ -7,10 +7,12 @@ use std::process::Command;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, NewPiece};
+use tidewater_config::ClusterFile;
+use tidewater_node::backup::source_node;
 use tidewater_store::Folder;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
-use crate::deployment::{Deployment, in_replicas};
+use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::mock_store;
 use crate::support::{all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed};
 
@@ -231,4 +233,28 @@ fn a_restore_from_a_saved_cluster_file_takes_a_new_epoch() {
 fn known_issue_old_copies_of_both_the_cluster_file_and_the_backup_take_a_new_epoch() {
     let [first, second] = epochs_from_a_saved_file(["restore monday", "restore copy"]);
     assert!(second > first, "known issue: nothing is left that knows of the first restore");
+}
+
+#[test]
+fn a_host_that_is_used_again_backs_up_the_node_that_it_has_now() {
+    let (dir, machine) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let [old, new] = [1, 2].map(|replica| NodeId::Executor(ReplicaId(replica)));
+    let deploy = |hosts, with_data_of| {
+        let mut from = init(dir.path(), hosts).folder.host(&host(1)).path().to_owned();
+        from.push(".");
+        assert!(Command::new("cp").arg("-r").args([&from, machine.path()]).status().unwrap().success());
+        let cluster =
+            ClusterFile::load(&tidewater_config::Folder::new(machine.path()).cluster_file()).unwrap();
+        fs::create_dir_all(cluster.folder.data(with_data_of)).unwrap();
+        cluster
+    };
+    deploy([0, 1, 2, 3, 4, 5, 6], old);
+    init(dir.path(), [0, 7, 2, 3, 4, 5, 6]);
+    let second = deploy([0, 7, 1, 3, 4, 5, 6], old);
+    let refusal = source_node(&second, None).unwrap_err().to_string();
+    assert!(refusal.contains("another machine replaced it"), "{refusal}");
+
+    fs::create_dir_all(second.folder.data(new)).unwrap();
+    assert_eq!(source_node(&second, None).unwrap(), new);
+    assert_eq!(source_node(&second, Some(old)).unwrap(), old);
 }

@@ -23,3 +23,13 @@ fn a_node_that_cannot_use_its_files_asks_for_a_person() {
         );
     }
 }
+
+#[test]
+fn a_key_that_could_not_be_written_leaves_no_file_under_its_name() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut no_room = Command::new("sh");
+    no_room.args(["-c", "ulimit -f 0; exec \"$0\" keygen carol", env!("CARGO_BIN_EXE_tidewater")]);
+    assert!(!no_room.env("TIDEWATER_DIR", dir.path()).output().unwrap().status.success());
+    assert!(Folder::new(dir.path()).secrets().exists());
+    crate::support::succeed(dir.path(), "keygen carol");
+}

@@ -1,10 +1,11 @@
 //! Writing the files that a node cannot start without, so that they outlive a power cut as its data does.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::fs::{self, DirBuilder, File};
 use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
+use tempfile::NamedTempFile;
 use tidewater_types::NodeId;
 
 use crate::{Error, Folder};
@@ -14,18 +15,20 @@ pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let replace = || {
         make_folder(parent(path), 0o777)?;
-        fill(File::create(&draft)?, text)?;
+        fill(&File::create(&draft)?, text)?;
         fs::rename(&draft, path)?;
         File::open(parent(path))?.sync_all()
     };
     replace().map_err(Error::at(path))
 }
 
-/// Makes a file that only its owner can read. It never overwrites one.
+/// Makes a file that only its owner can read. It never overwrites one, and a failure leaves none.
 pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
     let create = || {
         make_folder(parent(path), 0o700)?;
-        fill(OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?, text)?;
+        let draft = NamedTempFile::new_in(parent(path))?;
+        fill(draft.as_file(), text)?;
+        draft.persist_noclobber(path)?;
         File::open(parent(path))?.sync_all()
     };
     create().map_err(Error::at(path))
@@ -66,7 +69,7 @@ pub(crate) fn remove(path: &Path) -> Result<(), Error> {
     }
 }
 
-fn fill(mut file: File, text: &str) -> io::Result<()> {
+fn fill(mut file: &File, text: &str) -> io::Result<()> {
     file.write_all(text.as_bytes())?;
     file.sync_all()
 }

@@ -7,7 +7,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_archive::Fault;
-use tidewater_config::ClusterFile;
+use tidewater_config::{ClusterFile, tls};
 use tidewater_executor::{check_file, newest_snapshot};
 use tidewater_store::Folder;
 use tidewater_types::disk::Files;
@@ -18,20 +18,31 @@ use super::source::{self, Listing};
 use super::{copy, logs, nodes_here, settle_archive};
 use crate::data::{self, Data};
 
-/// The executor or follower to back up: that of the process `named`, or the first that has data here.
+/// The executor or follower to back up: that of the process `named`, or else one that has data here.
+///
+/// A host keeps the folders of nodes that have moved away, and its cluster file may not know that they have. So one that
+/// runs comes first, and one that is shut out must be named.
 pub fn source_node(cluster: &ClusterFile, named: Option<NodeId>) -> Result<NodeId> {
     let is_wanted = |node: NodeId| {
         named.is_none_or(|it| it == node || it.replica().is_some() && it.replica() == node.replica())
     };
-    let mut keepers =
+    let keepers =
         nodes_here(cluster).filter(|node| matches!(node, NodeId::Executor(_) | NodeId::Follower(_)));
-    keepers.find(|&node| is_wanted(node) && cluster.folder.data(node).exists()).with_context(|| {
-        let (path, what) = (
-            cluster.folder.path().display(),
-            named.map_or("a replica or a follower".into(), |it| it.to_string()),
-        );
+    let ranked = keepers
+        .filter(|&node| is_wanted(node) && cluster.folder.data(node).exists())
+        .map(|node| Ok((!tls::is_current(cluster, node)?, !is_running(cluster, node), node)))
+        .collect::<Result<Vec<_>>>()?;
+    let path = cluster.folder.path().display();
+    let (has_moved, _, node) = ranked.into_iter().min().with_context(|| {
+        let what = named.map_or("a replica or a follower".into(), |it| it.to_string());
         format!("{path} holds no data of {what}. Run this on its host")
-    })
+    })?;
+    ensure!(
+        !has_moved || named.is_some(),
+        "{path} holds only what {node} left when another machine replaced it. Run this on a host of today's, or give \
+         `--node {node}` to copy it all the same"
+    );
+    Ok(node)
 }
 
 pub fn is_running(cluster: &ClusterFile, node: NodeId) -> bool {

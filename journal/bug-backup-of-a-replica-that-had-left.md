@@ -1,0 +1,14 @@
+# `backup` copied what a replaced replica had left on the host
+
+**Found by** an independent test of the operator's tools, by a model that had not written them.
+
+**How it showed.** A machine that had run replica 1 later ran replica 2. `backup` there copied the frozen folder of
+replica 1, and it and `verify` exited 0. After a restore, 302 of 400 answered keys had never run.
+
+**Cause.** It took the first node that had a certificate and a data folder.
+
+**Fix.** It takes one whose certificate is today's, and of those one that runs. A replaced one must be named.
+
+**Cost.** To copy a stopped node beside one that runs, give `--node`.
+
+**Test.** `a_host_that_is_used_again_backs_up_the_node_that_it_has_now`. It failed without the fix.
