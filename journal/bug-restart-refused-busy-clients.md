@@ -6,12 +6,19 @@
 **Cause.** From 0.8 s after SIGTERM, new copies were refused as `Unavailable` until the client's last had been answered.
 A refusal is final for a client that does not retry, while a copy that crosses a `Goodbye` is sent again.
 
-**Fix.** Those copies are left unanswered, as if they had crossed the `Goodbye`. Only if that is more than 0.3 s away are
-they refused, so that the gateway is never silent for long.
+Withholding those copies for up to 0.3 s mended only a part. A client that is sent away calls its nearest gateway
+first, which is the one that is stopping. That let it log in again, and it brought its traffic back, again and again,
+until the 0.3 s were over and all of it was refused. A login had to fit between two steps of the drain, so a busy
+machine hid this, and an idle one showed it.
 
-**Still open.** That mended a lighter copy of the workload. At its full rate about 28,000 copies are still refused, which
-is 0.3 s of each gateway's makers. The cause is not traced.
+Withheld cancels also waited for the client's last take, about 100 ms, which broke the workload's bound on their p99.
 
-**Cost.** They wait for about one block before the client moves.
+**Fix.** A stopping gateway answers a new connection's login with `Goodbye`. It withholds orders first, and cancels only
+once those have had time to finish. The 0.3 s count from when withholding began, leave out pauses of the gateway, and
+grow with the venue's round trip.
 
-**Tests.** `a_draining_gateway_fails_no_copy_of_a_busy_client_whose_last_are_answered_in_time`, and the test beside it.
+**Cost.** A busy client's orders wait for about 130 ms before it moves, and its cancels for up to one commit.
+
+**Tests.** In the gateway's `failover.rs`: `a_client_that_a_draining_gateway_sent_away_cannot_log_in_there_again`,
+`a_draining_gateway_keeps_no_cancel_waiting_for_a_clients_last_orders` and `a_drain_that_runs_late_or_is_paused…`. Each
+was seen to fail without the fix.

@@ -172,7 +172,7 @@ impl Copies {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
         let login = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let holder = login.identity.holder;
-        let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now) && !session.is_leaving);
+        let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
         while let Some(class) = entry.action.class()
             && let Err(throttle) =

@@ -3,7 +3,7 @@
 mod cluster;
 
 use std::sync::Arc;
-use std::vec::Drain;
+use std::vec;
 
 use tidewater_types::client::{
     CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
@@ -21,26 +21,20 @@ use tidewater_types::{
 };
 
 use crate::copies::{Context, Copies};
+use crate::drain::Drain;
 use crate::feeds::{self, Feeds};
 use crate::jobs::{Claim, Finding, Purpose};
-use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
+use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
 use crate::pauses::Pauses;
 use crate::pending::Pending;
 use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
-use crate::sessions::Sessions;
+use crate::sessions::{STOPPING, Sessions};
 use crate::signatures::Signatures;
 use crate::venue::Venue;
 use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job};
-
-/// A full gateway's clients are sent away over this time, so that they do not all reach the others at once.
-const DRAIN_US: Micros = 800_000;
-/// A client whose last copies take longer than this is told that its new ones are refused.
-const WITHHOLD_US: Micros = 300_000;
-const DRAIN_STEP_US: Micros = 10_000;
-const DRAINED_PER_STEP: usize = MAX_CONNECTIONS / (DRAIN_US / DRAIN_STEP_US) as usize;
 
 pub struct Gateway {
     id: GatewayId,
@@ -61,8 +55,7 @@ pub struct Gateway {
     feeds: Feeds,
     jobs: Vec<Job>,
     moves_total: u64,
-    /// When it began to drain, and when more clients are next sent away.
-    draining: Option<(Micros, Micros)>,
+    draining: Option<Drain>,
 }
 
 impl Gateway {
@@ -129,14 +122,13 @@ impl Gateway {
     /// Stops being ready, and sends a few clients elsewhere. Call it in every turn from then on. Says whether
     /// no copy and no query is waiting.
     pub fn drain(&mut self, now_us: Micros) -> bool {
-        let (began_us, next_us) = self.draining.get_or_insert((now_us, now_us));
-        if now_us >= *next_us {
-            *next_us = now_us + DRAIN_STEP_US;
-            // A client that always has copies waiting may add no more at the end. It sends them elsewhere after its
-            // `Goodbye`, where a refusal would fail them.
-            self.sessions.send_away(DRAINED_PER_STEP, now_us >= *began_us + DRAIN_US);
-        }
+        self.draining.get_or_insert(Drain::new(now_us)).step(now_us, &mut self.sessions);
         self.copies.len() == 0 && self.queries.len() == 0
+    }
+
+    /// Ends a drain with a `Goodbye` to everyone who is left.
+    pub fn dismiss_all(&mut self) {
+        self.sessions.dismiss_all();
     }
 
     /// Handles every whole frame in `bytes`, and returns how many bytes it used.
@@ -159,8 +151,11 @@ impl Gateway {
     pub fn handle_request(&mut self, now: Now, connection: ConnectionId, request: Request) {
         let Some(session) = self.sessions.get(connection) else { return };
         session.heard_us = now.mono_us;
-        if let (Request::Submit { id, .. }, Some(withheld)) = (&request, &mut session.withheld) {
-            return withheld.push(*id);
+        if let (Some(drain), Request::Submit { id, entry }) = (&mut self.draining, &request)
+            && session.can_move
+            && drain.withholds(now.mono_us, (connection, *id), entry, &self.venue)
+        {
+            return;
         }
         match request {
             Request::Submit { id, ref entry }
@@ -183,6 +178,10 @@ impl Gateway {
             Request::Submit { id, entry } => {
                 let (copies, mut cx) = self.copies(now);
                 copies.submit(connection, id, entry, LinkTerms::default(), &mut cx);
+            }
+            // A client that was sent away calls its nearest gateway first, and would bring its traffic back.
+            Request::Login { .. } if self.draining.is_some() && !session.can_move && session.pending == 0 => {
+                self.sessions.dismiss(connection, STOPPING);
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
                 session.can_move = true;
@@ -302,12 +301,12 @@ impl Gateway {
         self.venue.published()
     }
 
-    pub fn replies(&mut self) -> Drain<'_, (ConnectionId, Reply)> {
+    pub fn replies(&mut self) -> vec::Drain<'_, (ConnectionId, Reply)> {
         self.sessions.replies.drain(..)
     }
 
     /// Every job must be run. Only a few are out at any time.
-    pub fn jobs(&mut self) -> Drain<'_, Job> {
+    pub fn jobs(&mut self) -> vec::Drain<'_, Job> {
         self.jobs.drain(..)
     }
 
@@ -348,8 +347,9 @@ impl Gateway {
     }
 
     fn refuse_withheld(&mut self, now: Now) {
-        if self.draining.is_some_and(|(began_us, _)| now.mono_us >= began_us + DRAIN_US + WITHHOLD_US) {
-            for (connection, id) in self.sessions.stop_withholding() {
+        let Some(drain) = &mut self.draining else { return };
+        for (connection, id) in drain.overdue(now.mono_us, &self.venue) {
+            if self.sessions.get(connection).is_some() {
                 self.refuse(now, connection, id, Refusal::Unavailable);
             }
         }

@@ -13,6 +13,7 @@
 mod clock;
 mod copies;
 mod dispatch;
+mod drain;
 mod feeds;
 mod gateway;
 mod jobs;

@@ -22,6 +22,8 @@ use crate::seen::Seen;
 /// Connections closed for silence in one turn.
 const TIMEOUTS_PER_TURN: usize = 32;
 
+pub const STOPPING: &str = "unavailable: this gateway is stopping";
+
 /// Names a connection. The driver chooses it, and never uses it twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ConnectionId(pub u64);
@@ -48,10 +50,6 @@ pub struct Session {
     pub wants_details: bool,
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
-    /// The gateway is stopping, and waits only for the copies that it already has of this client's.
-    pub is_leaving: bool,
-    /// The ids of those that have come since, while its `Goodbye` is near. They are as if they had crossed it.
-    pub withheld: Option<Vec<u32>>,
     pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
@@ -116,8 +114,6 @@ impl Sessions {
             extended: false,
             wants_details: false,
             can_move: false,
-            is_leaving: false,
-            withheld: None,
             seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -251,24 +247,18 @@ impl Sessions {
         }
     }
 
-    /// Sends away up to `most` clients that can move and have no copy waiting. If `hurried`, the others may add none.
-    pub fn send_away(&mut self, most: usize, hurried: bool) {
-        if hurried {
-            for session in self.open.values_mut().filter(|it| it.can_move && !it.is_leaving) {
-                (session.is_leaving, session.withheld) = (true, Some(Vec::new()));
-            }
-        }
+    /// Sends away up to `most` clients that can move and have no copy waiting.
+    pub fn send_away(&mut self, most: usize) {
         let ready = self.open.iter().filter(|(_, it)| it.can_move && it.pending == 0);
         for id in ready.map(|(&id, _)| id).take(most).collect::<Vec<_>>() {
-            self.dismiss(id, "unavailable: this gateway is stopping");
+            self.dismiss(id, STOPPING);
         }
     }
 
-    /// Returns the copies that were withheld. No more will be.
-    pub fn stop_withholding(&mut self) -> Vec<(ConnectionId, u32)> {
-        let withheld =
-            self.open.iter_mut().filter_map(|(&connection, it)| Some((connection, it.withheld.take()?)));
-        withheld.flat_map(|(connection, ids)| ids.into_iter().map(move |id| (connection, id))).collect()
+    pub fn dismiss_all(&mut self) {
+        for id in self.open.keys().copied().collect::<Vec<_>>() {
+            self.dismiss(id, STOPPING);
+        }
     }
 
     /// Does nothing if the connection has closed.

@@ -100,7 +100,7 @@ pub(crate) fn run(
         if sockets.write(now, &mut gateway) || unread || unbridged {
             deadline_us = 0;
         }
-        if is_drained && !sockets.has_quiet_output() {
+        if is_drained && !sockets.has_output() {
             return Ok(());
         }
     }

@@ -244,6 +244,7 @@ impl Machine for Gateway {
         if let Some(gap_us) = self.pauses.poll(now_us) {
             self.venue.excuse(now_us, gap_us);
             self.routes.excuse(now_us, gap_us);
+            self.draining.iter_mut().for_each(|drain| drain.excuse(now_us, gap_us));
         }
         self.review_routes(now, out);
         self.sessions.dismiss_silent(now_us);

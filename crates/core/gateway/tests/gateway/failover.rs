@@ -287,6 +287,56 @@ fn a_draining_gateway_refuses_a_busy_client_more_and_answers_all_that_it_took() 
 }
 
 #[test]
+fn a_draining_gateway_keeps_no_cancel_waiting_for_a_clients_last_orders() {
+    let mut rig = Rig::new();
+    let order = rig.submit_order(1);
+    rig.notify(&order, Fate::Committed { content: order.action.fingerprint() });
+    for _ in 0..85 {
+        rig.gateway.drain(rig.now.mono_us);
+        rig.run_ms(10);
+    }
+    rig.submissions.clear();
+    rig.submit_order(2);
+    let cancel = rig.submit_cancel(3);
+    assert_eq!(rig.submission().1.entry, cancel);
+    [order, cancel].iter().for_each(|entry| rig.notify(entry, ran(entry)));
+    assert_eq!(rig.verdicts(), [(1, Verdict::Ack), (1, outcome(false)), (3, outcome(false))]);
+    assert!(rig.gateway.drain(rig.now.mono_us));
+    rig.settle();
+    assert!(matches!(rig.take_replies()[..], [Reply::Goodbye { .. }]));
+}
+
+#[test]
+fn a_client_that_a_draining_gateway_sent_away_cannot_log_in_there_again() {
+    let mut rig = Rig::new();
+    rig.gateway.drain(rig.now.mono_us);
+    rig.settle();
+    assert!(matches!(rig.take_replies()[..], [Reply::Goodbye { .. }]));
+    let again = tidewater_gateway::ConnectionId(2);
+    let challenge = rig.open(again);
+    rig.log_in(again, ALICE, &challenge);
+    let reason = "unavailable: this gateway is stopping".to_owned();
+    assert_eq!(rig.take_replies(), [Reply::Goodbye { reason }]);
+}
+
+#[test]
+fn a_drain_that_runs_late_or_is_paused_still_gives_a_busy_clients_last_copies_their_time() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_order(1);
+    rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+    rig.gateway.drain(rig.now.mono_us);
+    rig.run_ms(1_200);
+    rig.gateway.drain(rig.now.mono_us);
+    rig.submit_order(2);
+    rig.run_ms(50);
+    // A pause of the gateway is none of that time.
+    rig.now.mono_us += 500_000;
+    rig.run_ms(1);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, Verdict::Ack), (1, outcome(false))]);
+}
+
+#[test]
 fn a_detail_that_two_executors_send_is_given_once() {
     let mut rig = Rig::new();
     rig.send(CLIENT, Request::Explain);

@@ -1,8 +1,8 @@
 //! Stops a gateway on SIGTERM without failing what is in flight.
 //!
 //! At once it stops being ready, sends its clients elsewhere as their messages finish, and closes each HTTP
-//! connection after its next response. It serves newcomers a little longer, until a load balancer has
-//! noticed. Then it closes its HTTP port, and exits when the last request is answered.
+//! connection after its next response. It serves new HTTP requests a little longer, until a load balancer has
+//! noticed. Then it closes its HTTP port. When the last request is answered, it says `Goodbye` to all who are left.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -16,6 +16,8 @@ use crate::shutdown::Shutdown;
 const OPEN_US: Micros = 1_000_000;
 /// A caller that was accepted just before the port closed has sent its request by then.
 const LAST_REQUEST_US: Micros = OPEN_US + 300_000;
+/// The time that the API's threads have to write the last `Goodbye`s, and clients to read them.
+const FAREWELL_US: Micros = 100_000;
 
 #[derive(Clone, Default)]
 pub struct Flag(Arc<AtomicBool>);
@@ -35,14 +37,15 @@ pub struct Drain {
     /// Tells the JSON API's acceptor to close its port.
     pub closed: Flag,
     began_us: Option<Micros>,
+    exit_at_us: Option<Micros>,
 }
 
 impl Drain {
     pub fn new(shutdown: Shutdown) -> Self {
-        Self { shutdown, closed: Flag::default(), began_us: None }
+        Self { shutdown, closed: Flag::default(), began_us: None, exit_at_us: None }
     }
 
-    /// Says whether it is time to exit.
+    /// Says whether it is time to exit, once all replies are written.
     pub fn poll(&mut self, now_us: Micros, gateway: &mut Gateway, api: &Server) -> bool {
         if !self.shutdown.has_begun() {
             return false;
@@ -56,6 +59,10 @@ impl Drain {
         if now_us >= began_us + OPEN_US {
             self.closed.set();
         }
-        now_us >= began_us + LAST_REQUEST_US && api.close_idle() && is_idle
+        if self.exit_at_us.is_none() && now_us >= began_us + LAST_REQUEST_US && api.close_idle() && is_idle {
+            gateway.dismiss_all();
+            self.exit_at_us = Some(now_us + FAREWELL_US);
+        }
+        self.exit_at_us.is_some_and(|exit_at_us| now_us >= exit_at_us)
     }
 }

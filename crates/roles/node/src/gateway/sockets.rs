@@ -309,7 +309,12 @@ impl Sockets {
             gateway.shed_connections(|_| true);
             more = true;
         }
-        more || self.writers.iter().any(|queue| !queue.is_empty())
+        more || self.has_output()
+    }
+
+    /// Whether any reply waits that a socket has room for.
+    pub fn has_output(&self) -> bool {
+        self.writers.iter().any(|queue| !queue.is_empty())
     }
 
     /// Whether a short reply, such as word of a new block, has not been written yet.

@@ -31,6 +31,7 @@ struct Server {
     poller: Poller,
     now: Now,
     address: std::net::SocketAddr,
+    tls: Arc<ServerConfig>,
     trust: Arc<ClientConfig>,
 }
 
@@ -51,8 +52,9 @@ impl Server {
         let trust = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
         let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
         let address = listener.local_addr().unwrap();
-        let sockets = Sockets::open(listener, Arc::new(tls.unwrap()), poller.waker()).unwrap();
-        Self { gateway: gateway(), sockets, poller, now: Now::default(), address, trust }
+        let tls = Arc::new(tls.unwrap());
+        let sockets = Sockets::open(listener, tls.clone(), poller.waker()).unwrap();
+        Self { gateway: gateway(), sockets, poller, now: Now::default(), address, tls, trust }
     }
 
     /// Returns the replies that the turn made.
@@ -72,7 +74,10 @@ impl Server {
     }
 
     fn dial(&self) -> Client {
-        let socket = TcpStream::connect(self.address).unwrap();
+        self.secure(TcpStream::connect(self.address).unwrap())
+    }
+
+    fn secure(&self, socket: TcpStream) -> Client {
         let name = "localhost".try_into().unwrap();
         Client { stream: TlsStream::connect(socket, self.trust.clone(), name).unwrap(), pings: 0 }
     }
@@ -377,5 +382,31 @@ fn json_clients_whose_requests_wait_too_long_are_sent_away_and_no_others() {
             sent_away.extend(goodbyes.map(|(connection, _)| bridged::virtual_id(connection).is_some()));
         }
         assert_eq!(sent_away, vec![true; if is_swamped { 25 } else { 0 }], "{lag_us} us, {pings} pings");
+    }
+}
+
+#[test]
+fn a_gateway_that_stops_has_said_goodbye_to_every_client_when_it_exits() {
+    let mut server = Server::new();
+    let mut crowd: Vec<Client> = (0..400).map(|_| server.connect()).collect();
+    let ((bridge, _port), (_arrivals, callers)) =
+        (tidewater_bridge::new(|| {}), tokio::sync::mpsc::channel(1));
+    let api =
+        tidewater_api::serve(callers, server.tls.clone(), Box::new(Vec::new), bridge, Default::default())
+            .unwrap();
+    let shutdown = Shutdown::default();
+    shutdown.postpone(1);
+    let mut drain = Drain::new(shutdown);
+    loop {
+        let is_drained = drain.poll(server.now.mono_us, &mut server.gateway, &api);
+        server.slow_turn(50_000);
+        if is_drained && !server.sockets.has_output() {
+            break;
+        }
+    }
+    drop(server);
+    for client in &mut crowd {
+        let mut replies = std::iter::from_fn(|| client.read().ok()).flatten();
+        assert!(replies.any(|reply| matches!(reply, Reply::Goodbye { .. })));
     }
 }
