@@ -226,6 +226,32 @@ fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_far_behind() {
 }
 
 #[test]
+fn a_gateway_that_stays_behind_greets_one_caller_in_each_wait_and_closes_the_rest_with_no_handshake() {
+    let mut server = Server::new();
+    server.turn();
+    server.slow_turn(100_000);
+    let began_us = mono_us();
+    let mut callers: Vec<Client> = (0..100).map(|_| server.dial()).collect();
+    // The last comes from another address. In order of arrival, its turn would be 10 s away.
+    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+    socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+    socket.connect(&server.address.into()).unwrap();
+    socket.set_nonblocking(true).unwrap();
+    callers.push(server.secure(TcpStream::from_std(socket.into())));
+    callers.iter_mut().for_each(|caller| caller.ping(0));
+    let is_greeted = |caller: &mut Client| {
+        while caller.stream.is_handshaking() && caller.read().is_ok() {}
+        !caller.stream.is_handshaking()
+    };
+    let greeted: Vec<bool> = callers.iter_mut().map(is_greeted).collect();
+    let turns = 1 + (mono_us() - began_us) / 100_000;
+    assert!(greeted.iter().filter(|&&it| it).count() as u64 <= turns, "{greeted:?} in {turns} turns");
+    assert!(greeted[100], "a crowd from one address kept another out");
+    server.slow_turn(1_000);
+    server.connect();
+}
+
+#[test]
 fn a_gateway_that_is_kept_a_little_behind_still_lets_callers_in() {
     let mut server = Server::new();
     server.turn();
