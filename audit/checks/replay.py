@@ -35,7 +35,7 @@ class Replay:
         """By height, the orders that one record stood for."""
         self._book: dict[Name, Resting] = {}
         self._uncleared: dict[Name, Resting] = {}
-        """Killed by a large sweep, and still in the levels."""
+        """Killed by a large sweep, and perhaps still in the levels."""
         self._replaced: dict[bytes, Resting] = {}
         self._ended_early: set[Name] = set()
         self._history, self._time = history, 0
@@ -354,12 +354,19 @@ class Replay:
                 self._ended_early.update([name] * resting.is_cut)
 
     def _compare_levels(self) -> None:
-        sizes: dict[tuple[int, str, int], int] = defaultdict(int)
-        for resting in (self._book | self._uncleared).values():
-            sizes[resting.market, resting.side, resting.price] += resting.size
+        """A level holds its living orders, and besides only dead ones that have no record yet."""
+        least, most = _sizes(self._book), _sizes(self._book | self._uncleared)
         self._levels = {level: size for level, size in self._levels.items() if size}
-        if wrong := sizes.items() ^ self._levels.items():
+        shown = {level: self._levels.get(level, 0) for level in most.keys() | self._levels.keys()}
+        if wrong := {it: size for it, size in shown.items() if not least[it] <= size <= most[it]}:
             self.findings.append(("matching", f"in block {self._height}, levels differ: {wrong}"))
+
+
+def _sizes(orders: dict[Name, Resting]) -> dict[tuple[int, str, int], int]:
+    sizes: dict[tuple[int, str, int], int] = defaultdict(int)
+    for resting in orders.values():
+        sizes[resting.market, resting.side, resting.price] += resting.size
+    return sizes
 
 
 def cancel_missed(history: History) -> Iterator[str]:
