@@ -14,14 +14,14 @@ each, in the dev profile on a busy machine).
 
 **Cost.** The last `Removed` records of a sweep of millions come 250 ms later.
 
-**What is left.** On an idle machine `costly` went from 287,226 `late` to 76,551, and still exits 1. With 500 takes that
-cross whole books, the benchmark's one seal takes seconds. Loading those rows ahead gained nothing that showed on a busy
-machine, and was not kept.
+**A second pass.** That took `costly` from 287,226 `late` to 76,551. A profile then showed its executors 77% busy before
+the sweeps began, on a crowded machine. A quarter of that was the orders of cancel-manys, each looked up with no load
+ahead, at about 1 µs. A third of clearing was each order's cell in the index. Now cancel-manys and mass quotes load
+ahead, and a cleared order's cell stays until its slot is needed again. That moves one cache miss to a later order.
+[Takes and second sweeps](bug-sweeps-cleared-at-once.md) no longer clear the dead at once.
 
 The contract bounds the time and not the number, so no limit for a block can hold: enough dead orders
-still outrun any machine. And two things still clear the dead at once, since they would otherwise have to read them again
-and again: a sweep that overlaps another, and an order that passes them on the book. Each has a `known_issue_` test in
-`tests/engine/sweeps.rs`.
+still outrun any machine.
 
 **Test.** `a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe`. The time for an order is a figure of the
 benchmark, and no test asserts it.

@@ -10,6 +10,7 @@ use crate::pledges::Pledges;
 use crate::settling_budget::SettlingBudget;
 use crate::store::{FrozenTable, Sum, Table};
 use crate::stranded::Stranded;
+use crate::sweeps::Passed;
 
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenAddedState {
@@ -19,6 +20,7 @@ pub struct FrozenAddedState {
     settling: SettlingBudget,
     stranded: FrozenTable<Stranded>,
     kept_places: FrozenTable<KeptPlace>,
+    passed: Passed,
 }
 
 /// [`FrozenAddedState`] as it is read back.
@@ -30,20 +32,22 @@ pub struct AddedState {
     settling: SettlingBudget,
     stranded: Table<Stranded>,
     kept_places: Table<KeptPlace>,
+    passed: Passed,
 }
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places } = self;
-        Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
+        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places, passed } = self;
+        Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
     }
 }
 
 impl Engine {
     pub(crate) fn added_state_sum(&self) -> Option<Sum> {
         let Self { rules, epoch_ends, pledges, settling, stranded, kept_places, .. } = self;
+        let passed = &self.sweeps.passed;
         (self.rules >= Rules::V3).then(|| {
-            Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
+            Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
         })
     }
 
@@ -55,17 +59,19 @@ impl Engine {
             settling: self.settling,
             stranded: self.stranded.freeze(),
             kept_places: self.kept_places.freeze(),
+            passed: self.sweeps.passed.clone(),
         })
     }
 
     /// Comes before the orders go back on the books.
     pub(crate) fn restore_added_state(&mut self, added: AddedState) {
-        let AddedState { rules, epoch_ends, pledges, settling, stranded, kept_places } = added;
+        let AddedState { rules, epoch_ends, pledges, settling, stranded, kept_places, passed } = added;
         self.rules = rules;
         self.epoch_ends = epoch_ends;
         self.restore_pledges(pledges);
         self.settling = settling;
         self.stranded = stranded;
         self.kept_places = kept_places;
+        self.sweeps.passed = passed;
     }
 }

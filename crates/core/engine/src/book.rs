@@ -17,11 +17,12 @@ use tidewater_types::{MarketId, Price, Side, Size};
 use crate::limits::sized;
 use crate::order::Resting;
 use crate::queue::{Queue, QueuePlace, Queues};
-use crate::store::{Keyed, Slab, Slot, Table};
+use crate::store::{Keyed, NONE, Slab, Slot, Table};
 use crate::ticks::Priority;
 
 /// How many orders that were in order a sort may move back.
 const MOST_OVERTAKEN: usize = sized(64, 1);
+const LOADED_AHEAD: usize = 16;
 
 /// A market, side and price in one word, which sorts as they do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -120,11 +121,20 @@ impl Books {
         Some((Price(rank(side, key)), at))
     }
 
-    /// The orders of a level that has just been put in order, by priority.
+    /// The orders of a level that has just been put in order, by priority. If the walk `may_be_long`, it loads
+    /// their rows ahead.
     #[inline]
-    pub fn in_turn(&self, orders: &Table<Resting>, level: Slot) -> impl Iterator<Item = Slot> {
+    pub fn in_turn(
+        &self,
+        orders: &Table<Resting>,
+        level: Slot,
+        may_be_long: bool,
+    ) -> impl Iterator<Item = Slot> {
         let level = &self.slab[level];
-        let mut queued = self.queues.orders(level.orders).peekable();
+        let mut ahead = self.queues.orders(if may_be_long { level.orders } else { Queue::default() });
+        ahead.by_ref().take(LOADED_AHEAD).for_each(|slot| orders.prefetch_row(slot));
+        let load_one = move |_: &Slot| ahead.next().into_iter().for_each(|slot| orders.prefetch_row(slot));
+        let mut queued = self.queues.orders(level.orders).inspect(load_one).peekable();
         let mut stragglers = self.stragglers(level).peekable();
         iter::from_fn(move || {
             let straggler = stragglers
@@ -208,11 +218,15 @@ impl Books {
         })
     }
 
+    /// It may have been [passed](crate::sweeps) and left already.
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) {
         let (at, place) = order.place();
         if place.is_apart() {
-            return self.remove_straggler(order);
+            if at != NONE {
+                self.remove_straggler(order);
+            }
+            return;
         }
         self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);

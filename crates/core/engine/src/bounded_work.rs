@@ -98,6 +98,19 @@ fn a_cancel_all_again_and_an_order_that_clears_some_of_its_dead() {
 }
 
 #[test]
+fn two_cancel_alls_that_share_their_orders_by_turns() {
+    assert_bounded(|venue, size| {
+        let (owner, account) = agents_bid(venue, size);
+        Box::new(move |venue| {
+            for market in [None, Some(MarketId(0))] {
+                venue.send(owner, bid(account, 1));
+                venue.send(owner, Action::CancelAll { account: Some(account), market, agent: None });
+            }
+        })
+    });
+}
+
+#[test]
 fn an_order_that_fails_while_many_others_sweep() {
     assert_bounded(|venue, size| {
         let (owner, account) = venue.open(1);

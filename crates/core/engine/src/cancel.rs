@@ -133,20 +133,20 @@ impl Engine {
             self.check_cancellable(key, name.key)?;
         }
         let mut orders = 0;
-        for &name in names {
-            self.fire_overdue_of(order_id(name.sender, name.key));
+        self.pipeline(names, |engine, _, &name, _| {
+            engine.fire_overdue_of(order_id(name.sender, name.key));
             let is_removed = match name.sender == sender {
-                true => self.remove(order_id(sender, name.key), Removal::Cancelled),
-                false => self.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
+                true => engine.remove(order_id(sender, name.key), Removal::Cancelled),
+                false => engine.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
             };
             if is_removed {
                 orders += 1;
             } else if name.sender == sender || sender == SenderId::OPERATOR {
-                _ = self.cancel_early(name.sender, name.key);
+                _ = engine.cancel_early(name.sender, name.key);
             } else {
-                self.bar(sender, name.key);
+                engine.bar(sender, name.key);
             }
-        }
+        });
         Ok(Effect::Swept { orders })
     }
 

@@ -87,7 +87,7 @@ impl Engine {
                     self.books.next_level(&mut self.orders, (market, side), price, limit)
             {
                 price = Some(next);
-                let slots = self.books.in_turn(&self.orders, level).take(most - orders.len());
+                let slots = self.books.in_turn(&self.orders, level, false).take(most - orders.len());
                 orders.extend(slots.map(|slot| self.orders[slot].id()));
             }
         }

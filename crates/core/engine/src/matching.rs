@@ -56,7 +56,7 @@ pub struct Plan {
 }
 
 impl Engine {
-    /// Works out what `taker` would do to at most `most` resting orders, and clears those that have ended.
+    /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended.
     pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
         let mut plan = mem::take(&mut self.plan);
         let Plan { steps, makers } = &mut plan;
@@ -70,7 +70,7 @@ impl Engine {
             self.books.next_level(&mut self.orders, book, price, taker.limit)
         {
             price = Some(next);
-            for slot in self.books.in_turn(&self.orders, level) {
+            for slot in self.books.in_turn(&self.orders, level, self.any_ended()) {
                 if self.is_ended(&self.orders[slot]) {
                     ended.push(slot);
                     continue;
@@ -116,7 +116,7 @@ impl Engine {
         }
         self.plan = plan;
         if !ended.is_empty() {
-            self.remove_ended(ended);
+            self.pass(ended);
         }
         reach
     }

@@ -36,7 +36,7 @@ pub struct Location {
     /// `NONE` once a tombstone has been detached.
     pub list: Slot,
     pub link: Link,
-    /// For a tombstone, its account's next older one.
+    /// For a tombstone, its account's next older one. `NONE` for a dead order that has left the book.
     level_or_below: Slot,
     /// `None` for a tombstone.
     place: Option<QueuePlace>,
@@ -56,6 +56,13 @@ impl Location {
     #[inline(always)]
     pub fn move_to(&mut self, place: QueuePlace) {
         self.place = self.place.map(|before| place.flagged_if(before.is_flagged()));
+    }
+
+    /// For a dead order that keeps its row a while longer.
+    #[inline(always)]
+    pub fn leave_book(&mut self) {
+        self.level_or_below = NONE;
+        self.move_to(QueuePlace::APART);
     }
 
     /// The row has no room for another field, so its place carries the flag.

@@ -36,7 +36,28 @@ impl Engine {
     /// Takes an order that was just located off the books.
     #[inline(always)]
     pub(crate) fn unrest(&mut self, found: Sighting) {
-        let order = self.orders.unlist(found);
+        let order = &{ *self.orders.unlist(found) };
+        self.unlink(order);
+        let account = order.account;
+        let (below, is_full) = self.tombstones.push(order, found.slot);
+        self.orders.derived_mut(found.slot).entomb(below);
+        if is_full {
+            self.reclaim(account);
+        }
+    }
+
+    /// Takes a dead order off the books, and leaves no tombstone.
+    #[inline(always)]
+    pub(crate) fn discard(&mut self, slot: Slot) {
+        let order = self.orders[slot];
+        self.unlink(&order);
+        self.tombstones.count_gone(&order);
+        self.detach(slot);
+        self.orders.abandon(slot);
+    }
+
+    #[inline(always)]
+    fn unlink(&mut self, order: &Resting) {
         self.books.remove(order);
         if order.is_noted() {
             self.notes.take(order.name());
@@ -44,12 +65,6 @@ impl Engine {
         }
         if order.reduce_only {
             self.reduce_only.reduce(order, order.remaining);
-        }
-        let account = order.account;
-        let (below, is_full) = self.tombstones.push(order, found.slot);
-        self.orders.derived_mut(found.slot).entomb(below);
-        if is_full {
-            self.reclaim(account);
         }
     }
 

@@ -42,7 +42,7 @@ impl Engine {
             }
         };
         if self.any_ended() && self.crosses(order, price) {
-            self.clear_front((market, side.opposite()), price);
+            self.pass_front((market, side.opposite()), price);
         }
 
         let mut filled = 0;

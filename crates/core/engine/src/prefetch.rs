@@ -8,6 +8,7 @@ use std::iter;
 use std::ops::Range;
 
 use tidewater_types::batch::Routed;
+use tidewater_types::block::OrderRef;
 use tidewater_types::{Action, Entry, Key, Order, SenderId, TimeInForce};
 
 use crate::Engine;
@@ -335,6 +336,14 @@ impl Prefetch for Routed {
     }
 }
 
+/// One of the orders that a message cancels.
+impl Prefetch for OrderRef {
+    #[inline(always)]
+    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
+        engine.prefetch_cancel(self.sender, self.key, stage, &mut notes.named);
+    }
+}
+
 /// A message at the seal.
 impl Prefetch for (Entry, Claim) {
     #[inline(always)]
@@ -402,6 +411,20 @@ impl Prefetch for Slot {
                     engine.ledger.prefetch_margin(order.account);
                 }
             }
+            _ => {}
+        }
+    }
+}
+
+/// The row of an order that a slice clears. It has just been read.
+pub struct Dead(pub Slot);
+
+impl Prefetch for Dead {
+    #[inline(always)]
+    fn prefetch(&self, engine: &Engine, stage: usize, _: &mut Notes) {
+        match stage {
+            0 => engine.orders.prefetch_row(self.0),
+            2 => engine.books.prefetch_removal(&engine.orders[self.0]),
             _ => {}
         }
     }

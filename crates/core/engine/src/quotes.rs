@@ -51,7 +51,11 @@ impl Engine {
 
         // All the old go first, so that none crosses the new or holds their margin.
         let (mut resting, mut places) = ([0; 2], BTreeMap::new());
-        for (slot, old) in self.quotes_of(list) {
+        let key_of = QuoteSlot::keys(key);
+        wanted.keys().for_each(|&slot| self.orders.prefetch_insertion(order_id(sender, key_of(slot))));
+        let olds = self.quotes_of(list);
+        olds.values().for_each(|old| self.orders.prefetch_index(self.orders.hash(old.id())));
+        for (slot, old) in olds {
             match wanted.get(&slot) {
                 None => _ = self.remove(old.id(), Removal::Cancelled),
                 Some(&quote) if quote == (old.price, old.remaining) => {
@@ -61,12 +65,12 @@ impl Engine {
                 Some(&(price, size)) => {
                     places
                         .extend((price == old.price && size < old.remaining).then_some((slot, old.priority)));
-                    self.remove(old.id(), Removal::Replaced { by: slot.key(key) });
+                    self.remove(old.id(), Removal::Replaced { by: key_of(slot) });
                 }
             }
         }
         for (slot, (price, size)) in wanted {
-            let (name, side) = (OrderRef { sender, key: slot.key(key) }, slot.side);
+            let (name, side) = (OrderRef { sender, key: key_of(slot) }, slot.side);
             let (time_in_force, self_trade) = (TimeInForce::PostOnly, SelfTrade::default());
             let order =
                 Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size };

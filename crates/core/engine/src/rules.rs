@@ -30,6 +30,7 @@ impl Engine {
                 self.registry.put(Fact::OldKeysUntil(height));
             }
             self.rules = rules;
+            self.sweeps.restore(self.sweeps.list(), rules);
             self.leave_recent_marks();
         }
     }

@@ -10,7 +10,7 @@ use crate::links::{LinkRow, Links};
 use crate::notes::Note;
 use crate::protection::{Guard, Guards};
 use crate::store::{FrozenTable, Sum, Table};
-use crate::sweeps::{Sweep, Sweeps};
+use crate::sweeps::Sweep;
 
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenSideTables {
@@ -85,6 +85,8 @@ impl Engine {
             (Fences::restore(&ladders), EarlyCancels::restore(early_cancels), Guards::restore(guards));
         self.links = Links::restore(&links);
         self.label_fences = LabelFences::restore(label_fences);
-        (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));
+        (self.notes, self.labels) = (notes, Labels::restore(labels));
+        self.sweeps.restore(sweeps, self.rules);
+        self.pass_again();
     }
 }

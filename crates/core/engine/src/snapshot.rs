@@ -248,8 +248,8 @@ impl Saved {
                 engine.rest(Resting { location: Location::in_list(list), ..order }, Guesses::of(notes).level);
             });
         }
-        engine.books.take_changes().for_each(drop);
         engine.restore_side_tables(self.side_tables);
+        engine.books.take_changes().for_each(drop);
         engine.note_overdue();
         engine.restore_waiting(self.waiting).then_some(engine)
     }

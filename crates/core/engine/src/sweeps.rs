@@ -1,35 +1,34 @@
 //! Sweeps: cancel-alls, revocations, expiries, dead-man switches and all else that ends a whole scope of orders.
 //!
-//! A small sweep removes its orders at once. A large one only notes its scope and a [`Cut`] through the priorities,
-//! which makes all that rested there *dead*. Each seal then clears a slice of the dead, and whatever meets one sooner
-//! clears it first, so that none fills, turns an order away or holds margin. An order is dead by one sweep at most.
+//! A small sweep removes its orders at once. A large one only notes its scope and a [`Cut`](crate::ticks::Cut) through
+//! the priorities, which makes all that rested there *dead*. None of them fills, turns an order away or holds margin.
+//! Seals [clear](clearing) them in slices, and an order that meets them on the book [passes](passing) them.
 //!
-//! Each seal clears 4,096 of the dead, or more if it must to finish every sweep within 1.75 s. A sweep that is
-//! narrowed, to a market or to one sender on one account, reads a count for each combination of account,
-//! sender and market in it. One that shares orders with another that is still being cleared removes its own
-//! at once.
+//! Sweeps may share orders. Each order belongs to the first that killed it, and no later one reads it. A sweep that is
+//! narrowed, to a market or to one sender on one account, or that shares orders with another, reads a count for each
+//! combination of account, sender and market in it.
 
+mod clearing;
+mod passing;
 mod pending;
 
+use tidewater_types::AccountId;
 use tidewater_types::block::Removal;
 use tidewater_types::seal::Rules;
-use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
+pub use self::passing::Passed;
+use self::pending::SweepId;
 pub use self::pending::{Sweep, Sweeps};
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, ORDERS_PER_SEARCH_STEP, SMALL_SWEEP, sized};
-use crate::order::{ListEnds, Resting};
+use crate::limits::{CLEARING_MS, ORDERS_PER_SEARCH_STEP, sized};
+use crate::order::{ListEnds, OrderId, Resting};
 use crate::order_index::ListId;
-use crate::store::{Keyed, Sighting, Slot, note_reads};
+use crate::store::{Keyed, Slot, note_reads};
 
 /// Order lists whose orders are loaded together.
 const WINDOW: usize = sized(32, 2);
-/// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
-const LONGEST_STEP_MS: u64 = 250;
 const CLEARING_MS_V2: u64 = 1_500;
-// The last step may pass the end by its whole length, and 2 s are promised.
-const _: () = assert!(CLEARING_MS + LONGEST_STEP_MS <= 2_000);
 
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
@@ -39,21 +38,19 @@ impl Engine {
         }
         self.meter.steps += self.search_steps(scope);
         let small = self.pace.small_sweep;
-        let orders = if self.most_in(scope) > small { self.count(scope) } else { 0 };
-        if orders > small && self.overlapping(scope).iter().all(|&other| other == scope) {
-            let earlier = self.sweeps.by_scope.get(&scope);
-            let alive = orders - earlier.map_or(0, |sweep| sweep.pending);
-            if alive == 0 {
-                self.sweeps.later.insert(scope, Default::default());
-                return 0;
+        if self.most_in(scope) > small {
+            if self.rules >= Rules::V3 && self.sweeps.by_scope.contains_key(&scope) {
+                return self.sweep_again(scope, cause);
             }
-            if earlier.is_none_or(|sweep| sweep.cause == cause) {
-                let allowed_ms = if self.rules < Rules::V3 { CLEARING_MS_V2 } else { CLEARING_MS };
-                let left_ms = earlier.map_or(allowed_ms, |sweep| sweep.left_ms);
-                let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: orders, left_ms };
-                self.block.record(&sweep.record());
-                self.revisit_later(scope);
-                self.sweeps.insert(sweep);
+            let orders = self.count(scope);
+            if orders > small && self.rules >= Rules::V3 {
+                let alive = if self.overlapping(scope).is_empty() { orders } else { self.count_alive(scope) };
+                self.begin_sweep(scope, cause, alive, orders);
+                return alive as usize;
+            }
+            if orders > small
+                && let Some(alive) = self.kill_under_rules_2(scope, cause, orders)
+            {
                 return alive as usize;
             }
         }
@@ -65,45 +62,82 @@ impl Engine {
         self.remove_rows(&slots, cause)
     }
 
-    /// The orders that came after the scope's last sweep are dead too now, so their lists must be visited again.
-    fn revisit_later(&mut self, scope: Scope) {
-        let later = self.sweeps.later.insert(scope, Default::default());
-        if let (Some(later), Some(mut unvisited)) = (later, self.sweeps.unvisited.remove(&scope)) {
-            let lists = later.into_iter().filter_map(|id| self.orders.by_id(id)).map(Resting::list);
-            unvisited.extend(lists.map(|list| (self.order_index.slab[list].id(), list)));
-            self.sweeps.unvisited.insert(scope, unvisited);
+    /// Its record says that `shown` removals are pending in the scope.
+    fn begin_sweep(&mut self, scope: Scope, cause: Removal, alive: u32, shown: u32) -> SweepId {
+        let left_ms = if self.rules < Rules::V3 { CLEARING_MS_V2 } else { CLEARING_MS };
+        let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: alive, left_ms, number: 0 };
+        self.block.record(&sweep.record(shown));
+        self.sweeps.later.insert(scope, Default::default());
+        self.sweeps.insert(sweep, self.rules)
+    }
+
+    /// Ends what has come to rest in a scope whose last sweep has not ended.
+    fn sweep_again(&mut self, scope: Scope, cause: Removal) -> usize {
+        let mut alive: Vec<Slot> = match self.sweeps.later.get(&scope) {
+            Some(later) => later.iter().filter_map(|&(list, id)| self.find_alive(list, id)).collect(),
+            None => self.order_index.in_scope(scope).into_iter().flat_map(|it| self.alive_in(it)).collect(),
+        };
+        let (list_of, count) = (|slot: Slot| self.orders[slot].list(), alive.len() as u32);
+        if count <= self.pace.small_sweep {
+            alive.sort_by_key(|&slot| (self.order_index.slab[list_of(slot)].id(), self.orders[slot].key));
+            self.sweeps.later.insert(scope, Default::default());
+            return self.remove_rows(&alive, cause);
+        }
+        let lists = alive.into_iter().map(list_of);
+        let lists = lists.map(|list| (self.order_index.slab[list].id(), list)).collect();
+        let sweep = self.begin_sweep(scope, cause, count, self.sweeps.pending_of(scope) + count);
+        self.sweeps.unvisited.insert(sweep, lists);
+        count as usize
+    }
+
+    /// Those rules extend a sweep that is repeated, and remove at once all that shares orders with any other. `None`
+    /// if that is still to do.
+    fn kill_under_rules_2(&mut self, scope: Scope, cause: Removal, orders: u32) -> Option<u32> {
+        if self.overlapping(scope).iter().any(|other| other.scope != scope) {
+            return None;
+        }
+        let earlier = self.sweeps.by_scope.get(&scope).map(|sweeps| (sweeps[0].cause, sweeps[0].left_ms));
+        let alive = orders - self.sweeps.pending_of(scope);
+        match earlier {
+            _ if alive == 0 => {}
+            None => _ = self.begin_sweep(scope, cause, orders, orders),
+            Some((its_cause, _)) if its_cause != cause => return None,
+            Some((_, left_ms)) => {
+                self.sweeps.remove_oldest(scope);
+                let sweep = self.begin_sweep(scope, cause, orders, orders);
+                self.sweeps.get_mut(sweep).left_ms = left_ms;
+            }
+        }
+        Some(alive)
+    }
+
+    fn count_alive(&mut self, scope: Scope) -> u32 {
+        let lists = self.order_index.in_scope(scope);
+        let alive = |list: Slot| match self.sweeps.covering(self.order_index.slab[list].id()).count() {
+            0 => self.exact_len(list),
+            _ => self.alive_in(list).len() as u32,
+        };
+        lists.into_iter().map(alive).sum()
+    }
+
+    /// It reads the list's dead only after a restore.
+    fn alive_in(&self, list: Slot) -> Vec<Slot> {
+        let id @ (account, sender, market) = self.order_index.slab[list].id();
+        match Scope::around(sender, account, market).find_map(|scope| self.sweeps.later.get(&scope)) {
+            Some(later) => {
+                let its = later.range((id, (0, sender))..=(id, (u128::MAX, sender)));
+                its.filter_map(|&(list, id)| self.find_alive(list, id)).collect()
+            }
+            None => {
+                let is_alive = |order: &Resting| !order.is_tombstone() && !self.sweeps.is_dead(order);
+                self.rows_loaded_ahead(list).filter(|&slot| is_alive(&self.orders[slot])).collect()
+            }
         }
     }
 
-    /// If an order that has just left the book was dead, records that and says so.
-    #[inline(never)]
-    pub(crate) fn bury(&mut self, order: &Resting) -> bool {
-        let Some(scope) = self.sweeps.killer(order) else { return false };
-        self.block.removed(order, self.sweeps.by_scope[&scope].cause);
-        self.count_cleared(scope, 1);
-        true
-    }
-
-    /// Removes orders that one sweep is known to have killed, without looking for each order or its sweep.
-    fn bury_all(&mut self, scope: Scope, dead: &[Slot]) {
-        let cause = self.sweeps.by_scope[&scope].cause;
-        self.pipeline(dead, |engine, _, &slot, notes| {
-            let order = engine.orders[slot];
-            engine.unrest(Sighting { slot, hash: notes.named.hash });
-            engine.block.removed(&order, cause);
-            engine.forget_tombstone(slot);
-        });
-        self.count_cleared(scope, dead.len() as u32);
-    }
-
-    fn count_cleared(&mut self, scope: Scope, orders: u32) {
-        let sweep = self.sweeps.by_scope.get_mut(&scope).expect("it had dead orders");
-        self.meter.cleared_total += u64::from(orders);
-        sweep.pending -= orders;
-        if sweep.pending == 0 {
-            self.block.record(&sweep.record());
-            self.sweeps.remove(scope);
-        }
+    fn find_alive(&self, list: ListId, id: OrderId) -> Option<Slot> {
+        let is_it = |it: &Resting| (it.account, it.sender, it.market) == list && !self.sweeps.is_dead(it);
+        self.orders.find(id).filter(|&slot| is_it(&self.orders[slot]))
     }
 
     /// So that no later sweep meets it. An account with too many tombstones has reclaimed it already.
@@ -111,61 +145,6 @@ impl Engine {
     fn forget_tombstone(&mut self, slot: Slot) {
         if self.orders.get(slot).is_some() {
             self.detach(slot);
-        }
-    }
-
-    /// Clears a block's slice: as many as keeps every sweep in time, the most urgent first.
-    pub(crate) fn clear_slice(&mut self) {
-        let step_ms = self.now.saturating_sub(self.header.time).clamp(1, LONGEST_STEP_MS);
-        let sweeps = self.sweeps.list();
-        let (mut pending, mut budget) = (0, CLEARED_PER_BLOCK);
-        for sweep in &sweeps {
-            pending += u64::from(sweep.pending);
-            budget = budget.max((pending * step_ms.min(sweep.left_ms)).div_ceil(sweep.left_ms) as usize);
-        }
-        for sweep in sweeps {
-            if budget > 0 {
-                budget -= self.clear(sweep.scope, None, budget);
-            }
-        }
-        for sweep in self.sweeps.by_scope.values_mut() {
-            sweep.left_ms = sweep.left_ms.saturating_sub(step_ms).max(1);
-        }
-    }
-
-    /// Clears a few of the account's orders that have ended. False if it has none.
-    pub(crate) fn clear_some_on(&mut self, account: AccountId) -> bool {
-        if self.fire_overdue_in(Scope::of_account(account)) {
-            return true;
-        }
-        if !self.sweeps.any() || self.sweeps.clear_accounts.contains(&account) {
-            return false;
-        }
-        let mut sweeps = self.overlapping(Scope::of_account(account)).into_iter();
-        let has_cleared = sweeps.any(|scope| self.clear(scope, Some(account), SMALL_SWEEP as usize) > 0);
-        self.sweeps.clear_accounts.extend((!has_cleared).then_some(account));
-        has_cleared
-    }
-
-    /// Clears a few orders, of a sweep or a timer that may have ended some of the sender's. False if there is none.
-    pub(crate) fn clear_some_of(&mut self, sender: SenderId) -> bool {
-        let scope = Scope::of_sender(sender);
-        self.fire_overdue_in(scope)
-            || self
-                .overlapping(scope)
-                .into_iter()
-                .any(|scope| self.clear(scope, None, SMALL_SWEEP as usize) > 0)
-    }
-
-    /// Clears the orders that have ended from the front of one side of a book, as far as `limit`.
-    pub(crate) fn clear_front(&mut self, book: (MarketId, Side), limit: Price) {
-        while let Some((_, level)) = self.books.next_level(&mut self.orders, book, None, limit) {
-            let orders = self.books.in_turn(&self.orders, level);
-            let ended: Vec<Slot> = orders.take_while(|&slot| self.is_ended(&self.orders[slot])).collect();
-            if ended.is_empty() {
-                return;
-            }
-            self.remove_ended(ended);
         }
     }
 
@@ -178,47 +157,6 @@ impl Engine {
         };
         let rows = lists.into_iter().filter(is_covered).flat_map(|list| self.rows_of(list));
         rows.map(|slot| &self.orders[slot]).filter(|order| !order.is_tombstone() && self.is_ended(order))
-    }
-
-    pub(crate) fn remove_dead(&mut self, slots: &[Slot]) {
-        // Each gets the cause of its own sweep.
-        self.remove_rows(slots, Removal::CancelAll);
-    }
-
-    /// Clears up to `most` of a sweep's dead, by account, sender, market and key, and returns how many.
-    fn clear(&mut self, scope: Scope, account: Option<AccountId>, most: usize) -> usize {
-        let mut unvisited = self.sweeps.unvisited.remove(&scope).unwrap_or_else(|| {
-            let lists = self.order_index.in_scope(scope).into_iter();
-            lists.map(|list| (self.order_index.slab[list].id(), list)).collect()
-        });
-        let [first, last] = account.map_or([AccountId(0), AccountId(u32::MAX)], |account| [account; 2]);
-        let range = (first, SenderId(0), MarketId(0))..=(last, SenderId(u32::MAX), MarketId(u16::MAX));
-        let (cut, mut dead) = (&self.sweeps.by_scope[&scope].cut, Vec::new());
-        while dead.len() < most {
-            let (ids, lists): (Vec<ListId>, Vec<Slot>) = unvisited.range(range.clone()).take(WINDOW).unzip();
-            if ids.is_empty() {
-                break;
-            }
-            self.prefetch_lists(&lists);
-            for (id, list) in ids.into_iter().zip(lists) {
-                // An order list that has lost its slot had no orders left.
-                if self.order_index.slab.get(list).is_some_and(|list| list.id() == id) {
-                    let is_dead = |order: &Resting| !order.is_tombstone() && cut.is_after(order.priority);
-                    dead.extend(
-                        self.rows_loaded_ahead(list)
-                            .filter(|&slot| is_dead(&self.orders[slot]))
-                            .take(most - dead.len()),
-                    );
-                }
-                if dead.len() == most {
-                    break;
-                }
-                unvisited.remove(&id);
-            }
-        }
-        self.sweeps.unvisited.insert(scope, unvisited);
-        self.bury_all(scope, &dead);
-        dead.len()
     }
 
     /// By key, with tombstones.
@@ -243,21 +181,26 @@ impl Engine {
         removed
     }
 
-    /// The scopes of the large sweeps that share an order with `scope`, in order.
-    fn overlapping(&mut self, scope: Scope) -> Vec<Scope> {
+    /// The large sweeps that share an order with `scope`, oldest first.
+    fn overlapping(&mut self, scope: Scope) -> Vec<SweepId> {
         let mut others: Vec<Scope> = if self.order_index.scopes.most_in(scope) < self.sweeps.by_scope.len() {
             let lists = self.order_index.scopes.in_scope(scope).into_iter();
             let sweeps = lists.flat_map(|list| self.sweeps.covering(self.order_index.slab[list].id()));
-            sweeps.map(|sweep| sweep.scope).collect()
+            sweeps.map(|sweeps| sweeps[0].scope).collect()
         } else {
             self.sweeps.by_scope.keys().copied().collect()
         };
         note_reads(others.len());
-        others.retain(|&other| scope.meet(other).is_some());
+        others.retain(|&other| scope.meet(other).is_some() && self.sweeps.pending_of(other) > 0);
         others.sort_unstable();
         others.dedup();
-        others.retain(|&other| scope.meet(other).is_some_and(|both| both == other || self.count(both) > 0));
-        others
+        others.retain(|&other| {
+            scope.meet(other).is_some_and(|both| self.sweeps.pending_of(both) > 0 || self.count(both) > 0)
+        });
+        let sweeps = others.iter().flat_map(|other| &self.sweeps.by_scope[other]);
+        let mut sweeps: Vec<SweepId> = sweeps.map(Sweep::id).collect();
+        sweeps.sort_unstable();
+        sweeps
     }
 
     /// No more orders than this are in `scope`, and exactly this many if it names only a sender or an account.
@@ -281,20 +224,16 @@ impl Engine {
         if most == 0 || scope.is_whole() {
             return most;
         }
-        if let Some(later) = self.sweeps.later.get_mut(&scope) {
-            later.retain(|&id| self.orders.find(id).is_some());
-            later.shrink_to_fit();
-            return self.sweeps.by_scope[&scope].pending + later.len() as u32;
+        self.order_index.scopes.in_scope(scope).into_iter().map(|list| self.exact_len(list)).sum()
+    }
+
+    /// Without tombstones.
+    fn exact_len(&mut self, list: Slot) -> u32 {
+        self.reclaim_all(self.order_index.slab[list].account);
+        let len = self.order_index.slab[list].len;
+        if len == 0 {
+            self.order_index.scopes.remove(&mut self.order_index.slab, list);
         }
-        let lists = self.order_index.scopes.in_scope(scope);
-        let exact = |list: Slot| {
-            self.reclaim_all(self.order_index.slab[list].account);
-            let len = self.order_index.slab[list].len;
-            if len == 0 {
-                self.order_index.scopes.remove(&mut self.order_index.slab, list);
-            }
-            len
-        };
-        lists.into_iter().map(exact).sum()
+        len
     }
 }

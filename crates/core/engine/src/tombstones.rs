@@ -72,6 +72,12 @@ impl Tombstones {
         self.sent[order.sender.0] += 1;
     }
 
+    #[inline(always)]
+    pub fn count_gone(&mut self, order: &Resting) {
+        self.accounts[order.account.0].open_orders -= 1;
+        self.sent[order.sender.0] -= 1;
+    }
+
     /// Makes a row that has just left the book its account's newest tombstone. Returns the one before, and whether
     /// the account must now reclaim one.
     #[inline(always)]

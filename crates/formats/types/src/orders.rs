@@ -109,10 +109,18 @@ impl QuoteSlot {
     /// The key that names the order which the mass quote with key `message` puts here: a creation time of 0, which no
     /// message can run with, nine bytes of the hash of `message`, and the slot.
     pub fn key(self, message: Key) -> Key {
+        Self::keys(message)(self)
+    }
+
+    /// [`key`](Self::key) for many slots, with one hash.
+    pub fn keys(message: Key) -> impl Fn(Self) -> Key {
         let mut key = [0; 16];
         key[6..15].copy_from_slice(&Digest::of(&message.0).0[..9]);
-        key[15] = (self.side as u8) << 7 | self.number;
-        Key(key)
+        move |slot| {
+            let mut key = key;
+            key[15] = (slot.side as u8) << 7 | slot.number;
+            Key(key)
+        }
     }
 
     /// `None` unless the key names an order of a mass quote.
@@ -152,7 +160,7 @@ pub struct LimitedGrant {
 }
 
 /// A large sweep. All that rested in its scope when it began is dead: `pending` of those orders have yet to get their
-/// `Removed` record and to leave the public depth. A last record with 0 says that all have.
+/// `Removed` record, and may still count in the public depth. A last record with 0 says that all have.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sweep {
     /// `None` means any, here and in the next two.

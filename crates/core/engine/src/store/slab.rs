@@ -6,6 +6,9 @@ use std::ops::{Index as IndexOp, IndexMut};
 use super::index::Index;
 use super::{Address, NONE, Numbered, Pages, Slot};
 
+/// Abandoned slots, so that their cache misses overlap.
+const FREED_TOGETHER: usize = 32;
+
 pub trait Keyed: Clone {
     type Id: Copy + Eq + Hash;
 
@@ -31,12 +34,20 @@ pub struct Slab<T> {
     pub(super) rows: Pages<Option<T>>,
     pub(super) free: Vec<Slot>,
     pub(super) index: Index,
+    /// Empty slots that the index still points to, which are not free until it has forgotten them.
+    pub(super) abandoned: Vec<Sighting>,
     pub(super) len: usize,
 }
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        Self { rows: Pages::default(), free: Vec::new(), index: Index::default(), len: 0 }
+        Self {
+            rows: Pages::default(),
+            free: Vec::new(),
+            index: Index::default(),
+            abandoned: Vec::new(),
+            len: 0,
+        }
     }
 }
 
@@ -68,7 +79,11 @@ impl<T: Keyed> Slab<T> {
         if self.len == 0 {
             return None;
         }
-        self.index.find(self.hash(id), |slot| self[Slot(slot)].id() == id).map(Slot)
+        let is_it = |slot| {
+            super::note_reads(1);
+            self.get(Slot(slot)).is_some_and(|row| row.id() == id)
+        };
+        self.index.find(self.hash(id), is_it).map(Slot)
     }
 
     /// With a good guess it needs no hash, and nothing that follows waits for the index.
@@ -109,11 +124,27 @@ impl<T: Keyed> Slab<T> {
     #[inline(always)]
     pub fn insert(&mut self, row: T) -> Slot {
         let hash = self.hash(row.id());
+        if self.free.is_empty() && !self.abandoned.is_empty() {
+            self.free_some();
+        }
         let slot = self.free.pop().unwrap_or_else(|| Slot(self.rows.push(None)));
         self.rows[slot.0] = Some(row);
         self.index.insert(hash, slot.0);
         self.len += 1;
         slot
+    }
+
+    #[inline(never)]
+    fn free_some(&mut self) {
+        let kept = self.abandoned.len().saturating_sub(FREED_TOGETHER);
+        for &Sighting { slot, hash } in &self.abandoned[kept..] {
+            self.index.prefetch(hash);
+            self.rows.prefetch(slot.0);
+        }
+        for Sighting { slot, hash } in self.abandoned.drain(kept..) {
+            self.index.take(hash, |held| held == slot.0).expect("the index still points to it");
+            self.free.push(slot);
+        }
     }
 
     #[inline(always)]

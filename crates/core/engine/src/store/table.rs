@@ -126,6 +126,16 @@ impl<T: Row> Table<T> {
         row
     }
 
+    /// Removes a row, but leaves its cell of the index until the slot is needed again. In a large table that cell is a
+    /// cache miss, and a third of the work.
+    #[inline(always)]
+    pub fn abandon(&mut self, slot: Slot) {
+        let row = self.slab.rows[slot.0].take().expect("the slot holds a row");
+        self.sum.subtract(row.sum());
+        self.slab.len -= 1;
+        self.slab.abandoned.push(Sighting { slot, hash: self.slab.hash(row.id()) });
+    }
+
     /// For an id that has not been looked for yet.
     #[inline(always)]
     pub fn sight(&self, id: T::Id) -> Sighting {

@@ -56,7 +56,7 @@ fn neither_a_sweep_nor_its_dead_orders_cost_anything() {
         venue.send(maker, Action::CancelAll { account: None, market, agent: None });
     }
     take(&mut venue, taker, 1);
-    assert_eq!(costs(&venue.seal()), []);
+    (0..3).for_each(|_| assert_eq!(costs(&venue.seal()), []));
     assert_eq!(venue.engine.extra_work_total(), 10_000);
 }
 

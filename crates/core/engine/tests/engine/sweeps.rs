@@ -87,25 +87,63 @@ fn a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a sweep that overlaps another removes its orders at once")]
-fn known_issue_a_revocation_after_a_large_cancel_all_clears_in_slices() {
+fn a_revocation_after_a_large_cancel_all_clears_in_slices() {
     let (mut venue, owner, account, agent) = bidding(30_000);
     venue.send(agent, ALL);
     venue.send(owner, Action::Revoke { account, agent });
     let removed = removals(&venue.seal(), Removal::CancelAll);
-    assert!(removed <= 20_000, "known issue: a sweep that overlaps another removes its orders at once");
+    assert!(removed <= 20_000, "a sweep that overlaps another removes its orders at once");
 }
 
 #[test]
-#[should_panic(expected = "known issue: an order clears all the dead that it passes")]
-fn known_issue_a_take_after_a_large_cancel_all_leaves_the_dead_to_the_slices() {
+fn a_take_after_a_large_cancel_all_leaves_the_dead_to_the_slices() {
     let (mut venue, _, _, agent) = bidding(30_000);
     let (taker, account) = venue.open(1 << 60);
     venue.seal();
     venue.send(agent, ALL);
     venue.send(taker, Action::Place(order(account, Side::Sell, 1, 9900)));
     let removed = removals(&venue.seal(), Removal::CancelAll);
-    assert!(removed <= 20_000, "known issue: an order clears all the dead that it passes");
+    assert!(removed <= 20_000, "an order clears all the dead that it passes");
+}
+
+#[test]
+fn the_dead_that_an_order_passed_stay_off_the_public_book_after_a_restore() {
+    let (mut venue, _, _, agent) = bidding(30_000);
+    let (seller, account) = venue.open(1 << 60);
+    venue.seal();
+    venue.send(agent, ALL);
+    venue.send(seller, Action::Place(post_only(account, Side::Sell, 1, 9910)));
+    assert_eq!(removals(&venue.seal(), Removal::CancelAll), CLEARED_PER_BLOCK);
+    let query = Query::Book { market: MarketId(0), depth: u16::MAX };
+    let Some(Answer::Book(book)) = venue.engine.query(seller, &query) else { panic!("no book") };
+    assert_eq!((book.bids.len(), book.bids[0].0, book.asks[0].0), (10, Price(9909), Price(9910)));
+    assert_eq!(restored(&venue.engine.snapshot()).query(seller, &query), Some(Answer::Book(book)));
+}
+
+#[test]
+fn sweeps_that_share_orders_each_count_their_own_and_say_when_their_scope_is_clear() {
+    let (mut venue, owner, account, agent) = bidding(30_000);
+    let bids = |venue: &mut Venue, count| {
+        (0..count).for_each(|_| _ = venue.send(agent, Action::Place(post_only(account, Side::Buy, 1, 9000))));
+    };
+    let first = venue.send(agent, ALL);
+    bids(&mut venue, 1_000);
+    let second = venue.send(agent, ALL);
+    bids(&mut venue, 500);
+    let third = venue.send(owner, Action::Revoke { account, agent });
+    let counts = [(agent, first), (agent, second), (owner, third)].map(|(by, key)| venue.effect(by, key));
+    assert_eq!(counts, [30_000, 1_000, 500].map(|orders| Effect::Swept { orders }));
+    let mut records = Vec::new();
+    while venue.engine.resting_orders() > 0 {
+        let block = venue.seal();
+        assert!(
+            removals(&block, Removal::CancelAll) + removals(&block, Removal::Revoked) <= CLEARED_PER_BLOCK
+        );
+        records.extend(block);
+        venue.engine = restored(&venue.engine.snapshot());
+    }
+    assert_eq!([Removal::CancelAll, Removal::Revoked].map(|why| removals(&records, why)), [31_000, 500]);
+    assert_eq!(pending(&records), [30_000, 31_000, 31_500, 0, 0]);
 }
 
 #[test]
