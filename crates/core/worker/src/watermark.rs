@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
+use tidewater_types::seal::Rules;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Watermark;
@@ -71,7 +72,7 @@ impl Arrivals {
 
     /// The lowest watermark of the gateways that are waited for.
     pub fn height(&mut self, now_us: Micros, timers: &Timers) -> Option<Height> {
-        self.tracker.lowest(now_us, timers.gateway_patience_us)
+        self.tracker.lowest(now_us, timers.gateway_patience_us, Rules::CURRENT)
     }
 
     /// How many gateways are no longer waited for.

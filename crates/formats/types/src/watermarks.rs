@@ -7,10 +7,16 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::seal::Rules;
 use crate::{Height, Micros};
 
-/// One that was given up on is waited for again after keeping up for this many times the patience.
-const PROBATION: u64 = 2;
+/// A fault excuses lateness for one second, and most of that may pass before a member keeps up again.
+const LONGEST_PROBATION_US: Micros = 300_000;
+
+/// For how long one that was given up on must keep up, before it is waited for again.
+fn probation_us(patience_us: Micros, rules: Rules) -> Micros {
+    (2 * patience_us).min(if rules >= Rules::V3 { LONGEST_PROBATION_US } else { Micros::MAX })
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
@@ -39,7 +45,7 @@ impl<K: Ord> WatermarkTracker<K> {
 
     /// The lowest watermark still waited for. Lateness counts from when the leading half passed a member,
     /// so nobody is given up on for a delay that all of them share.
-    pub fn lowest(&mut self, now_us: Micros, patience_us: Micros) -> Option<Height> {
+    pub fn lowest(&mut self, now_us: Micros, patience_us: Micros, rules: Rules) -> Option<Height> {
         let mut heights: Vec<Height> = self.members.values().map(|member| member.height).collect();
         let middle = heights.len() / 2;
         heights.sort_unstable();
@@ -56,7 +62,7 @@ impl<K: Ord> WatermarkTracker<K> {
             member.last_late_us = match member.last_late_us {
                 None => (late_us > patience_us).then_some(now_us),
                 Some(_) if late_us > patience_us * 3 / 4 => Some(now_us),
-                Some(at_us) => (now_us < at_us + PROBATION * patience_us).then_some(at_us),
+                Some(at_us) => (now_us < at_us + probation_us(patience_us, rules)).then_some(at_us),
             };
         }
         self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.height).min()

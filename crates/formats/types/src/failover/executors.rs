@@ -33,6 +33,7 @@ struct Standing {
     /// Another has run anchors far beyond `time`, and this one has run none since.
     stands_still: bool,
     stalled: bool,
+    is_barred: bool,
 }
 
 pub struct Executors {
@@ -57,6 +58,7 @@ impl Standing {
             outrun_since_us: None,
             stands_still: false,
             stalled: false,
+            is_barred: false,
         }
     }
 }
@@ -209,7 +211,20 @@ impl Executors {
             } else if !outdone && self.peers.has_served_probation(now_us, rank) {
                 self.peers.pardon(now_us, rank);
             }
+            standing.is_barred = self.peers.is_barred(rank);
         }
-        self.peers.review(now_us, starved, |rank| self.standings[rank].stalled, out)
+        let last_resort = self.last_resort();
+        let is_behind = |rank: usize| self.standings[rank].is_barred && Some(rank) != last_resort;
+        self.peers.review(now_us, starved, is_behind, out)
+    }
+
+    /// The one to use while all have been found wanting, as when the near ones are cut off: that with the newest block.
+    /// A block's lead makes up for neither a stall nor the cost of a move.
+    fn last_resort(&self) -> Option<usize> {
+        (0..self.peers.len()).rev().filter(|&rank| self.peers.is_fit(rank)).max_by_key(|&rank| {
+            let Standing { height, stalled, .. } = self.standings[rank];
+            let is_current = self.peers.current_rank() == Some(rank);
+            (height.0 + if stalled { 0 } else { 1 + u64::from(is_current) }, !stalled, is_current)
+        })
     }
 }
