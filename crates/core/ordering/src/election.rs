@@ -187,10 +187,12 @@ impl Election {
             view.peers.quorum_round_trip_us(now_us).unwrap_or(0).max(view.layout.longest_round_trip_us());
         let turn_us = |round_trip_us| round_trip_us + 2 * view.timers.heartbeat_us;
         // A suspicion can overtake its author's last vote. Replicas that did not wait for that would split.
+        // On slow disks a split costs a whole sync, so the first in the order gets time to be heard.
+        let may_split = view.spares_the_disks() && successor.rank > 0;
         let wait_us = (place * turn_us(view.timers.round_trip_us))
             .max(u64::from(successor.passes_over) * 2 * view.timers.pace_us)
             .max(
-                u64::from(successor.is_handicapped || successor.is_behind)
+                u64::from(successor.is_handicapped || successor.is_behind || may_split)
                     * turn_us(links_us.min(view.timers.round_trip_us)),
             );
         (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then(|| {

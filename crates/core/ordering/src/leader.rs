@@ -20,7 +20,7 @@ use crate::view::View;
 
 /// The most vertices of one replica that wait for an anchor.
 const MOST_WAITING: usize = 16;
-/// The longest that disks which seem slow are spared. Disks that take up to 300 ms get their next seal sooner.
+/// Disks that seem slow get an anchor after this long, unless the seal is due within as long again.
 const IDLE_DISKS_US: Micros = 500_000;
 /// Verifying can start at every such block.
 const SEQUENCER_EVERY_BLOCKS: u64 = 16;
@@ -159,7 +159,11 @@ impl Leader {
         self.starting_us = if is_starting { age_us } else { self.starting_us };
         let is_held = is_starting || outage::would_be_hidden(now_us, time, view);
         let added_us = if is_held { age_us } else { self.starting_us };
-        let longest_block_us = self.deadline.longest_block_us(age_us - self.starting_us, view);
+        let deadline_us = self.deadline.longest_block_us(age_us - self.starting_us, view);
+        // A first anchor cannot wait, so it is the seal unless slow disks would be free again by the deadline.
+        let is_in_the_way = !self.has_proposed() && view.spares_the_disks();
+        let longest_block_us =
+            deadline_us.saturating_sub(if is_in_the_way { timers.round_trip_us } else { 0 });
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
@@ -178,8 +182,9 @@ impl Leader {
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
         let orders_nothing = self.proposed_us.is_some_and(is_recent) && anchor.cut == parent.cut;
         // Only a sync shows that the disks are well again, so they are not left idle for long.
-        let is_idle =
-            parent.id == view.chain.committed().id && now_us > view.commits.committed_us() + IDLE_DISKS_US;
+        let is_idle = parent.id == view.chain.committed().id
+            && now_us > view.commits.committed_us() + IDLE_DISKS_US
+            && deadline_us > age_us + IDLE_DISKS_US;
         let is_needless = if seals && view.spares_the_disks() { !is_idle } else { orders_nothing };
         // A term's first anchor is the record of its promises, which later vertices may no longer show.
         if is_needless && gist(&anchor) == gist(parent) && self.has_proposed() {

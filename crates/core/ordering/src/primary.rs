@@ -59,7 +59,7 @@ pub struct Primary {
     pub(crate) salvage: Salvage,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
-    /// When the seal of each block came, from the newest committed one on. A new term can drop the rest.
+    /// When the seal of each block was written, from the newest committed one on. A new term can drop the rest.
     sealed_us: BTreeMap<Height, Micros>,
     /// What an upgrade found in the log. The workers may lack it, until snapshots cover the old rules' anchors.
     recalled: Vec<Batch>,
@@ -271,7 +271,8 @@ impl Primary {
         self.view.holdings.follow(&self.view.chain);
         let heights = self.view.chain.committed().height..=self.view.chain.tip().height;
         self.sealed_us.retain(|height, _| heights.contains(height));
-        self.sealed_us.entry(*heights.end()).or_insert(now_us);
+        let on_its_way_us = self.view.layout.round_trip_us(self.view.me, term.leader) / 2;
+        self.sealed_us.entry(*heights.end()).or_insert(now_us.saturating_sub(on_its_way_us));
         if self.view.commits.follow(now_us, &self.view.chain) {
             self.election.note_commit();
         }
@@ -494,7 +495,9 @@ impl Machine for Primary {
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }
-        self.view.chain.sync();
+        if !self.view.awaits_a_seal() {
+            self.view.chain.sync();
+        }
         let sync_us = self.view.chain.time_syncs(now_us, self.view.stalls.woke_us());
         self.view.sync_us = sync_us.max(self.view.holdings.sync_us());
         let wake_us = wake_us.min(self.progress_due_us).min(self.election.wake_us(now_us, &self.view));

@@ -33,6 +33,8 @@ impl Primary {
     pub(crate) fn prune(&mut self, now_us: Micros) {
         let (own, skippable) = (self.feed.snapshot(), self.skippable(now_us));
         let own_archived = (!self.feed.has_archive_gap(&self.view.chain)).then_some(own);
+        // To go further costs a sync of its own, and the next seal would wait for it.
+        let free = if self.view.spares_the_disks() { self.view.chain.synced_committed() } else { u64::MAX };
         let View { chain, peers, holdings, timers, .. } = &mut self.view;
         let Pruning { grace, allowed, awaited } = &mut self.pruning;
         // Replicas that are catching up count too: in a cold start they are all there is.
@@ -43,7 +45,7 @@ impl Primary {
         // A log that has just been opened reaches further back than its workers do.
         let covered = grace.limit(now_us, covered, running, timers).max(holdings.pruned()).min(own);
         let covered = if Bug::PruneWithoutSnapshots.is_planted() { self.feed.executed() } else { covered };
-        chain.prune(covered);
+        chain.prune(covered.min(free));
         holdings.follow(chain);
         *allowed = covered.max(holdings.pruned()).max(*allowed);
 

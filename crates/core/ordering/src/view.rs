@@ -140,6 +140,17 @@ impl View {
         self.waits_for_disks
     }
 
+    /// Whether votes wait to be synced with that for a seal, whose batches the workers are still syncing. As disks slow
+    /// down, that vote would otherwise wait for two syncs of a worker's and two of the primary's.
+    pub fn awaits_a_seal(&self) -> bool {
+        let (chain, (term, vote)) = (&self.chain, self.chain.synced());
+        let height = chain.accepted().height;
+        self.waits_for_disks
+            && term == chain.term()
+            && chain.tip().height > height
+            && chain.get(vote.index).is_some_and(|voted| voted.height == height)
+    }
+
     /// The commit rule: the newest anchor of the leader's chain that the vertices show to be committed.
     pub fn newest_committed(&self) -> u64 {
         let (term, matched) = (self.chain.term(), self.chain.matched());

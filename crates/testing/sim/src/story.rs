@@ -1,6 +1,8 @@
 //! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
 
 pub mod clock_steps;
+#[cfg(test)]
+mod gaps;
 pub mod histories;
 #[cfg(test)]
 mod hung_disks;

@@ -1,0 +1,102 @@
+//! Faults that strike at a chosen moment of a block, and the gaps that follow. Each bound leaves `stalled` some room,
+//! so that no seed meets it by luck.
+
+use tidewater_config::Topology;
+use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
+
+use super::{Story, draw};
+use crate::MS;
+use crate::scenario::Profile;
+use crate::world::World;
+
+const SYNC_US: Micros = 300 * MS;
+
+/// Plays on a venue that has been trading for a while, and prunes all the time.
+fn play(seed: u64, topology: Topology, faults: impl FnOnce(&mut World)) {
+    let (mut scenario, random) = draw(seed, Profile::Calm);
+    scenario.set_topology(topology);
+    (scenario.layout.shards, scenario.layout.pace_us, scenario.is_strict) = (1, 10 * MS, false);
+    (scenario.retention.snapshot_every_ms, scenario.homes) = (200, [0, 3, 6].map(ReplicaId).into());
+    let mut story = Story::new(&scenario, random);
+    story.found().unwrap();
+    story.start_trading();
+    story.world.run_for(5 * scenario.beat_us()).unwrap();
+    next_block_us(&mut story.world);
+    faults(&mut story.world);
+}
+
+/// Runs until the next block, and returns how long that took.
+fn next_block_us(world: &mut World) -> Micros {
+    let (height, began_us) = (world.witness.newest.height, world.now_us());
+    while world.witness.newest.height == height {
+        assert!(world.now_us() < began_us + 5_000 * MS, "no block came");
+        world.run_for(MS).unwrap();
+    }
+    world.now_us() - began_us
+}
+
+fn slow_every_disk(world: &mut World) {
+    world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
+}
+
+#[test]
+fn as_every_disk_slows_down_no_gap_comes_near_four_syncs() {
+    for seed in 0..24 {
+        play(seed, Topology::Metro, |world| {
+            slow_every_disk(world);
+            for block in 0..8 {
+                let gap_us = next_block_us(world);
+                assert!(gap_us < SYNC_US * 7 / 2, "seed {seed}: {gap_us} us before block {block}");
+            }
+        });
+    }
+}
+
+#[test]
+fn on_slow_disks_a_takeover_at_any_moment_of_a_block_leaves_no_gap_near_four_syncs() {
+    for (seed, after_us) in (0..).zip((0..SYNC_US * 5 / 2).step_by(25 * MS as usize)) {
+        play(seed, Topology::Metro, |world| {
+            slow_every_disk(world);
+            (0..6).for_each(|_| _ = next_block_us(world));
+            let height = world.witness.newest.height;
+            world.run_for(after_us).unwrap();
+            let mut waited_us = if world.witness.newest.height == height { after_us } else { 0 };
+            world.stop(world.index(NodeId::Primary(world.witness.leader())), false);
+            for block in 0..3 {
+                let gap_us = std::mem::take(&mut waited_us) + next_block_us(world);
+                assert!(gap_us < SYNC_US * 7 / 2, "seed {seed}: {gap_us} us before block {block}");
+            }
+        });
+    }
+}
+
+/// The seal waits for the leader's worker, and a successor waits for it afresh. Then their region's primaries freeze.
+fn fail_twice_in_one_block(world: &mut World) {
+    let leader = world.witness.leader();
+    let worker = world.index(NodeId::Worker(leader, Shard(0)));
+    for peer in Vec::from_iter((0..world.nodes.len()).filter(|&it| world.nodes[it].site != leader)) {
+        world.network.path(worker, peer).cut_until_us = 60_000 * MS;
+        world.network.path(peer, worker).cut_until_us = 60_000 * MS;
+    }
+    let (mut height, mut block_us) = (world.witness.newest.height, world.now_us());
+    let deadline_us = block_us + 500 * MS;
+    while world.now_us() < deadline_us.min(block_us + 170 * MS) {
+        world.run_for(MS).unwrap();
+        if std::mem::replace(&mut height, world.witness.newest.height) != height {
+            block_us = world.now_us();
+        }
+    }
+    let regions = world.scenario.layout.regions;
+    for replica in ReplicaId::all().filter(|it| regions[it.index()] == regions[leader.index()]) {
+        let index = world.index(NodeId::Primary(replica));
+        world.nodes[index].paused_until_us = Micros::MAX;
+    }
+    let gap_us = world.now_us() - block_us + next_block_us(world);
+    assert!(gap_us <= 250 * MS, "known issue: two failures in one block leave a gap of {gap_us} us");
+}
+
+#[test]
+#[should_panic(expected = "known issue: two failures in one block")]
+fn known_issue_a_second_failure_in_one_block_stalls_nothing() {
+    (0..12).for_each(|seed| play(seed, Topology::Continental, fail_twice_in_one_block));
+}

@@ -1,0 +1,28 @@
+# On slow disks, syncs that nobody needed still made a few gaps longer than four
+
+**Found by** the simulator, on `7d189d1`: seeds 11772 and 16122, and 1 in 200 of the takeover on slow disks. With the kill moved to
+every moment of a block it was 1 in 60, which is why that test passed only by luck.
+
+| cause | fix |
+|---|---|
+| As disks slowed, a seal's vote waited for two syncs of a worker, and then for two of the primary, which had just begun one for earlier anchors | While a seal waits for its batches, the votes before it wait to be synced with it |
+| Pruning wrote a record of its own, so a seal or a promise often found the disk busy | On slow disks it goes only as far as the log already allows. The next seal's record moves that on |
+| The anchor that shows whether idle disks are well again came just before a seal, which then took two syncs. That made the next block long enough for another | None is written if the seal is due within 500 ms |
+| A new leader wrote its first anchor just before the deadline, and the seal waited behind it | Within a sync of the deadline, that anchor is the seal |
+| A replica promised the second successor before it had heard the first, and all had to promise again | On slow disks the first gets a round trip of the links and 16 ms |
+
+Seed 5304 had a cause of its own. Between continents, a new leader counted the open block from when the last seal had reached it, and
+so sealed up to 110 ms late. It now counts from when that seal was written.
+
+**Cost.** None on sound disks. After a disk's hang, the first block can come up to 0.5 s later.
+
+**Still open.**
+
+- A block may wait 200 ms for one failure. A second failure near its end adds a takeover, and breaks `stalled` (seed 1204).
+  `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. A shorter wait would make messages `late`.
+- In 1 of 500 shortened runs, a quorum measured one sync as twice its length, the timers followed, and a gap was 1,263 ms against 1,208.
+  The likely cause is other work on those disks. It has no test.
+
+**Tests.** `as_every_disk_slows_down_no_gap_comes_near_four_syncs` and
+`on_slow_disks_a_takeover_at_any_moment_of_a_block_leaves_no_gap_near_four_syncs` allow three and a half syncs. Without the fixes their
+longest gaps were 3.7 and 3.85, and with them 3.0 and 3.2. The fixes were taken out together, not one by one. Only seed 5304 showed the last.
