@@ -10,6 +10,10 @@ shard took its quote. Blocks went on, so there was no outage to reopen after.
 **Fix.** A primary counts as starting again once any shard has lacked them for a long block's time, and the leader seals
 nothing while all that it hears do. Its own view is not enough: it may be cut off from workers that a successor would reach.
 
-**Cost.** The other shards then get no blocks either. There are not four whole replicas, so the contract owes none.
+That also stopped the other shards' cancels, the oracle and the operator, and the open block grew without bound. So a
+leader that has seen the venue run now seals about every 3 s. Each gap is an outage, and so renews the reopening.
 
-**Test.** `a_venue_whose_workers_start_late_answers_nothing_from_the_past_and_sees_the_outage` of the simulator.
+**Cost.** The other shards are served slowly. The reopening after such a fault lasts 2 to 3 s, however long the fault was.
+
+**Tests.** `a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_had_time`, which failed without the
+slow blocks, and `a_venue_whose_workers_start_late_answers_nothing_from_the_past_and_sees_the_outage` of the simulator.

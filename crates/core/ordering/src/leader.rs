@@ -155,7 +155,7 @@ impl Leader {
         let load = self.load(pressure, view);
         let capacity = self.capacity.step(now_us, load);
         let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
-        let is_starting = outage::is_starting(now_us, view);
+        let is_starting = outage::awaits_start(now_us, age_us, view);
         self.starting_us = if is_starting { age_us } else { self.starting_us };
         let is_held = is_starting || outage::would_be_hidden(now_us, time, view);
         let added_us = if is_held { age_us } else { self.starting_us };

@@ -3,7 +3,8 @@
 //!
 //! | the leader seals nothing | because |
 //! |---|---|
-//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers, so that its makers cannot cancel |
+//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers |
+//! | While a running venue's shard has lost that quorum, until the gap is an outage and a reopening | Its makers cannot cancel. Each block then renews the reopening, and the other shards and the operator are served |
 //! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
 //! | While a committed seal waits, and no executor has made a block for a long block's time | So would those |
 //! | After a cold start with a clock that may lead the wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
@@ -15,10 +16,15 @@ use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
 use crate::primary::Primary;
 use crate::view::View;
 
+/// The shortest reopening.
+const REOPENING_US: Micros = 2_000_000;
+
 pub struct Outage {
     /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
     /// It starts again if a shard lacks them for a long block's time.
     pub is_starting: bool,
+    /// It has been past that once.
+    has_started: bool,
     /// Since when some shard has had fewer than four workers in reach.
     short_since_us: Option<Micros>,
     /// The venue's clock may have been ahead of the wall clocks when it stopped.
@@ -35,6 +41,7 @@ impl Default for Outage {
     fn default() -> Self {
         Self {
             is_starting: true,
+            has_started: false,
             short_since_us: None,
             is_unmeasured: false,
             executed: Height(0),
@@ -68,6 +75,7 @@ impl Primary {
         let height = known.min(view.chain.committed().height);
         let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
         outage.is_starting = is_starting;
+        outage.has_started |= !is_starting;
         outage.short_since_us = outage.short_since_us.or(Some(now_us)).filter(|_| !has_workers);
         if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
             && now_us - at_us > limit_us
@@ -86,6 +94,14 @@ fn limit_us(view: &View) -> Micros {
 /// Whether no replica in reach could yet take a cancel and answer it.
 pub fn is_starting(now_us: Micros, view: &View) -> bool {
     view.outage.is_starting && view.peers.heard(now_us).all(|it| it.gossip.is_starting)
+}
+
+/// Whether a block that has been open for `age_us` must wait for that.
+///
+/// A reopening is as long as its gap. So if the shard comes back too soon after a block for another outage, the last
+/// one's reopening still has its shortest length to run.
+pub fn awaits_start(now_us: Micros, age_us: Micros, view: &View) -> bool {
+    is_starting(now_us, view) && !(view.outage.has_started && age_us > limit_us(view) + REOPENING_US)
 }
 
 /// Whether a seal at `time` would make an outage look shorter than it is.

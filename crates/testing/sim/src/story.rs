@@ -7,6 +7,8 @@ pub mod histories;
 #[cfg(test)]
 mod hung_disks;
 mod pages;
+#[cfg(test)]
+mod short_shard;
 pub mod timings;
 
 use std::ops::Range;
