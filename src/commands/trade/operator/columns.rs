@@ -78,11 +78,11 @@ impl Columns {
             "{text:.80?} is in a column with no title: is it an amount, or is a comma in a number?"
         );
         let is_meant = |word: &str| match word.trim_end_matches('s') {
-            _ if ["deposit", "amount", "weight"].iter().any(|it| word.contains(it)) => {
-                is_amount(without_code(text))
-            }
+            _ if ["deposit", "amount", "weight"].iter().any(|it| word.contains(it)) => may_be_a_number(text),
             "key" => keys::parse_public(text.trim_start_matches("0x")).is_ok(),
-            "reference" => self.reference.is_none(),
+            word if word.contains("reference") && !word.starts_with("pref") || word.ends_with("ref") => {
+                self.reference.is_none()
+            }
             _ => false,
         };
         ensure!(
@@ -137,10 +137,18 @@ fn without_unit(text: &str) -> &str {
     text.trim_end_matches(|it: char| !it.is_ascii_digit())
 }
 
-/// Leaves out a leading `USD` or `USDC`.
+/// Whatever stands before and after its digits, and however they are grouped. A date such as `07.01.2027` is none.
+fn may_be_a_number(text: &str) -> bool {
+    let number = text.trim_matches(|it: char| !it.is_ascii_digit());
+    let is_date = matches!(number.split('.').collect::<Vec<_>>()[..], [_, month, _] if month.len() <= 2);
+    let is_part = |it: char| it.is_ascii_digit() || it.is_whitespace() || ",.'’_E+".contains(it);
+    !number.is_empty() && !is_date && number.chars().all(is_part)
+}
+
+/// Leaves out a leading `USD` or `USDC`, or the letters of `US$`.
 fn without_code(text: &str) -> &str {
     let rest = text.trim_start_matches(|it: char| it.is_ascii_uppercase());
-    if (3..=4).contains(&(text.len() - rest.len())) { rest } else { text }
+    if (3..=4).contains(&(text.len() - rest.len())) || rest.starts_with('$') { rest } else { text }
 }
 
 /// With any currency, and in either convention.

@@ -26,7 +26,7 @@ pub enum Command {
         ///
         /// Amounts have decimal points, or else decimal commas. One that could mean two amounts, such as 1,234 or
         /// 25.000, is refused unless another shows which the file has. So is a file with a key or an amount that may
-        /// be out of its column, as in `KEY,2,500.50` or `KEY,2500,50`: write such a deposit with two decimals.
+        /// be out of its column, as in `KEY,2,500.50` or `KEY,2500,05`: write such a deposit with two decimals.
         ///
         /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Other
         /// columns are ignored if there is a deposit column, unless their titles are like those four.

@@ -172,6 +172,8 @@ mod tests {
     fn row_numbers_notes_and_hashes_may_stand_beside_the_customers() {
         let text = ",public_key,deposit,reference,note\n0,<a>,1,<b>,\"two\nlines\"\n1,<b>,2,x,<a>\n";
         assert_eq!(deposits(text).unwrap(), ["1", "2"]);
+        let text = "public_key,deposit,Deposit date,Deposit address,Referrer\n<a>,1,07.01.2027,0x1f2,x";
+        assert_eq!(deposits(text).unwrap(), ["1"]);
         assert_eq!(deposits("public_key,deposit,reference,note\n<a>,,INV 700,room 7").unwrap(), ["0"]);
     }
 
@@ -234,6 +236,12 @@ mod tests {
             ("public_key,deposit,Weight (share)\n<a>,5,7", "\"7\" under \"Weight (share)\" would be ignored"),
             ("public_key;deposit;Amount USD\n<a>;0;7", "under \"Amount USD\" would be ignored"),
             ("public_key,deposit,Amount\n<a>,0,USD 700", "under \"Amount\" would be ignored"),
+            ("public_key,deposit,Amount\n<a>,0,US$700.00", "under \"Amount\" would be ignored"),
+            ("public_key,deposit,Amount\n<a>,0,Fr. 1’000.-", "under \"Amount\" would be ignored"),
+            ("public_key;deposit;Amount\n<a>;0;kr 1,00,000", "under \"Amount\" would be ignored"),
+            ("public_key,deposit,Amount\n<a>,0,7E+02", "under \"Amount\" would be ignored"),
+            ("public_key,deposit,PaymentRef\n<a>,5,x", "under \"PaymentRef\" would be ignored"),
+            ("public_key,deposit,note\n<a>,,R$ 700", "it has no deposit"),
             ("public_key;deposit;DepositUSD\n<a>;0;7", "under \"DepositUSD\" would be ignored"),
             ("public_key,deposit,note\n<a>,,USD 700", "it has no deposit"),
             ("public_key;deposit;Deposit 2\n<a>;5;7", "under \"Deposit 2\" would be ignored"),
