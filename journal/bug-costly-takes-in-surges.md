@@ -15,8 +15,6 @@ out a message that is within the floor.
 **Cost.** A flooder that turns from costly messages to cheap ones waits up to 0.9 s from its first admitted one for its
 whole share.
 
-**Still open.** The flood's first takes come before any bill, and the level swings while that debt is paid. On a busy
-machine, the workload's costly takers alone broke `unfair` 0, 9 and 49 times in three runs, against 260 in one before.
+The level still swung as a flood began. That was [another bug](bug-bills-made-shares-swing.md).
 
-**Tests.** `a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges` and
-`known_issue_the_start_of_a_flood_of_costly_takes_leaves_the_venue_at_its_capacity`, in admission's `cost.rs`.
+**Test.** `a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges`, in admission's `cost.rs`.

@@ -144,7 +144,11 @@ impl Ledger {
 
     pub fn roll(&mut self, now_us: Micros) {
         self.settle(now_us);
-        self.markups.age(now_us);
+        self.markups.age(now_us, |id, class, prepaid| {
+            let Slot { holder, .. } =
+                self.classes[class as usize].holders.entry((id.0 / self.shards) as usize);
+            holder.deficit.refund(prepaid, holder.weight);
+        });
         for ledger in &mut self.classes {
             ledger.fast.roll(now_us);
             let epoch = ledger.slow.epoch;
@@ -217,15 +221,15 @@ impl Ledger {
         f64::from(counts.old) / ledger.slow.age_s(now_us)
     }
 
-    /// Judges a copy offered here.
+    /// Judges a copy offered here, and returns what it prepaid.
     #[inline]
-    pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<(), Throttle> {
+    pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<u32, Throttle> {
         let used = Used::from(offer);
         if self.classes[used.class as usize].refill.enforced {
             return self.judge_limited(now_us, used);
         }
         self.count_judged(used);
-        Ok(())
+        Ok(0)
     }
 
     /// Whether a [repeat](Offer::is_repeat) is admitted without being counted. The first worker may never have seen it,
@@ -256,7 +260,7 @@ impl Ledger {
     }
 
     #[inline]
-    fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<(), Throttle> {
+    fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<u32, Throttle> {
         let ledger = &mut self.classes[used.class as usize];
         let markup = self.markups.of(used.holder, used.class);
         let expected = marked_up(used.offered, markup);
@@ -270,35 +274,37 @@ impl Ledger {
             let (unlisted, rest) = (Used { offered: 0, pulls: 0, ..used }, expected - used.offered);
             ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
         }
-        let [admitted, relieved] =
-            [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
+        let [admitted, relieved] = [verdict.is_ok(), matches!(verdict, Ok((Grant::Relief, _)))]
+            .map(|is_so| used.offered * u32::from(is_so));
         let judged = Used { admitted, relieved, largest: admitted, ..used };
         self.markups.note(&judged);
         self.unreported.add(judged);
-        verdict.map(drop)
+        let (_, prepaid) = verdict?;
+        self.markups.note_prepaid(used.holder, used.class, prepaid);
+        Ok(prepaid)
     }
 
     /// Counts what another replica judged, and returns it as demand.
     pub fn charge(&mut self, now_us: Micros, used: &Used) -> u32 {
-        let demand = demand(used, self.markups.note(used));
+        let markup = self.markups.note(used);
+        let demand = demand(used, markup);
         let ledger = &mut self.classes[used.class as usize];
         let mut account = ledger.offer(now_us, used, demand, self.shards, &self.weights);
-        if account.refill.enforced && used.admitted > 0 {
-            account.charge(now_us, used);
-        }
+        let is_charged = account.refill.enforced && used.admitted > 0;
+        let prepaid = if is_charged { account.charge(now_us, used, markup) } else { 0 };
+        self.markups.note_prepaid(used.holder, used.class, prepaid);
         demand
     }
 
-    pub fn pay(&mut self, now_us: Micros, Bill { holder, sender, class, listed, extra }: Bill) {
-        self.markups.note_bill(now_us, holder, class, listed, extra);
+    /// Returns how much of it counts as admitted now.
+    pub fn pay(&mut self, now_us: Micros, bill @ Bill { holder, sender, class, extra, .. }: Bill) -> u32 {
+        let unpaid = self.markups.note_bill(now_us, bill);
         let used = Used::from(Offer::new(holder, sender, class, extra));
         let mut account =
             self.classes[class as usize].offer(now_us, &used, extra, self.shards, &self.weights);
         // A bill does not say where its messages came in, and must not change the part that seems to come here.
         account.holder.count_here((f64::from(extra) * account.holder.part_here_before(extra)) as u32);
-        if account.refill.enforced {
-            account.charge(now_us, &used);
-        }
+        if account.refill.enforced { account.pay(now_us, bill, unpaid) } else { unpaid }
     }
 }
 

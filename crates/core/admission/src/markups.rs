@@ -1,17 +1,21 @@
 //! What each holder's messages have lately cost, for each unit of their list price.
 //!
-//! A cost is known only once the message has run. Until then a holder is paced as if its messages cost what its
-//! last ones did, or it could spend many shares in the time that the first bill takes. A holder that is refused while it
+//! A cost is known only once the message has run. Until then a busy holder *prepays* what its last ones cost, or
+//! it could spend many shares in the time that a bill takes, and would then be refused for as many. A holder that is refused while it
 //! pays off a debt gets no bills, and has not changed for that.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
+use tidewater_types::peer::Bill;
 use tidewater_types::{Class, HolderId, Micros};
 
 use crate::gossip::Used;
 
 /// A second after its last costly message, a holder may be within its promised share again.
 const MEMORY_US: Micros = 900_000;
+/// Bills that go on for this long, with nothing more admitted, are for takes that wait their turn. Those of them that
+/// have had no bill are not cheap: they have not run, and most never will.
+const QUEUE_US: Micros = 300_000;
 
 #[derive(Default)]
 struct Recent {
@@ -21,6 +25,10 @@ struct Recent {
     /// The list price of those that cost more. They may have been admitted before.
     billed: f64,
     billed_us: Micros,
+    /// Its first bill since it was last admitted anything.
+    first_billed_us: Micros,
+    /// What it has been charged for bills that have not come.
+    prepaid: u32,
     /// Its last bill, or the last time since then that it had had nothing but refusals.
     confirmed_us: Micros,
     /// Since its last bill.
@@ -37,11 +45,29 @@ pub struct Markups {
 }
 
 impl Markups {
-    pub fn note_bill(&mut self, now_us: Micros, holder: HolderId, class: Class, listed: u32, extra: u32) {
+    /// Returns the part of it that was not prepaid.
+    pub fn note_bill(&mut self, now_us: Micros, Bill { holder, class, listed, extra, .. }: Bill) -> u32 {
         let recent = self.recent.entry((holder, class)).or_default();
+        if recent.was_admitted || recent.billed_us == 0 {
+            recent.first_billed_us = now_us;
+        } else if now_us > recent.first_billed_us + QUEUE_US {
+            recent.listed = recent.listed.min(recent.billed);
+        }
         (recent.billed_us, recent.confirmed_us, recent.was_admitted) = (now_us, now_us, false);
         recent.extra += f64::from(extra);
         recent.billed += f64::from(listed);
+        let foreseen = recent.prepaid.min(extra);
+        recent.prepaid -= foreseen;
+        extra - foreseen
+    }
+
+    #[inline]
+    pub fn note_prepaid(&mut self, holder: HolderId, class: Class, prepaid: u32) {
+        if prepaid > 0
+            && let Some(recent) = self.recent.get_mut(&(holder, class))
+        {
+            recent.prepaid = recent.prepaid.saturating_add(prepaid);
+        }
     }
 
     /// Counts what any replica judged, and returns the markup. It is at least 1.
@@ -65,11 +91,12 @@ impl Markups {
         self.recent.get(&(holder, class)).is_some_and(|recent| now_us < recent.billed_us + MEMORY_US)
     }
 
-    /// Ten times in its memory, forgets the holders with no bill in it, and gives the past less weight.
-    pub fn age(&mut self, now_us: Micros) {
+    /// Ten times in its memory, forgets the holders with no bill in it, and gives the past less weight. What
+    /// those have prepaid goes to `refund`.
+    pub fn age(&mut self, now_us: Micros, mut refund: impl FnMut(HolderId, Class, u32)) {
         if now_us >= self.aged_us + MEMORY_US / 10 {
             self.aged_us = now_us;
-            self.recent.retain(|_, recent| {
+            self.recent.retain(|&(holder, class), recent| {
                 if std::mem::take(&mut recent.was_refused) && !recent.was_admitted {
                     recent.confirmed_us = now_us;
                 } else {
@@ -77,7 +104,11 @@ impl Markups {
                         .into_iter()
                         .for_each(|it| *it *= 0.9);
                 }
-                now_us < recent.confirmed_us + MEMORY_US
+                let is_kept = now_us < recent.confirmed_us + MEMORY_US;
+                if !is_kept && recent.prepaid > 0 {
+                    refund(holder, class, recent.prepaid);
+                }
+                is_kept
             });
         }
     }

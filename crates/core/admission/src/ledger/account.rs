@@ -1,7 +1,7 @@
 //! The verdict on one copy while its class is limited.
 
 use rand::Rng;
-use tidewater_types::peer::Throttle;
+use tidewater_types::peer::{Bill, Throttle};
 use tidewater_types::{Micros, REPLICAS};
 
 use super::deficit::{Refill, Share};
@@ -64,7 +64,7 @@ impl Account<'_> {
         self.refill.share(now_us, self.holder.weight, self.waited_s)
     }
 
-    /// Judges a copy of this list price, which is expected to cost `markup` times that.
+    /// Judges a copy of this list price, which is expected to cost `markup` times that. Also returns what it prepaid.
     #[inline]
     pub fn judge(
         &mut self,
@@ -73,7 +73,7 @@ impl Account<'_> {
         markup: f64,
         awaits_bills: bool,
         dice: &mut impl Rng,
-    ) -> Result<Grant, Throttle> {
+    ) -> Result<(Grant, u32), Throttle> {
         let holder = &*self.holder;
         let share = self.share(now_us);
         let hot = share.allows(self.fast.age_s(now_us)) < f64::from(holder.fast.old);
@@ -82,7 +82,7 @@ impl Account<'_> {
         // Seven replicas that each spent the whole deficit before hearing of the others would admit
         // in surges, so each spends about the part that matches its part of the holder's copies.
         // After a stall it has heard nothing recent of them, so savings go by the long window alone.
-        let over = || share.allows(self.slow.age_s(now_us)) < f64::from(holder.slow.old);
+        let over = || self.is_over(now_us);
         // A holder whose bills are on their way would overspend too.
         let local = ((holder.is_spread() || markup > 1.0) && (hot || over())).then(|| {
             let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
@@ -123,16 +123,45 @@ impl Account<'_> {
         if let Some(local) = local {
             local.spend(&mut self.holder.local, f64::from(cost) * markup);
         }
-        held.spend(&mut self.holder.deficit, cost.into());
+        let prepaid = self.prepayment(now_us, cost, markup);
+        held.spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
         self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 }, cost);
-        Ok(grant)
+        Ok((grant, prepaid))
     }
 
-    /// Charges what another replica admitted.
-    pub fn charge(&mut self, now_us: Micros, used: &Used) {
+    /// Whether it has offered more than its share in the long window.
+    #[inline]
+    fn is_over(&self, now_us: Micros) -> bool {
+        self.share(now_us).allows(self.slow.age_s(now_us)) < f64::from(self.holder.slow.old)
+    }
+
+    /// What is charged beyond a list price, before any bill. A holder with share to spare loses nothing by a poor guess.
+    #[inline]
+    fn prepayment(&self, now_us: Micros, listed: u32, markup: f64) -> u32 {
+        if markup > 1.0 && self.is_over(now_us) { (f64::from(listed) * (markup - 1.0)) as u32 } else { 0 }
+    }
+
+    /// Charges what another replica admitted, and returns what that prepaid.
+    pub fn charge(&mut self, now_us: Micros, used: &Used, markup: f64) -> u32 {
         let share = self.share(now_us);
-        share.charge(&mut self.holder.deficit, f64::from(used.admitted), used.largest);
+        let [prepaid, most] = [used.admitted, used.largest].map(|it| self.prepayment(now_us, it, markup));
+        let cost = f64::from(used.admitted) + f64::from(prepaid);
+        share.charge(&mut self.holder.deficit, cost, used.largest.saturating_add(most));
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
+        self.settle(share);
+        prepaid
+    }
+
+    /// Charges the part of a bill that is `unpaid`, and returns how much of that it did.
+    pub fn pay(&mut self, now_us: Micros, Bill { listed, extra, .. }: Bill, unpaid: u32) -> u32 {
+        let share = self.share(now_us);
+        let paid = share.charge_bill(&mut self.holder.deficit, unpaid, extra, listed);
+        self.charge_sender(share, extra, 0, extra);
+        self.settle(share);
+        paid as u32
+    }
+
+    fn settle(&mut self, share: Share) {
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.
         if share.is_settling() {

@@ -18,10 +18,18 @@ const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 0.5;
 /// How long replicas take to agree on the level, once an overload begins.
 const SETTLING_S: f64 = 0.5;
+/// How long an overload lasts before even shares are promised.
+const ONSET_S: f64 = 2.0;
 
 #[derive(Clone, Copy, Default)]
 pub struct Deficit {
     spent: f64,
+}
+
+impl Deficit {
+    pub fn refund(&mut self, cost: u32, weight: Weight) {
+        self.spent -= f64::from(cost) / f64::from(weight.units);
+    }
 }
 
 /// One class's running sum. It stands still while the class is not limited.
@@ -123,10 +131,23 @@ impl Share {
     /// That allows for messages the size of the `largest`, each of which was admitted on a credit of one.
     #[inline]
     pub fn charge(self, deficit: &mut Deficit, cost: f64, largest: u32) {
+        self.charge_within(deficit, cost, REPLICAS as f64 * f64::from(largest.saturating_sub(1)));
+    }
+
+    /// Charges `unpaid` of a bill for `extra` on so many messages. Those that began an overload came in before their cost
+    /// was known, and may be many seconds of share. They leave no more debt than is paid when shares must be even.
+    pub fn charge_bill(self, deficit: &mut Deficit, unpaid: u32, extra: u32, messages: u32) -> f64 {
+        let times = if self.limited_s < ONSET_S { 1.0 / f64::from(messages.max(1)) } else { REPLICAS as f64 };
+        self.charge_within(deficit, unpaid.into(), times * f64::from(extra))
+    }
+
+    /// Adds no debt beyond the usual limit and `room`. Returns what it charged.
+    #[inline]
+    fn charge_within(self, deficit: &mut Deficit, cost: f64, room: f64) -> f64 {
         let credit = self.credit(*deficit);
-        let least = credit
-            .min(-OWED - OWED_S * self.rate_per_s - REPLICAS as f64 * f64::from(largest.saturating_sub(1)));
-        deficit.spent = self.granted - (credit - cost).max(least) / self.units;
+        let left = (credit - cost).max(credit.min(-OWED - OWED_S * self.rate_per_s - room));
+        deficit.spent = self.granted - left / self.units;
+        credit - left
     }
 
     /// Charges one message that is admitted here. However small the share, its size is owed in full.

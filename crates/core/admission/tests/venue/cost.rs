@@ -128,13 +128,12 @@ fn a_flood_of_costly_takes_that_wait_their_turn_does_not_come_back_in_surges() {
     assert!(counts.iter().all(|count| (10..=15).contains(count)), "{counts:?}");
 }
 
-/// Its first takes are admitted before any bill, and leave it in debt. The level swings as it pays that off.
+/// Its first takes are admitted before any bill, and leave it in debt.
 #[test]
-#[should_panic(expected = "known issue: after a flood of costly takes begins")]
-fn known_issue_the_start_of_a_flood_of_costly_takes_leaves_the_venue_at_its_capacity() {
+fn the_start_of_a_flood_of_costly_takes_leaves_the_venue_at_its_capacity() {
     let used =
         |[costly, listed]: [u32; 2]| f64::from(costly + listed + 4_000) / f64::from(2 * TAKES_CAPACITY);
     let used: Vec<_> = flood_with_costly_takes().into_iter().map(used).collect();
     let is_fair = used.iter().all(|part| (0.9..=1.1).contains(part));
-    assert!(is_fair, "known issue: after a flood of costly takes begins, the capacity's use is {used:.2?}");
+    assert!(is_fair, "after a flood of costly takes begins, the capacity's use is {used:.2?}");
 }

@@ -5,6 +5,7 @@ mod cheats;
 mod cluster;
 mod comparison;
 mod cost;
+mod costly_flood;
 mod faults;
 mod load;
 mod operator;

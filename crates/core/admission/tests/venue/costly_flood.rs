@@ -1,0 +1,96 @@
+//! The costly holders of `workloads/costly.toml`: four flood takes whose cost shows only in their bills, beside four
+//! that flood ones with a high list price.
+
+use std::collections::VecDeque;
+use std::{array, iter};
+
+use tidewater_admission::Offer;
+use tidewater_types::peer::Bill;
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId};
+
+use crate::cluster::{CONTINENTAL, Cluster};
+use crate::load::*;
+
+const CAPACITY: u32 = 1_500_000;
+const BLOCK_MS: usize = 25;
+/// What a holder's takes may cost in a block, before the rest wait. After a second of that they are rejected.
+const TURN: u32 = 32_000;
+
+#[derive(Clone, Copy, Debug)]
+struct Flood {
+    /// One take in so many has this cost.
+    cost: u32,
+    one_in: u32,
+    /// The least time from a take to its bill.
+    bill_ms: usize,
+    /// Each holder sends to every replica in turn.
+    is_spread: bool,
+}
+
+/// What each holder got in every 2 s that follow 2 s of the flood, by when it sent them.
+fn windows(Flood { cost, one_in, bill_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
+    let mut cluster = Cluster::new(CONTINENTAL, CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
+    let (mut queues, mut got) = (<[(VecDeque<usize>, u32); 4]>::default(), vec![[0; 8]; 6_000]);
+    for (ms, who) in (0..got.len()).flat_map(|ms| (0..8).map(move |who| (ms, who))) {
+        cluster.run_until(1_000 + ms as u64);
+        let (holder, sender, class) = (HolderId(20 + who as u32), SenderId(20 + who as u32), Class::Take);
+        let to = (ReplicaId(((who + ms * usize::from(is_spread)) % 7) as u8), holder.shard(2));
+        let offer = Offer::new(holder, sender, class, if who < 4 { 1 } else { 1_000 });
+        let admitted = (0..2).filter(|_| cluster.admit(to, offer)).count();
+        let Some((queue, runs)) = queues.get_mut(who) else {
+            got[ms][who] = offer.cost * admitted as u32;
+            continue;
+        };
+        queue.extend(iter::repeat_n(ms, admitted));
+        queue.retain(|&sent_ms| sent_ms + bill_ms + 1_000 > ms);
+        let mut listed = 0;
+        while ms % BLOCK_MS == 0
+            && listed * cost < TURN
+            && let Some(sent_ms) = queue.pop_front_if(|sent_ms| *sent_ms + bill_ms <= ms)
+        {
+            *runs += 1;
+            let is_costly = *runs % one_in == 0;
+            got[sent_ms][who] += if is_costly { cost } else { 1 };
+            listed += u32::from(is_costly);
+        }
+        for worker in ReplicaId::all().map(|replica| (replica, to.1)).filter(|_| listed > 0) {
+            let bill = Bill { holder, sender, class, listed, extra: listed * (cost - 1) };
+            let now_us = cluster.clock_us(worker);
+            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
+        }
+    }
+    let sums = |window: &[[u32; 8]]| array::from_fn(|who| window.iter().map(|it| it[who]).sum());
+    got[2_000..5_500].windows(2_000).step_by(100).map(sums).collect()
+}
+
+fn assert_fair(flood: Flood, problem: &str) {
+    for got in windows(flood) {
+        let total = f64::from(got.iter().sum::<u32>());
+        let (used, parts) = (total / f64::from(2 * CAPACITY), got.map(|it| 8.0 * f64::from(it) / total));
+        let is_fair = parts.iter().chain([&used]).all(|part| (0.9..=1.1).contains(part));
+        assert!(is_fair, "{problem}: {used:.2} of the capacity in parts of {parts:.2?}, for {flood:?}");
+    }
+}
+
+const PROBES: Flood = Flood { cost: 16_000, one_in: 1, bill_ms: 70, is_spread: false };
+
+#[test]
+fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() {
+    for (cost, one_in) in [(16_000, 1), (4_000, 1), (300, 1), (4_000, 10)] {
+        assert_fair(Flood { cost, one_in, ..PROBES }, "uneven");
+    }
+}
+
+#[test]
+fn also_if_its_bills_are_slow_or_it_sends_to_every_replica() {
+    assert_fair(Flood { bill_ms: 200, ..PROBES }, "uneven");
+    assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES }, "uneven");
+}
+
+/// Replicas that admit the same turn of its share at once make its takes come in lumps.
+#[test]
+#[should_panic(expected = "known issue: a share of a dozen takes a second is uneven over many replicas")]
+fn known_issue_a_share_of_a_dozen_takes_a_second_is_even_over_many_replicas() {
+    let problem = "known issue: a share of a dozen takes a second is uneven over many replicas";
+    assert_fair(Flood { is_spread: true, ..PROBES }, problem);
+}
