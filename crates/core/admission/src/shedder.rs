@@ -31,6 +31,16 @@ struct Flood {
     unreported: u32,
 }
 
+impl Flood {
+    /// What it owes is paid at the new ration, if that is greater. One large message at a ration that was briefly small
+    /// would otherwise shut it out for seconds.
+    fn set_terms(&mut self, now_us: Micros, terms: Throttle) {
+        let owed = self.passed.ahead_us(now_us + SAVED_US).saturating_mul(self.terms.ration_per_s.into());
+        self.passed.forgive_after(now_us + SAVED_US + owed.div_ceil(terms.ration_per_s.into()));
+        (self.terms, self.until_us) = (terms, now_us + RATION_US);
+    }
+}
+
 /// One gateway's rations. Their order depends only on what was done, so a simulated run can be replayed.
 #[derive(Default)]
 pub struct Shedder {
@@ -47,7 +57,7 @@ impl Shedder {
             passed.fill(now_us + SAVED_US, 1, terms.ration_per_s.into());
             let new = Flood { cause, terms, newest: key, until_us: 0, passed, unreported: 0 };
             let ration = self.rations.entry((cause.sender, cause.class)).or_insert(new);
-            (ration.terms, ration.until_us) = (terms, now_us + RATION_US);
+            ration.set_terms(now_us, terms);
             ration.newest = ration.newest.max(key);
         }
     }
@@ -57,8 +67,10 @@ impl Shedder {
         if let Some(ration) = self.rations.get_mut(&(sender, class)) {
             ration.until_us = now_us;
             if per_s > 0 {
-                (ration.terms.rate_per_s, ration.terms.ration_per_s) = (share_per_s, per_s);
-                ration.until_us += RATION_US;
+                ration.set_terms(
+                    now_us,
+                    Throttle { rate_per_s: share_per_s, ration_per_s: per_s, ..ration.terms },
+                );
             }
         }
     }

@@ -2,9 +2,9 @@
 
 use std::collections::VecDeque;
 
-use tidewater_admission::{Admitted, Offer};
-use tidewater_types::peer::Bill;
-use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+use tidewater_admission::{Admitted, Offer, Shedder};
+use tidewater_types::peer::{Bill, Ration, Throttle};
+use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster, Worker};
 use crate::load::*;
@@ -91,6 +91,22 @@ fn in_an_overload_only_a_holder_that_is_throttled_is_heavy() {
     let within_share: Vec<_> = (0..100_000).map_while(|_| cancel(now_us).ok()).collect();
     assert!(within_share.len() > 1_000 && !within_share.contains(&Admitted::Heavy));
     assert_eq!(cancel(now_us + 4_000), Ok(Admitted::Heavy));
+}
+
+#[test]
+fn a_large_message_at_a_ration_that_was_briefly_small_is_paid_off_at_the_next() {
+    let (sender, class, mut shedder) = (SenderId(20), Class::Take, Shedder::default());
+    let offer = Offer::new(HolderId(20), sender, class, 1_000);
+    let throttle = Throttle { rate_per_s: 400, retry_after_ms: 1, ration_per_s: 80 };
+    shedder.throttled(0, offer, Key::new(0, 0), throttle);
+    let passes = |&ms: &u64| {
+        if ms >= 100 {
+            shedder.renew(1_000 * ms, Ration { sender, class, share_per_s: 80_000, per_s: 100_000 });
+        }
+        shedder.judge(1_000 * ms, offer, Key::new(ms, 0)).is_ok()
+    };
+    let passed = (1..1_100).filter(passes).count();
+    assert!((99..=102).contains(&passed), "{passed} passed in a second, at a ration of 100");
 }
 
 const TAKE_COST: u32 = 32_000;
