@@ -14,6 +14,7 @@ dead by one sweep only, so a sweep that shared orders with another removed all o
 - Sweeps may share orders, and each order belongs to the first that killed it. A later sweep finds the living among those
   that have come to rest since, and reads none of the dead. A repeated sweep has 1.75 s of its own, where it had what
   was left of the first one's.
+- A withdrawal, which cleared all of its account's dead, clears them only while their margin is in its way.
 
 Leaving passed orders in the public depth would have needed no state. But a quote that rests across them would have shown
 a crossed book for up to 2 s, and just after a price has moved.
@@ -21,7 +22,13 @@ a crossed book for up to 2 s, and just after a price has moved.
 **Cost.** A level can fall before the `Removed` records of its dead orders come. Passing is still one read for each dead
 order, once, so it is bounded only by what placing them paid. A sweep's last record waits for those of older sweeps.
 
+**Still open.** A message that needs the margin of its account's dead orders clears them until it has it, and so all of
+them if it is rejected: up to 100,000. So does a reduce-only order that outgrows its position. To drop their margin unread,
+each order list would have to sum its lots, and each check know which sums it has dropped.
+`known_issue_an_order_that_lacks_margin_leaves_the_dead_to_the_slices` shows it.
+
 **Tests,** in the engine's `sweeps.rs`: `a_revocation_after_a_large_cancel_all_clears_in_slices` and
 `a_take_after_a_large_cancel_all_leaves_the_dead_to_the_slices`, which were expected to fail until now, and
-`the_dead_that_an_order_passed_stay_off_the_public_book_after_a_restore` and
+`the_dead_that_an_order_passed_stay_off_the_public_book_after_a_restore`,
+`a_withdrawal_after_a_large_cancel_all_leaves_the_dead_that_are_not_in_its_way` and
 `sweeps_that_share_orders_each_count_their_own_and_say_when_their_scope_is_clear`, which fail on the engine before.

@@ -2,6 +2,7 @@
 //! leave the same for the mass quotes that they overtook.
 
 use std::collections::BTreeSet;
+use std::hash::{Hash, Hasher};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
@@ -10,11 +11,22 @@ use tidewater_types::{AccountId, Key, MarketId, SenderId, UnixMillis};
 use crate::store::{Keyed, Row, Table};
 
 /// A set of orders. `None` means any, and at least one of `sender` and `account` is given.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Scope {
     pub sender: Option<SenderId>,
     pub account: Option<AccountId>,
     pub market: Option<MarketId>,
+}
+
+/// As one number, since each order looks up six scopes while any are dead.
+impl Hash for Scope {
+    #[inline]
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        let names =
+            [self.sender.map(|it| it.0), self.account.map(|it| it.0), self.market.map(|it| it.0.into())];
+        hasher
+            .write_u128(names.into_iter().fold(0, |all, name| all << 33 | name.map_or(1 << 32, u128::from)));
+    }
 }
 
 impl Scope {

@@ -2,6 +2,7 @@
 
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
 
@@ -155,10 +156,16 @@ impl Engine {
             return Err(Rejection::StaleOracle);
         }
         self.pay_all_funding(account);
-        while self.clear_some_on(account) {}
-        self.reclaim_all(account);
-        let free = self.ledger.standing(&self.markets, account).free();
-        let most = free.min(self.ledger.balance(account)).min(self.totals.deposits);
+        while self.rules < Rules::V3 && self.clear_some_on(account) {}
+        let most = loop {
+            self.reclaim_all(account);
+            let free = self.ledger.standing(&self.markets, account).free();
+            let held = self.ledger.balance(account).min(self.totals.deposits);
+            // Dead orders are cleared only as far as their margin is in the way.
+            if free >= amount.0.min(held) || !self.clear_some_on(account) {
+                break free.min(held);
+            }
+        };
         if amount.0 > most {
             return Err(self.lacks_margin(amount.0.saturating_sub(most)));
         }

@@ -147,6 +147,29 @@ fn sweeps_that_share_orders_each_count_their_own_and_say_when_their_scope_is_cle
 }
 
 #[test]
+fn a_withdrawal_after_a_large_cancel_all_leaves_the_dead_that_are_not_in_its_way() {
+    let (mut venue, owner, account, agent) = bidding(30_000);
+    venue.send(agent, ALL);
+    let key = venue.send(owner, Action::Withdraw { account, amount: Money(DOLLAR) });
+    assert_eq!(removals(&venue.seal(), Removal::CancelAll), CLEARED_PER_BLOCK);
+    assert_eq!(venue.effect(owner, key), Effect::Done);
+}
+
+#[test]
+#[should_panic(expected = "known issue: an order that lacks margin clears all of its account's dead")]
+fn known_issue_an_order_that_lacks_margin_leaves_the_dead_to_the_slices() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(1_000_000 * DOLLAR);
+    venue.seal();
+    (0..30_000).for_each(|_| _ = venue.send(owner, Action::Place(post_only(account, Side::Buy, 1, 9900))));
+    venue.send(owner, ALL);
+    let key = venue.send(owner, Action::Place(post_only(account, Side::Buy, 1_000_000, 9900)));
+    let removed = removals(&venue.seal(), Removal::CancelAll);
+    assert_eq!(venue.effect(owner, key), Effect::Rejected(Rejection::Margin));
+    assert!(removed <= 20_000, "known issue: an order that lacks margin clears all of its account's dead");
+}
+
+#[test]
 fn a_sweep_of_a_few_thousand_finishes_in_its_own_block() {
     for (orders, records) in [(SMALL_SWEEP, vec![]), (4000, vec![4000, 0])] {
         let (mut venue, _, _, agent) = bidding(orders);
