@@ -284,8 +284,8 @@ impl Ledger {
         Ok(prepaid)
     }
 
-    /// Counts what another replica judged, and returns it as demand.
-    pub fn charge(&mut self, now_us: Micros, used: &Used) -> u32 {
+    /// Counts what another replica judged, and returns it as demand, and what it prepaid.
+    pub fn charge(&mut self, now_us: Micros, used: &Used) -> (u32, u32) {
         let markup = self.markups.note(used);
         let demand = demand(used, markup);
         let ledger = &mut self.classes[used.class as usize];
@@ -293,7 +293,7 @@ impl Ledger {
         let is_charged = account.refill.enforced && used.admitted > 0;
         let prepaid = if is_charged { account.charge(now_us, used, markup) } else { 0 };
         self.markups.note_prepaid(used.holder, used.class, prepaid);
-        demand
+        (demand, prepaid)
     }
 
     /// Returns how much of it counts as admitted now.
@@ -304,7 +304,7 @@ impl Ledger {
             self.classes[class as usize].offer(now_us, &used, extra, self.shards, &self.weights);
         // A bill does not say where its messages came in, and must not change the part that seems to come here.
         account.holder.count_here((f64::from(extra) * account.holder.part_here_before(extra)) as u32);
-        if account.refill.enforced { account.pay(now_us, bill, unpaid) } else { unpaid }
+        if account.refill.enforced { account.pay(now_us, extra, unpaid) } else { unpaid }
     }
 }
 

@@ -149,11 +149,9 @@ impl Admission {
             return Err(throttle);
         }
         if !(offer.is_repeat && self.ledger.takes_repeat(now_us, offer)) {
-            if let Err(throttle) = self.ledger.judge(now_us, offer) {
-                self.count_refused(now_us, offer);
-                return Err(throttle);
-            }
-            self.shard_flow.count(class, cost, cost);
+            let verdict = self.ledger.judge(now_us, offer);
+            let charged = verdict.inspect_err(|_| self.count_refused(now_us, offer))?.saturating_add(cost);
+            self.shard_flow.count(class, charged, charged);
         }
         self.restrictions.charge(now_us, holder, class, cost);
         self.judged.count(class, cost, cost);
@@ -193,8 +191,8 @@ impl Admission {
     /// Charges what messages cost beyond their list price. Every replica's executor tells its own workers.
     pub fn pay(&mut self, now_us: Micros, bill: Bill) {
         self.wake(now_us);
-        self.ledger.pay(now_us, bill);
-        self.shard_flow.count(bill.class, bill.extra, bill.extra);
+        let charged = self.ledger.pay(now_us, bill);
+        self.shard_flow.count(bill.class, charged, charged);
     }
 
     /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
@@ -229,9 +227,9 @@ impl Admission {
         }
         for used in &usage.used {
             let Used { class, admitted, .. } = *used;
-            let demand = self.ledger.charge(now_us, used);
+            let (demand, prepaid) = self.ledger.charge(now_us, used);
             self.restrictions.charge(now_us, used.holder, class, admitted);
-            self.shard_flow.count(class, demand, admitted);
+            self.shard_flow.count(class, demand.saturating_add(prepaid), admitted.saturating_add(prepaid));
             self.shard_flow.note_wait(used.waited_us);
         }
     }

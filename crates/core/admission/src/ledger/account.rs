@@ -1,7 +1,7 @@
 //! The verdict on one copy while its class is limited.
 
 use rand::Rng;
-use tidewater_types::peer::{Bill, Throttle};
+use tidewater_types::peer::Throttle;
 use tidewater_types::{Micros, REPLICAS};
 
 use super::deficit::{Refill, Share};
@@ -148,25 +148,20 @@ impl Account<'_> {
         let cost = f64::from(used.admitted) + f64::from(prepaid);
         share.charge(&mut self.holder.deficit, cost, used.largest.saturating_add(most));
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
-        self.settle(share);
-        prepaid
-    }
-
-    /// Charges the part of a bill that is `unpaid`, and returns how much of that it did.
-    pub fn pay(&mut self, now_us: Micros, Bill { listed, extra, .. }: Bill, unpaid: u32) -> u32 {
-        let share = self.share(now_us);
-        let paid = share.charge_bill(&mut self.holder.deficit, unpaid, extra, listed);
-        self.charge_sender(share, extra, 0, extra);
-        self.settle(share);
-        paid as u32
-    }
-
-    fn settle(&mut self, share: Share) {
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.
         if share.is_settling() {
             share.forgive(&mut self.holder.deficit);
         }
+        prepaid
+    }
+
+    /// Charges the part of a bill for `extra` that is `unpaid`, and returns how much of that it did.
+    pub fn pay(&mut self, now_us: Micros, extra: u32, unpaid: u32) -> u32 {
+        let share = self.share(now_us);
+        let paid = share.charge_bill(&mut self.holder.deficit, unpaid, extra);
+        self.charge_sender(share, extra, 0, extra);
+        paid as u32
     }
 
     /// Admits a sender that has had less than its part of an exhausted share. That overdraws the

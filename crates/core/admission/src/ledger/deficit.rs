@@ -131,21 +131,27 @@ impl Share {
     /// That allows for messages the size of the `largest`, each of which was admitted on a credit of one.
     #[inline]
     pub fn charge(self, deficit: &mut Deficit, cost: f64, largest: u32) {
-        self.charge_within(deficit, cost, REPLICAS as f64 * f64::from(largest.saturating_sub(1)));
+        self.charge_within(deficit, cost, self.most_owed(largest));
     }
 
-    /// Charges `unpaid` of a bill for `extra` on so many messages. Those that began an overload came in before their cost
-    /// was known, and may be many seconds of share. They leave no more debt than is paid when shares must be even.
-    pub fn charge_bill(self, deficit: &mut Deficit, unpaid: u32, extra: u32, messages: u32) -> f64 {
-        let times = if self.limited_s < ONSET_S { 1.0 / f64::from(messages.max(1)) } else { REPLICAS as f64 };
-        self.charge_within(deficit, unpaid.into(), times * f64::from(extra))
+    /// Charges `unpaid` of a bill for `extra`, and returns how much it did. The messages that began an overload came in
+    /// before their cost was known, and may be many seconds of share. They leave only enough debt to keep their holder out
+    /// while their bills last. More would be owed when shares must be even, and the trim would take it from everyone.
+    pub fn charge_bill(self, deficit: &mut Deficit, unpaid: u32, extra: u32) -> f64 {
+        let most = if self.limited_s < ONSET_S { self.allows(SAVED_S) } else { self.most_owed(extra) };
+        self.charge_within(deficit, unpaid.into(), most)
     }
 
-    /// Adds no debt beyond the usual limit and `room`. Returns what it charged.
     #[inline]
-    fn charge_within(self, deficit: &mut Deficit, cost: f64, room: f64) -> f64 {
+    fn most_owed(self, largest: u32) -> f64 {
+        OWED + OWED_S * self.rate_per_s + REPLICAS as f64 * f64::from(largest.saturating_sub(1))
+    }
+
+    /// Adds no debt beyond `most_owed`. Returns what it charged.
+    #[inline]
+    fn charge_within(self, deficit: &mut Deficit, cost: f64, most_owed: f64) -> f64 {
         let credit = self.credit(*deficit);
-        let left = (credit - cost).max(credit.min(-OWED - OWED_S * self.rate_per_s - room));
+        let left = (credit - cost).max(credit.min(-most_owed));
         deficit.spent = self.granted - left / self.units;
         credit - left
     }

@@ -27,12 +27,12 @@ struct Flood {
     is_spread: bool,
 }
 
-/// What each holder got in every 2 s that follow 2 s of the flood, by when it sent them.
-fn windows(Flood { cost, one_in, bill_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
-    let mut cluster = Cluster::new(CONTINENTAL, CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
+/// It begins in a second. Returns what each holder got in 2 s from every tenth of a second on, by when it sent them.
+fn windows(cluster: &mut Cluster, Flood { cost, one_in, bill_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
     let (mut queues, mut got) = (<[(VecDeque<usize>, u32); 4]>::default(), vec![[0; 8]; 6_000]);
+    let start_ms = cluster.now_ms + 1_000;
     for (ms, who) in (0..got.len()).flat_map(|ms| (0..8).map(move |who| (ms, who))) {
-        cluster.run_until(1_000 + ms as u64);
+        cluster.run_until(start_ms + ms as u64);
         let (holder, sender, class) = (HolderId(20 + who as u32), SenderId(20 + who as u32), Class::Take);
         let to = (ReplicaId(((who + ms * usize::from(is_spread)) % 7) as u8), holder.shard(2));
         let offer = Offer::new(holder, sender, class, if who < 4 { 1 } else { 1_000 });
@@ -60,11 +60,12 @@ fn windows(Flood { cost, one_in, bill_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
         }
     }
     let sums = |window: &[[u32; 8]]| array::from_fn(|who| window.iter().map(|it| it[who]).sum());
-    got[2_000..5_500].windows(2_000).step_by(100).map(sums).collect()
+    got[..5_500].windows(2_000).step_by(100).map(sums).collect()
 }
 
 fn assert_fair(flood: Flood, problem: &str) {
-    for got in windows(flood) {
+    let mut cluster = Cluster::new(CONTINENTAL, CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
+    for got in windows(&mut cluster, flood).split_off(20) {
         let total = f64::from(got.iter().sum::<u32>());
         let (used, parts) = (total / f64::from(2 * CAPACITY), got.map(|it| 8.0 * f64::from(it) / total));
         let is_fair = parts.iter().chain([&used]).all(|part| (0.9..=1.1).contains(part));
@@ -83,8 +84,30 @@ fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() 
 
 #[test]
 fn also_if_its_bills_are_slow_or_it_sends_to_every_replica() {
-    assert_fair(Flood { bill_ms: 200, ..PROBES }, "uneven");
+    assert_fair(Flood { bill_ms: 400, ..PROBES }, "uneven");
     assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES }, "uneven");
+}
+
+#[test]
+fn the_first_bills_of_a_flood_throttle_no_maker_that_is_within_its_share() {
+    // Its share is over 23,000.
+    let maker = Load::new(40..41, 18_000.0, QUOTES).served();
+    let quiet = Load::new(100..3_000, 20_000.0, [0.0, 0.0, 9.0, 1.0]);
+    let loads = [maker, quiet, Load::new(30..34, 160_000.0, QUOTES), Load::new(50..54, 180_000.0, CANCELS)];
+    for cost in [16_000, 4_000] {
+        let mut cluster = Cluster::new(CONTINENTAL, 450_000, &loads);
+        windows(&mut cluster, Flood { cost, ..PROBES });
+        cluster.record.assert_none_wrongly_throttled(Class::Make);
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: a flood is admitted in full until its first bill")]
+fn known_issue_a_flood_that_begins_in_an_overload_gets_only_its_part() {
+    let mut cluster = Cluster::new(CONTINENTAL, 450_000, &[Load::new(30..31, 600_000.0, TAKES)]);
+    cluster.run_until(2_000);
+    let (got, part) = (windows(&mut cluster, PROBES)[0][0], 2 * 450_000 / 9);
+    assert!(got <= part * 11 / 10, "known issue: a flood is admitted in full until its first bill, {got}");
 }
 
 /// Replicas that admit the same turn of its share at once make its takes come in lumps.
