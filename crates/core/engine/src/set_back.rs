@@ -71,12 +71,12 @@ impl Times {
             self.widen_runs(to, remembered.filter(|times| times.end > from + KEY_LEAD_MS));
         }
         self.spent.append(&mut self.runs);
-        let passed = self.spent.extract_if(.., |times| times.end <= to).map(|times| times.end).max();
+        let passed = self.spent.extract_if(.., |times| times.end <= to).collect();
         // Keys that were made from the wall clocks have expired meanwhile. Those clocks may still be ahead, so the times
         // before that are left for another set-back.
         let mut expired = 0..to + KEY_FUTURE_MS;
         if rules >= Rules::V3 {
-            self.spent.extend(passed.map(|end| 0..end));
+            self.spent.extend(joined(passed));
             expired.start = to.saturating_sub(lasted);
         }
         self.spent.push(expired);
@@ -108,14 +108,28 @@ impl Times {
             .spent
             .iter()
             .filter(|times| times.start <= now + KEY_LEAD_MS && times.end > now + KEY_LEAD_MS);
+        // The last are those that the newest set-back came to. They were not skipped, and nor were any before them.
+        let came_to = self.spent.last().map_or(0, |times| times.end - KEY_FUTURE_MS);
         let is_easing = |times: &Range<UnixMillis>| {
             times.start > 0
+                && times.end > came_to
                 && (times.start..times.end + EASE_TIMES * (times.end - times.start)).contains(&now)
         };
         let skip = ahead.map(|times| times.end).max().map(ClockOrder::SkipTo);
-        // The last are those that the newest set-back came to, which were not skipped.
         skip.or_else(|| self.spent.iter().rev().skip(1).any(is_easing).then_some(ClockOrder::Ease))
     }
+}
+
+/// At most [`MOST_RUNS`] ranges that cover these. The nearest are joined first, which spends the least time between them.
+fn joined(mut ranges: Vec<Range<UnixMillis>>) -> Vec<Range<UnixMillis>> {
+    ranges.sort_by_key(|times| times.start);
+    while ranges.len() > MOST_RUNS {
+        let gap = |&next: &usize| ranges[next].start.saturating_sub(ranges[next - 1].end);
+        let next = (1..ranges.len()).min_by_key(gap).expect("there are several");
+        let end = ranges.remove(next).end;
+        ranges[next - 1].end = ranges[next - 1].end.max(end);
+    }
+    ranges
 }
 
 /// How what is stored changes when the clock goes back.

@@ -108,6 +108,29 @@ fn a_second_set_back_stands_and_revives_no_key() {
 }
 
 #[test]
+fn a_set_back_stands_after_any_number_of_small_ones() {
+    for small_ones in [1, 2, 100] {
+        let (mut venue, (owner, account)) = ahead();
+        set_back(&mut venue, START + YEAR_MS / 2);
+        let mut ran = Vec::new();
+        for _ in 0..small_ones {
+            ran.push(venue.entry(owner, Action::Withdraw { account, amount: Money(1) }));
+            assert!(runs(&mut venue, ran.last().unwrap()));
+            venue.wait(100_000);
+            let to = venue.now - 4_000;
+            set_back(&mut venue, to);
+            venue.wait(10_000);
+        }
+        correct(&mut venue);
+        assert_eq!(venue.engine.take_clock_order(), None, "after {small_ones}");
+        for old in ran {
+            venue.wait(old.key.created() - venue.now);
+            assert!(!runs(&mut venue, &old));
+        }
+    }
+}
+
+#[test]
 fn retired_keys_are_filed_without_a_gap_or_an_overlap() {
     let (mut venue, _) = ahead();
     venue.engine.advance(TRUE_MS);

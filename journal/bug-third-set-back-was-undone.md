@@ -1,0 +1,14 @@
+# After two set-backs, `set-clock` could not go below the first one's time
+
+**Found by** an independent check of clients' records, by a model that had not written the code.
+
+**How it showed.** A venue 2 h ahead was set back by 1 h, and then by 4 s. After each further command its clock skipped to
+1 h ahead again.
+
+**Cause.** A set-back joined all spent times that had passed into one range from the beginning of time.
+
+**Fix.** It keeps up to 16 of them apart, and beyond that joins the nearest.
+
+**Cost.** More ranges to compare each key with, in a venue whose clock has been set back several times.
+
+**Test.** `a_set_back_stands_after_any_number_of_small_ones`, in the engine's `set_back.rs`. It failed without the fix.
