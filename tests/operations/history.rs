@@ -302,9 +302,18 @@ fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
     venue.stop(is_primary);
     venue.start(is_primary, "");
     venue.await_problem("s ahead of most replicas'");
+    // A node that hears of the new epoch as it is told to stop must not start afresh.
+    let stopping = NodeId::Worker(ReplicaId(6), tidewater_types::Shard(0));
+    let pid = venue.nodes[&stopping].0.id().to_string();
+    let signal =
+        |name| assert!(Command::new("sh").args(["-c", "kill $0 $1", name, &pid]).status().unwrap().success());
+    signal("-STOP");
     succeed(&dir, "operator set-clock");
-    await_status(&dir, all_agree);
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
+    ["-TERM", "-CONT"].into_iter().for_each(signal);
+    eventually("its exit", || venue.nodes.get_mut(&stopping).unwrap().0.try_wait().unwrap().is_some());
+    venue.start(|node| node == stopping, "");
+    await_status(&dir, all_agree);
     eventually("a key of the true time that runs", || {
         command(&dir, "withdraw 2 --as ann").output().unwrap().status.success()
     });

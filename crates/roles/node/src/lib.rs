@@ -54,8 +54,12 @@ pub struct Options {
 /// Runs `node` until SIGTERM, or until it cannot go on.
 pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let options = Options { force_start: options.force_start && !stop::was_restarted(), ..options };
-    let result = serve(cluster, node, options);
+    let shutdown = Shutdown::default();
+    let result = serve(cluster, node, options, &shutdown);
     if let Some(restart @ Stop::Restart(_)) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        if shutdown.stop_catching()? {
+            return Ok(());
+        }
         tracing::warn!("starting afresh: {restart}");
         return Err(stop::restart());
     }
@@ -77,7 +81,7 @@ fn check_membership(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     Ok(())
 }
 
-fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
+fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutdown) -> Result<()> {
     let nodes = match node {
         NodeId::Executor(replica) => anyhow::bail!("{node} runs inside primary-{replica}"),
         NodeId::Primary(replica) => vec![node, NodeId::Executor(replica)],
@@ -103,7 +107,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
     tasks.spawn(admin::open(cluster, node, remotes)?);
-    let (shutdown, wakes) = (Shutdown::default(), drivers.iter().map(|driver| driver.net.waker()).collect());
+    let wakes = drivers.iter().map(|driver| driver.net.waker()).collect();
     tasks.spawn(shutdown.on_sigterm(Timers::of(&cluster.layout()), wakes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {
         let (cluster, shutdown, (stop, stopped)) = (cluster.clone(), shutdown.clone(), oneshot::channel());

@@ -6,10 +6,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
 use std::time::Duration;
 
 use anyhow::Result;
+use signal_hook::{consts::SIGTERM, flag};
 use tidewater_net::{Wake, mono_us};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
@@ -21,9 +22,13 @@ use tokio::signal::unix::{SignalKind, signal};
 const LONGEST_US: Micros = 8_000_000;
 const POLL_US: Micros = 10_000;
 
-/// When one of the process's machines last had duties. It is 0 until SIGTERM comes.
 #[derive(Clone, Default)]
-pub(crate) struct Shutdown(Arc<AtomicU64>);
+pub(crate) struct Shutdown {
+    /// When one of the process's machines last had duties. It is 0 until the drain begins.
+    busy_us: Arc<AtomicU64>,
+    /// Set in the signal's handler, and so before the drain begins.
+    is_signalled: Arc<AtomicBool>,
+}
 
 impl Shutdown {
     /// Catches SIGTERM from now on. The result is ready when the process should exit.
@@ -32,6 +37,7 @@ impl Shutdown {
         timers: Timers,
         wakes: Vec<Wake>,
     ) -> io::Result<impl Future<Output = Result<()>> + use<>> {
+        flag::register(SIGTERM, self.is_signalled.clone())?;
         let (shutdown, mut terminate) = (self.clone(), signal(SignalKind::terminate())?);
         Ok(async move {
             terminate.recv().await;
@@ -39,7 +45,7 @@ impl Shutdown {
             let began_us = mono_us();
             shutdown.postpone(began_us);
             wakes.iter().for_each(|wake| wake());
-            let end_us = || shutdown.0.load(Relaxed).saturating_add(timers.linger_us);
+            let end_us = || shutdown.busy_us.load(Relaxed).saturating_add(timers.linger_us);
             while mono_us() < end_us().min(began_us + LONGEST_US) {
                 tokio::time::sleep(Duration::from_micros(POLL_US)).await;
             }
@@ -47,13 +53,20 @@ impl Shutdown {
         })
     }
 
+    /// For a process that is about to replace itself, and would forget the signal. Says whether SIGTERM has come. A
+    /// later one ends the process at once.
+    pub(crate) fn stop_catching(&self) -> io::Result<bool> {
+        flag::register_conditional_shutdown(SIGTERM, 0, Arc::new(AtomicBool::new(true)))?;
+        Ok(self.is_signalled.load(SeqCst))
+    }
+
     pub(crate) fn has_begun(&self) -> bool {
-        self.0.load(Relaxed) != 0
+        self.busy_us.load(Relaxed) != 0
     }
 
     /// Says that there are duties until this time.
     pub(crate) fn postpone(&self, until_us: Micros) {
-        self.0.fetch_max(until_us.max(1), Relaxed);
+        self.busy_us.fetch_max(until_us.max(1), Relaxed);
     }
 
     pub(crate) fn watch<M>(self, machine: M) -> Draining<M> {
