@@ -49,8 +49,7 @@ fn any_price(market: &Market) -> Bounds {
 impl Engine {
     /// Rules 2 forgot a market's recent marks too soon. The prices at which its positions were opened still show where it
     /// has been, and set it apart from one that never moved.
-    fn with_entry_prices(&self) -> Vec<Bounds> {
-        let mut bounds = Vec::from_iter(self.markets.table.iter().map(with_last_funding));
+    fn with_entry_prices(&self, mut bounds: Vec<Bounds>) -> Vec<Bounds> {
         for (_, position) in self.ledger.accounts.iter().flat_map(|it| self.ledger.open_positions(it.id)) {
             let ([low, high], entry) =
                 (&mut bounds[usize::from(position.market.0)], position.cost / i128::from(position.lots));
@@ -63,12 +62,18 @@ impl Engine {
     pub(crate) fn leave_recent_marks(&mut self) {
         let mut best = (i128::MAX, Vec::from_iter(self.markets.table.iter().map(|it| Basis::at(it.worth()))));
         let each = |bounds: fn(&Market) -> Bounds| Vec::from_iter(self.markets.table.iter().map(bounds));
-        let stages = [each(recent_marks), each(with_last_funding), self.with_entry_prices(), each(any_price)];
+        let near = [each(recent_marks), each(with_last_funding)];
+        let stages =
+            [&near[..], &near.clone().map(|it| self.with_entry_prices(it)), &[each(any_price)]].concat();
         for (bounds, is_outward) in stages.iter().flat_map(|bounds| [(bounds, true), (bounds, false)]) {
             if best.0 == 0 {
                 break;
             }
             self.set_bases(&best.1);
+            for (id, &[low, high]) in self.markets.ids().zip(bounds) {
+                let basis = Basis::at((self.settled_value(id) / BILLION).clamp(low, high));
+                self.markets.change(id, |market| market.basis = basis);
+            }
             let mut movers = BTreeSet::new();
             let (mut pass, mut free_passes) = (0, self.markets.table.len());
             while pass < PASSES {
