@@ -33,5 +33,7 @@ each round, and one that went round kept a third market unsettled. Their seeds a
 deficit is then paid by a deposit, that is not undone, just as it would not be without the halt. A pledged deficit is
 paid through the fund, and not by a fill's price.
 
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
 **Test.** `money::halts::a_market_that_only_drifted_pays_nothing_for_a_halted_one`, `money::pledges` and
 `money::search::no_gang_gains_by_drift_in_a_long_halt`, in the engine's tests.

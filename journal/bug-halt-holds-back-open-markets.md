@@ -13,10 +13,9 @@ at once. Both markets settle.
 **Cost.** Ann's own equity still shows as negative until her market reopens, since her position may not be closed and no
 money moves on a price that the operator distrusts.
 
-**Still open.** A market settles only once all its deficits are pledged, in one search. On the engine alone, 58,000
-bankrupt accounts with a position each were, and 100,000 were not. Open markets are then held back as before, and drift
-there can again fall on their winners.
+**Since replaced.** A market settled only once all its deficits were pledged, in one search, and 100,000 were too many. A
+halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and its deficits need no work until it reopens.
 
 **Test.** `money::pledges::a_halt_holds_back_no_open_market_that_has_no_cover`, in the engine's tests. Each seed of the
 search also checks it before it ends its halts.
-`known_issue_no_number_of_deficits_lets_a_halt_hold_back_an_open_market` is expected to fail.
+`no_number_of_deficits_lets_a_halt_hold_back_an_open_market` has more deficits than a search has steps.

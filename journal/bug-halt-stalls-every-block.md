@@ -19,4 +19,6 @@ allow only quick ones until they have made up for it, so the average is bounded 
 **Cost.** In a stop, or a halt whose deficits take over 262,144 steps to pledge, all markets that have moved may stay
 unsettled until it ends. On a busy machine, the block that pledged 58,000 deficits took 300 ms.
 
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
 **Test.** `bounded_work::a_block_in_a_long_halt`, in the engine's unit tests, counts the rows that blocks read.

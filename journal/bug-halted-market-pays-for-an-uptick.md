@@ -15,15 +15,9 @@ was settled earlier in the halt, through up to 64 hedged accounts.
 **Cost.** Profit from a halt is not final until the halt ends. The state of rules 3 has one more number for each halted
 market that has moved.
 
-**Still open.** Profit from a halt can be spent before it ends. If the first market's winner has withdrawn it, or lost
-it elsewhere even for a while, the second market pays as before. If the debtor withdraws the uptick, the first market's
-winners now bear that, up to their profit in the halt. Only holding back all profit from a halt would prevent both, and
-that would liquidate hedged accounts in the open markets.
-
-The result is also not that of one jump. If several halted markets swing, one can be left with more of a deficit than was
-lost in it. Repeated wobbles can pass pledges from one winner to another, and through a hedged one to a cover. With only one
-market swinging, seed 29,288 of the search, alone among 30,000, still leaves too much there. Its cause is not known.
+**Since replaced.** That left profit from a halt free to be spent, and markets that swung together still moved deficits.
+So did seed 29,288 of the search, with one market swinging, which was never traced. A halted market is now
+[frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
 
 **Test.** `money::paths::a_halted_market_that_ends_where_it_began_bears_no_deficit`, in the engine's tests, and the
-search's `no_path_of_prices_in_a_halt_moves_a_deficit`. The two `known_issue_` tests in `money::paths` are expected to
-fail, as is the search's `known_issue_no_swing_of_several_halted_markets_moves_a_deficit`.
+search's `no_swing_of_several_halted_markets_moves_a_deficit`.

@@ -16,5 +16,7 @@ regains there goes back to the backers first, in the block that settles the move
 
 **Cost.** A market with pledges reads them whenever its mark moves.
 
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
 **Test.** `money::halts::a_pledge_ends_with_the_loss_that_it_was_for`, in the engine's tests. The search now ties each
 pledge to its market's moves, and `no_gang_takes_more_than_a_market_s_cover_in_many_crashes` has such rebounds.

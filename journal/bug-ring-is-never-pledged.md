@@ -14,6 +14,8 @@ search gives up after 256.
 
 **Cost.** In a ring, what is left after 8 rounds is not split in proportion.
 
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
 **Test.** `money::paths::a_ring_of_hedged_accounts_holds_back_no_open_market` and
 `a_deficit_leaves_a_ring_by_a_later_winner`, in the engine's tests, and the search's
-`no_path_of_prices_in_a_halt_moves_a_deficit`.
+`no_swing_of_several_halted_markets_moves_a_deficit`.

@@ -12,5 +12,7 @@ shifted all the pairs after it.
 
 **Cost.** Those backers come before winners with a better entry price.
 
-**Test.** `money::paths::a_slow_fall_makes_few_pledges_for_each_debtor`, in the engine's tests. Its 100 debtors had 2,133
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
+**Test.** `money::paths::a_slow_fall_in_a_halt_makes_no_pledges_there`, in the engine's tests. Its 100 debtors had 2,133
 pledges.

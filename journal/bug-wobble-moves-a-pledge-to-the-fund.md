@@ -14,5 +14,7 @@ which it was taken: to other winners, the cover, and the owner.
 **Cost.** None. A fall in steps can still leave the cover more than one jump would, up to the share of the lots that the
 owner has not hedged. That is what it pays without a halt.
 
-**Test.** `money::paths::a_mark_that_wobbles_leaves_an_owner_s_pledge_with_it`, in the engine's tests, and the search's
-`no_path_of_prices_in_a_halt_moves_a_deficit`.
+**Since replaced.** A halted market is now [frozen](bug-path-of-prices-in-a-halt.md), and makes no pledges.
+
+**Test.** `money::paths::a_mark_that_wobbles_leaves_an_owner_s_share_with_it`, in the engine's tests, and the search's
+`no_swing_of_several_halted_markets_moves_a_deficit`.

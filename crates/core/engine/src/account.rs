@@ -62,10 +62,14 @@ pub enum Guard {
 }
 
 impl Guard {
-    /// What one lot held on `side` adds to the amount that is guarded, apart from its cost.
+    /// What one lot held on `side` adds to the amount that is guarded, apart from its cost. A gain in a frozen market counts
+    /// for nothing. Nor does a loss there trigger a distressed account, since those are reviewed in turn anyway.
     pub fn health(self, market: &Market, side: Side) -> i128 {
-        let margin = if self == Self::Maintenance { market.maintenance } else { 0 };
-        i128::from(side.sign()) * market.worth() - market.doubt_v2(side) - i128::from(margin)
+        let withheld = match (self, market.frozen_gain(side)) {
+            (Self::Maintenance, gain) => gain.max(0) + i128::from(market.maintenance),
+            (_, gain) => gain,
+        };
+        i128::from(side.sign()) * market.worth() - market.doubt_v2(side) - withheld
     }
 }
 

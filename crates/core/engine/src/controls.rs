@@ -99,6 +99,7 @@ impl Engine {
                 self.markets.change(id, |market| (market.was_closed, market.liquidates_from) = (false, from));
             }
         }
+        self.freeze_markets();
     }
 
     /// Whether the clock has entered a new period since the last block.
@@ -127,10 +128,6 @@ impl Engine {
 
     pub(crate) fn is_liquidating(&self) -> bool {
         self.is_matching() && self.now >= self.totals.controls.liquidates_from
-    }
-
-    pub(crate) fn is_trading_stopped(&self) -> bool {
-        self.totals.controls.stopped
     }
 
     /// Whether positions in this market may be closed by force.
@@ -164,7 +161,6 @@ impl Engine {
         match control {
             Control::StopTrading | Control::StartTrading => {
                 self.decide(Setting::Stop, key)?;
-                self.end_drifts();
                 let controls = &mut self.totals.controls;
                 controls.stopped = control == Control::StopTrading;
                 controls.was_closed |= controls.stopped;

@@ -21,7 +21,7 @@ use crate::limits::*;
 /// An account's equity in millionths of its maintenance margin, and the account. The worst sort first.
 pub type Rank = (i32, AccountId);
 
-const BANKRUPT: Range<Rank> = (i32::MIN, AccountId(0))..(0, AccountId(0));
+pub const BANKRUPT: Range<Rank> = (i32::MIN, AccountId(0))..(0, AccountId(0));
 const SOLVENT: Range<Rank> = BANKRUPT.end..(i32::MAX, AccountId(0));
 /// What closing a position costs, beside the 1 of its review.
 const CLOSING_STEPS: usize = 3;

@@ -14,8 +14,8 @@
 //! So a deficit can always be made up from profit in doubt in the markets that moved. Nobody may add to
 //! the winning side of an unsettled market, so those who give that profit back are those who made it.
 //!
-//! Doubt only ever holds money back. What is taken from anyone is a deficit at the marks. It ends when that deficit is
-//! made up, or, if it has to wait, when `pledges` say who will make it up.
+//! Doubt only ever holds money back, and ends when the deficit is made up. It never waits for a market in which nobody can
+//! trade: see `frozen`.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -36,12 +36,15 @@ pub enum Basis {
     /// What a lot is worth at the last mark that all its holders could pay for, plus the funding since. It is in
     /// billionths of the smallest unit of money, as funding is.
     Settled(i128),
+    /// The same, while nobody can trade in the market.
+    Frozen(i128),
     /// Under rules 2, its recent marks, and for each side whether the profit since is in doubt.
     RecentMarks([bool; 2]),
 }
 
-/// Rules 2 stored two booleans, so no market of theirs begins with this.
+/// Rules 2 stored two booleans, so no market of theirs begins with these.
 const SETTLED_TAG: u8 = 2;
+const FROZEN_TAG: u8 = 3;
 
 impl Basis {
     pub fn at(worth: i128) -> Self {
@@ -53,6 +56,7 @@ impl BorshSerialize for Basis {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         match self {
             Self::Settled(value) => (SETTLED_TAG, value).serialize(writer),
+            Self::Frozen(value) => (FROZEN_TAG, value).serialize(writer),
             Self::RecentMarks(sides) => sides.serialize(writer),
         }
     }
@@ -62,6 +66,7 @@ impl BorshDeserialize for Basis {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         Ok(match u8::deserialize_reader(reader)? {
             SETTLED_TAG => Self::Settled(i128::deserialize_reader(reader)?),
+            FROZEN_TAG => Self::Frozen(i128::deserialize_reader(reader)?),
             longs => Self::RecentMarks([bool::try_from_slice(&[longs])?, bool::deserialize_reader(reader)?]),
         })
     }
@@ -71,12 +76,16 @@ impl Market {
     /// How far a lot's worth lies above its settled value, in billionths.
     #[inline]
     pub fn unsettled_move(&self) -> i128 {
-        if let Basis::Settled(billionths) = self.basis { self.worth() * BILLION - billionths } else { 0 }
+        match self.basis {
+            Basis::Settled(billionths) | Basis::Frozen(billionths) => self.worth() * BILLION - billionths,
+            Basis::RecentMarks(_) => 0,
+        }
     }
 
-    /// The side that has gained by that.
+    /// The side that has gained by that, unless the market is frozen.
     pub fn winners(&self) -> Option<Side> {
-        [Side::Buy, Side::Sell].into_iter().find(|side| i128::from(side.sign()) * self.unsettled_move() > 0)
+        let has_gained = |side: &Side| i128::from(side.sign()) * self.unsettled_move() > 0;
+        [Side::Buy, Side::Sell].into_iter().find(has_gained).filter(|_| !self.is_frozen())
     }
 
     /// What a position of `lots` has gained by it, rounded down. A loss is negative.
@@ -90,15 +99,18 @@ impl Market {
     pub fn doubt(&self, lots: i64) -> i128 {
         match self.basis {
             Basis::Settled(_) if self.is_unsettled => self.unsettled_gain(lots).max(0),
-            _ => i128::from(lots.abs()) * self.doubt_v2(if lots > 0 { Side::Buy } else { Side::Sell }),
+            _ => {
+                let side = if lots > 0 { Side::Buy } else { Side::Sell };
+                i128::from(lots.abs()) * (self.doubt_v2(side) + self.frozen_gain(side).max(0))
+            }
         }
     }
 }
 
 impl Position {
-    /// What it has lost since its market was settled, or 0.
+    /// What it has lost since its market was settled, or 0. A frozen market bears no loss yet.
     pub fn unsettled_loss(&self, market: &Market) -> i128 {
-        (-market.unsettled_gain(self.lots)).max(0)
+        if market.is_frozen() { 0 } else { (-market.unsettled_gain(self.lots)).max(0) }
     }
 }
 
@@ -126,19 +138,28 @@ impl Engine {
         self.markets[market].worth() * BILLION - self.markets[market].unsettled_move()
     }
 
-    /// The account's equity with all funding paid, and with the markets that `counts` picks at their settled values.
+    /// The account's equity with all funding paid. Frozen markets, and those that `counts` picks, are at their settled values.
     pub(crate) fn settled_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
-        let positions = self.ledger.open_positions(account).filter(|(_, it)| counts(it.market));
-        self.ledger.appraise(&self.markets, account).equity
+        let positions =
+            self.ledger.open_positions(account).map(|(_, it)| (&self.markets[it.market], it.lots));
+        let picked = positions.filter(|(market, _)| !market.is_frozen() && counts(market.id));
+        let swing = self.ledger.swing(&self.markets, account);
+        self.ledger.appraise(&self.markets, account).equity + swing.losses
+            - swing.gains
             - self.debtors().owed_by(account, &self.ledger, &self.markets)
-            - positions.map(|(_, it)| self.markets[it.market].unsettled_gain(it.lots)).sum::<i128>()
-            - self.pledges.provisional_gains(account).filter(|it| counts(it.0)).map(|it| it.1).sum::<i128>()
+            - picked.map(|(market, lots)| market.unsettled_gain(lots)).sum::<i128>()
     }
 
-    /// Settles every market that can be, but those in `held`. One that may hold a bankrupt loser can't. Nor can one whose
-    /// losers need profit from such a market, and so on. If that search runs out of steps, no market is settled.
-    pub(crate) fn settle_markets(&mut self, held: &BTreeSet<MarketId>) {
-        let (markets, index, mut held) = (&self.markets, &mut self.ledger.risk_index, held.clone());
+    pub(crate) fn settle_markets(&mut self) {
+        let held = self.markets_to_hold();
+        self.settle_all_but(&held);
+    }
+
+    /// A frozen market can't be settled, nor one that may hold a bankrupt loser. Nor can one whose losers need profit from
+    /// such a market, and so on. If that search runs out of steps, none can.
+    pub(crate) fn markets_to_hold(&mut self) -> BTreeSet<MarketId> {
+        let (markets, index) = (&self.markets, &mut self.ledger.risk_index);
+        let mut held = BTreeSet::from_iter(markets.ids().filter(|&id| markets[id].is_frozen()));
         index.catch_up(usize::MAX);
         let mut moved = Vec::new();
         for (market, winners) in markets.table.iter().filter_map(|it| Some((it, it.winners()?))) {
@@ -153,14 +174,14 @@ impl Engine {
                 }
             }
         });
+        held
+    }
+
+    pub(crate) fn settle_all_but(&mut self, held: &BTreeSet<MarketId>) {
         for id in self.markets.ids() {
             let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
             let basis = if is_unsettled { market.basis } else { Basis::at(market.worth()) };
-            if (market.basis, market.is_unsettled) != (basis, is_unsettled) {
-                if !is_unsettled {
-                    self.follow_drift(id);
-                    self.confirm_pledges(id);
-                }
+            if !market.is_frozen() && (market.basis, market.is_unsettled) != (basis, is_unsettled) {
                 self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
             }
         }
@@ -172,14 +193,8 @@ impl Engine {
         let mut at_risk = BTreeSet::new();
         for market in self.markets.table.iter() {
             for side in [Side::Buy, Side::Sell] {
-                let withheld = match held.contains(&market.id) {
-                    false => 0,
-                    // A loser's triggers may count on a pledge that would be undone.
-                    true if self.pledges.is_provisional(market.id) => {
-                        market.unsettled_gain(-side.sign()).min(0)
-                    }
-                    true => market.unsettled_gain(-side.sign()),
-                };
+                let withheld =
+                    if held.contains(&market.id) { market.unsettled_gain(-side.sign()) } else { 0 };
                 let least = i128::from(side.sign()) * market.worth() + withheld
                     - self.debtors().most_owed(market, side);
                 for account in self.ledger.risk_index.at_risk(market.id, side, [least; 2]) {

@@ -59,9 +59,11 @@ impl Market {
         let most = if rules < Rules::V3 { i64::MAX } else { SAMPLES_PER_HOUR };
         let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples).min(most) / SAMPLES_PER_HOUR;
         let round = !self.funding.round;
-        self.funding = Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.mark, at, round };
-        if let Basis::Settled(billionths) = self.basis {
-            self.basis = Basis::Settled(billionths + self.owed(1));
+        self.funding =
+            Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.firm_price(), at, round };
+        let owed = self.owed(1);
+        if let Basis::Settled(billionths) | Basis::Frozen(billionths) = &mut self.basis {
+            *billionths += owed;
         }
     }
 

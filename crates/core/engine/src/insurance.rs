@@ -71,6 +71,7 @@ impl Engine {
         let paid = deficit.min(self.cover(market));
         if paid > 0 {
             self.pay_from_cover(account, market, paid);
+            self.note_paid(account, market, None, paid);
         }
         paid
     }
@@ -82,7 +83,13 @@ impl Engine {
         self.book_insurance(account, amount, Cause::Insurance);
     }
 
-    /// One account pays towards another's deficit, which leaves the fund as it was.
+    pub(crate) fn refund_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
+        self.totals.cover[market] += amount;
+        self.totals.insurance += amount;
+        self.book_insurance(account, -amount, Cause::Insurance);
+    }
+
+    /// One account pays a pledge or gives one back, which leaves the fund as it was.
     pub(crate) fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
         self.book_insurance(from, -amount, Cause::Insurance);
         self.book_insurance(to, amount, Cause::Insurance);

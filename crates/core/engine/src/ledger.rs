@@ -14,6 +14,7 @@ use crate::distress::Rank;
 use crate::doubt::Basis;
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
+use crate::pledges::Promises;
 use crate::risk_index::RiskIndex;
 use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 
@@ -21,9 +22,8 @@ use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 struct Holdings {
     /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
     slack_at_triggers: i128,
-    /// Pledges to the account, less those by it. They count towards its equity, but it can spend none: a positive sum also
-    /// counts as initial margin.
-    pledged: i128,
+    /// Unpaid pledges count towards its equity. It can spend none of what it has to give back, so that is initial margin.
+    promises: Promises,
     /// In order of market. Some may be blank.
     positions: Vec<(MarketId, Slot)>,
 }
@@ -34,7 +34,7 @@ pub struct Ledger {
     pub positions: Table<Position>,
     pub risk_index: RiskIndex,
     pub distressed: BTreeSet<Rank>,
-    /// How many accounts have negative equity, or would without the pledges to them.
+    /// How many accounts have negative equity [at worst](Self::at_worst), but for those that only wait to be closed at the marks.
     pub bankrupt: u32,
     /// Not state: for [`crate::Engine::liquidations`].
     pub liquidations: u64,
@@ -116,16 +116,15 @@ impl Ledger {
         self.accounts[account.0].balance
     }
 
-    /// Pledges to the account, less those by it.
-    pub fn pledged(&self, account: AccountId) -> i128 {
-        self.holdings[account.0].pledged
+    pub fn promises(&self, account: AccountId) -> Promises {
+        self.holdings[account.0].promises
     }
 
     /// The initial margin of the account's positions, without its orders.
     pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
         let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
         self.open_positions(account).map(|(_, position)| margin(position)).sum::<i128>()
-            + self.pledged(account).max(0)
+            + self.promises(account).owed
     }
 
     /// Costs a pass over the account's positions only on the first call after a price has changed.
@@ -152,17 +151,19 @@ impl Ledger {
 
     /// Its standing as its owner is shown it: pledges are no part of equity, and those by it add to its margins.
     pub fn appraise_openly(&self, markets: &Markets, account: AccountId) -> Standing {
-        let (standing, pledged) = (self.appraise(markets, account), self.pledged(account));
-        let (initial, maintenance) = (standing.initial - pledged, standing.maintenance - pledged.min(0));
-        Standing { equity: standing.equity - pledged, initial, maintenance }
+        let (Standing { equity, initial, maintenance }, promises) =
+            (self.appraise(markets, account), self.promises(account));
+        let (equity, initial) = (equity - promises.net(), initial - promises.net());
+        Standing { equity, initial, maintenance: maintenance + promises.pledged_by }
     }
 
     /// The account's standing, and its least free margin within the markets' bounds.
     fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
-        let (balance, pledged) = (self.balance(account), self.pledged(account));
-        let mut standing = Standing { equity: balance + pledged, initial: pledged.max(0), maintenance: 0 };
+        let (balance, promises) = (self.balance(account), self.promises(account));
+        let mut standing =
+            Standing { equity: balance + promises.net(), initial: promises.owed, maintenance: 0 };
         let mut least_free = standing.free();
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
@@ -187,14 +188,14 @@ impl Ledger {
         self.keep_guarded(markets, account);
     }
 
-    /// Follows a pledge to the account, or one by it if `amount` is negative. Call [`Self::keep_guarded`] after the last.
-    pub fn count_pledge(&mut self, markets: &Markets, account: AccountId, amount: i128) {
-        let before = self.pledged(account);
-        self.bankrupt -= u32::from(self.is_negative(account));
-        self.holdings[account.0].pledged += amount;
-        self.bankrupt += u32::from(self.is_negative(account));
-        self.margins[account.0].hold_back(markets, (before + amount).max(0) - before.max(0));
-        self.add_to_equity(markets, account, amount);
+    /// Follows a change in the account's pledges. If that changes its equity, call [`Self::review`] after the last.
+    pub fn promise(&mut self, markets: &Markets, account: AccountId, more: Promises) {
+        let promises = &mut self.holdings[account.0].promises;
+        promises.pledged_to += more.pledged_to;
+        promises.pledged_by += more.pledged_by;
+        promises.owed += more.owed;
+        self.margins[account.0].hold_back(markets, more.owed);
+        self.add_to_equity(markets, account, more.net());
     }
 
     #[inline(always)]
@@ -205,7 +206,7 @@ impl Ledger {
 
     /// Reviews the account if its triggers no longer vouch for it, or it is no longer bankrupt.
     #[inline(always)]
-    pub fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
+    fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
         let is_unguarded = self.holdings[account.0].slack_at_triggers < 0;
         let needs_review = match self.accounts[account.0].is_bankrupt() {
             true => self.standing(markets, account).equity >= 0,
@@ -245,13 +246,23 @@ impl Ledger {
         let standing = self.standing(markets, account);
         let is_v2 = |market| matches!(markets[market].basis, Basis::RecentMarks(_));
         let standing = self.without_doubt(markets, account, standing, is_v2);
-        self.set_distress(account, (standing.slack() < 0).then(|| standing.ratio_ppm()));
+        // Triggers can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
+        // distressed. Its turn will find it sound.
+        let swing = self.swing(markets, account);
+        let worst = self.at_worst(account, standing, swing);
+        let firm = Standing { equity: worst.equity.min(standing.equity - swing.gains), ..standing };
+        // A bankrupt account keeps its markets unsettled, which one that can pay all its losses there must not.
+        let can_pay = standing.equity - swing.gains + swing.losses >= 0;
+        let is_open = || self.open_positions(account).any(|(_, it)| !markets[it.market].is_frozen());
+        let worst =
+            if worst.equity < 0 && can_pay && is_open() { Standing { equity: 0, ..worst } } else { worst };
+        self.set_distress(account, (firm.slack() < 0).then(|| worst.ratio_ppm()));
         let guard = self.accounts[account.0].guard();
         // Some slack is kept back, so that the next trades rarely force another review. It is at most half the
         // maintenance margin, so that a bankrupt account's trigger is passed further than a sound one's.
         let spare = match guard {
-            Guard::Maintenance => standing.slack() - standing.slack().min(standing.maintenance) / 2,
-            Guard::Solvency | Guard::Nothing => standing.equity,
+            Guard::Maintenance => firm.slack() - firm.slack().min(firm.maintenance) / 2,
+            Guard::Solvency | Guard::Nothing => worst.equity,
         };
         let ratio_ppm = i128::from(Standing { equity: spare, ..standing }.ratio_ppm());
         let open: Vec<Slot> = self.open_positions(account).map(|(slot, _)| slot).collect();
@@ -266,18 +277,14 @@ impl Ledger {
         open.len().max(1)
     }
 
-    fn is_negative(&self, account: AccountId) -> bool {
-        self.accounts[account.0].is_bankrupt() || self.pledged(account) > 0
-    }
-
     fn set_distress(&mut self, id: AccountId, distress: Option<i32>) {
         let account = &self.accounts[id.0];
         if account.distress != distress {
             account.distress.inspect(|&ratio| _ = self.distressed.remove(&(ratio, id)));
             self.distressed.extend(distress.map(|ratio| (ratio, id)));
-            self.bankrupt -= u32::from(self.is_negative(id));
+            self.bankrupt -= u32::from(self.accounts[id.0].is_bankrupt());
             self.accounts.update(id.0, |account| account.distress = distress);
-            self.bankrupt += u32::from(self.is_negative(id));
+            self.bankrupt += u32::from(self.accounts[id.0].is_bankrupt());
         }
     }
 

@@ -27,6 +27,7 @@ mod early_cancels;
 mod engine;
 mod fences;
 mod fills;
+mod frozen;
 mod funding;
 mod grants;
 mod idle;

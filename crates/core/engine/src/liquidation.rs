@@ -14,7 +14,6 @@ use tidewater_types::seal::Rules;
 pub use self::deleveraging::part_of;
 use crate::Engine;
 use crate::account::Standing;
-use crate::distress::Rank;
 use crate::fences::Scope;
 use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
 use crate::matching::Taker;
@@ -75,35 +74,35 @@ impl Engine {
 
     fn liquidate_and_settle(&mut self, budget: usize) {
         self.renew_settling_budget();
-        self.end_drifts();
-        let behind = self.follow_rebounds();
-        let mut found = self.find_distressed(budget);
-        self.settle_markets(&behind);
-        if self.does_doubt_spread() {
-            let mut accounts = self.back_deficits();
-            self.settle_markets(&behind);
-            // No position may change while a provisional pledge rests on it.
-            accounts.extend(self.undo_provisional_pledges(Self::liquidates_in));
-            accounts.extend(found.iter().map(|rank| rank.1));
-            found = accounts.into_iter().filter_map(|account| self.rank_anew(account)).collect();
+        let mut found = Vec::from_iter(self.find_distressed(budget).into_iter().map(|rank| rank.1));
+        self.settle_markets();
+        if self.is_liquidating() && !found.is_empty() {
+            let deficits = if self.markets.any_frozen() { self.frozen_deficits() } else { 0 };
+            let mut later = Vec::from_iter(found.extract_if(.., |it| self.awaits_pledges(*it, deficits)));
+            later.sort_unstable();
+            let mut unfinished = self.close_and_settle(found, budget);
+            if !later.is_empty() {
+                self.carry(&later, deficits);
+                later.retain(|&account| !self.is_carried(account, deficits));
+                unfinished.extend(self.close_and_settle(later, budget));
+            }
+            self.finish_closing(unfinished, budget);
         }
-        // A backer may only seem to be distressed while what it is due back has not been worked out.
-        found.retain(|&(_, account)| behind.is_empty() || self.ledger.pledged(account) >= 0);
-        let (mut found, mut unfinished) = (Vec::from_iter(found), BTreeSet::new());
-        if !found.is_empty() {
-            // Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
-            found.sort_by_cached_key(|&(ratio, account)| (ratio >= 0, ratio < 0 && self.has_doubt(account)));
-            unfinished = self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
-            self.settle_markets(&behind);
-        }
-        self.undo_provisional_pledges(|_, _| true);
-        self.finish_closing(unfinished, budget);
         self.tend_pledges();
     }
 
-    fn rank_anew(&mut self, account: AccountId) -> Option<Rank> {
-        self.ledger.review(&self.markets, account);
-        Some((self.ledger.accounts[account.0].distress?, account))
+    /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
+    fn close_and_settle(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
+        if accounts.is_empty() {
+            return BTreeSet::new();
+        }
+        accounts.sort_by_cached_key(|&account| {
+            let ratio = self.worst_standing(account).ratio_ppm();
+            (ratio >= 0, ratio < 0 && self.has_doubt(account), ratio, account)
+        });
+        let unfinished = self.take_turns_to_close(accounts, budget);
+        self.settle_markets();
+        unfinished
     }
 
     /// Returns the bankrupt accounts whose profit in doubt may have kept positions open.
@@ -130,10 +129,16 @@ impl Engine {
         self.ledger.standing(&self.markets, account)
     }
 
-    /// Without any profit that is in doubt.
-    fn firm_standing(&mut self, account: AccountId) -> Standing {
+    /// See [`Ledger::at_worst`](crate::ledger::Ledger::at_worst).
+    pub(crate) fn worst_standing(&mut self, account: AccountId) -> Standing {
         let standing = self.standing(account);
-        self.ledger.without_doubt(&self.markets, account, standing, |_| true)
+        self.ledger.at_worst(account, standing, self.ledger.swing(&self.markets, account))
+    }
+
+    /// That, without any other profit that is in doubt.
+    fn firm_standing(&mut self, account: AccountId) -> Standing {
+        let standing = self.worst_standing(account);
+        self.ledger.without_doubt(&self.markets, account, standing, |it| !self.markets[it].is_frozen())
     }
 
     fn lots_in(&self, part: Part) -> u64 {
@@ -151,16 +156,16 @@ impl Engine {
             .collect();
         let lots_before = self.ledger.lots_held(account);
         let mut turn = Turn::new(account, most, sequel);
-        let (standing, mut swept) = (self.standing(account), 0);
+        let (standing, mut swept) = (self.worst_standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
             swept = self.sweep_all(
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
             let is_v2 = self.rules < Rules::V3;
-            let equity =
-                (if is_v2 { self.closing_standing_v2(account) } else { self.standing(account) }).equity;
-            if equity >= self.pledges.to(account) + self.pledges.provisionally_to(account, |_| true) {
+            if (if is_v2 { self.closing_standing_v2(account) } else { self.worst_standing(account) }).equity
+                >= 0
+            {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             } else {
                 if is_v2 {
@@ -182,7 +187,7 @@ impl Engine {
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
     /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
-        let (before, market) = (self.standing(turn.account), self.ledger.positions[slot].market);
+        let (before, market) = (self.worst_standing(turn.account), self.ledger.positions[slot].market);
         let is_v2 = self.rules < Rules::V3;
         let firm =
             if is_v2 { self.closing_standing_v2(turn.account) } else { self.firm_standing(turn.account) };
@@ -191,7 +196,7 @@ impl Engine {
             let maintenance = i128::from(self.markets[market].maintenance);
             let share = firm.share_of_equity(maintenance);
             let closed = self.close_on_book(turn, Part::all(slot), share);
-            let left = closed * share + self.standing(turn.account).equity - before.equity;
+            let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
             self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
         }
     }

@@ -24,7 +24,6 @@ impl Engine {
     pub(crate) fn set_halted(&mut self, market: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
         self.markets.listed(market)?;
         self.decide(Setting::Halt(market), key)?;
-        self.end_drifts();
         self.markets.change(market, |market| {
             market.halted = halted;
             market.was_closed |= halted;

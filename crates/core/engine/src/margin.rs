@@ -156,19 +156,12 @@ impl Engine {
 
     /// Whether the plan just made for `taker`, which fills `lots`, keeps the market within its limit on open
     /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
-    /// In an unsettled market it must also give nobody more lots on the winning side, nor on either while pledges wait.
+    /// In an unsettled market it must also give nobody more lots on the winning side.
     #[inline]
     pub(crate) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
         let (market, open) =
             (&self.markets[taker.market], self.ledger.risk_index.open_interest(taker.market));
         if market.is_unsettled && market.winners().is_some_and(|side| self.adds_to(side, taker, lots)) {
-            return Err(Rejection::OpenInterest);
-        }
-        // A newcomer could come to back a deficit from before its time.
-        if self.pledges.stand_in(market.id)
-            && !self.liquidates_in(market.id)
-            && [Side::Buy, Side::Sell].into_iter().any(|side| self.adds_to(side, taker, lots))
-        {
             return Err(Rejection::OpenInterest);
         }
         let fits =

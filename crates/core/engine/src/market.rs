@@ -48,7 +48,7 @@ pub struct Market {
     /// It has been halted or stale since the last seal that found it open.
     pub was_closed: bool,
     pub liquidates_from: UnixMillis,
-    /// The last seal found that its losers may be unable to pay for its move.
+    /// The last seal found that its losers may be unable to pay for its move, or it is frozen and has moved.
     pub is_unsettled: bool,
     /// A new market has that of rules 2 until its first seal, before which nobody can trade in it.
     pub basis: Basis,
@@ -156,12 +156,16 @@ impl Market {
 
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
     /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
+    /// No price frees margin in a frozen market.
     fn set_margins(&mut self) {
-        let value = self.worth() as u64;
+        if self.is_frozen() {
+            self.is_unsettled = self.unsettled_move() != 0;
+        }
+        let value = self.lot_value(self.mark.max(self.firm_price())) as u64;
         let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
         let unsettled = match self.basis {
             _ if !self.is_unsettled => 0,
-            Basis::Settled(_) => div_up(self.unsettled_move().abs(), BILLION) as u64,
+            Basis::Settled(_) | Basis::Frozen(_) => div_up(self.unsettled_move().abs(), BILLION) as u64,
             Basis::RecentMarks(_) => u64::from(self.prices.recent.width()) * self.tick_value,
         };
         let held_back = u64::from(pending) * self.tick_value + unsettled;
@@ -221,6 +225,7 @@ pub struct Markets {
     bounds: Vec<Bounds>,
     /// The version at which a market last left its bounds, and got new ones.
     bounded_since: u64,
+    frozen: usize,
 }
 
 impl Default for Markets {
@@ -241,7 +246,13 @@ impl Index<MarketId> for Markets {
 impl Markets {
     pub fn restore(table: Table<Market>) -> Self {
         let bounds = table.iter().map(Bounds::around).collect();
-        Self { table, version: 1, bounds, bounded_since: 1 }
+        let frozen = table.iter().filter(|market| market.is_frozen()).count();
+        Self { table, version: 1, bounds, bounded_since: 1, frozen }
+    }
+
+    #[inline]
+    pub fn any_frozen(&self) -> bool {
+        self.frozen > 0
     }
 
     #[inline]
@@ -297,7 +308,9 @@ impl Markets {
     pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
         self.table.update(u32::from(market.0), |market| {
             let before = (market.mark, market.initial, market.maintenance);
+            self.frozen -= usize::from(market.is_frozen());
             let result = change(market);
+            self.frozen += usize::from(market.is_frozen());
             market.set_margins();
             self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
             let bounds = &mut self.bounds[usize::from(market.id.0)];

@@ -1,15 +1,13 @@
-//! Money that is set aside for a deficit which has to wait, because its market cannot liquidate.
+//! Who has made up a deficit that a frozen market may yet pay.
 //!
-//! A pledge comes from the market's cover, or from a winner's profit in the move that caused the deficit. Margin and
-//! liquidation count it as paid, so the market can settle. But no balance changes until the position is closed, and a
-//! pledge shrinks as the price comes back or the account gets money.
+//! An open market never waits for a frozen one. So when an account lacks money with frozen markets at their settled
+//! values, the open markets in which it has lost make that up at once. They do so by a *pledge*, which the debtor gives
+//! back as soon as it can spare it. What is left when its markets have all been settled is final.
 //!
-//! A change that rests on an unsettled move is *provisional*. It stands if the same block settles that market, and is
-//! otherwise undone. It is never more than a position has gained or lost by the move.
+//! Deleveraging *pays* its pledges as it closes positions. The others, from `carry`, close nothing and change no balance
+//! until they are final, but margin and liquidation count them as paid.
 
-mod backers;
-mod backing;
-mod recall;
+mod carry;
 mod release;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -20,147 +18,97 @@ use tidewater_types::{AccountId, MarketId};
 use crate::Engine;
 use crate::store::Sum;
 
-/// Whose money is set aside, for whose loss, and where.
+/// For whose loss, where, and whose money.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Pledge {
-    pub market: MarketId,
     pub debtor: AccountId,
+    pub market: MarketId,
     /// `None` is the market's cover.
     pub backer: Option<AccountId>,
+    pub is_paid: bool,
 }
 
-/// None of them is 0.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-struct Amounts<K: Ord>(BTreeMap<K, i128>);
-
-impl<K: Ord> Default for Amounts<K> {
-    fn default() -> Self {
-        Self(BTreeMap::new())
-    }
-}
-
-impl<K: Ord + Copy> Amounts<K> {
-    fn of(&self, key: K) -> i128 {
-        self.0.get(&key).copied().unwrap_or(0)
-    }
-
-    fn add(&mut self, key: K, amount: i128) {
-        let sum = self.0.remove(&key).unwrap_or(0) + amount;
-        self.0.extend((sum != 0).then_some((key, sum)));
+impl Pledge {
+    /// Sorts before all of the debtor's.
+    fn first(debtor: AccountId) -> Self {
+        Self { debtor, market: MarketId(0), backer: None, is_paid: false }
     }
 }
 
-impl Amounts<Pledge> {
-    /// From `first` on, in its market.
-    fn starting_at(&self, market: MarketId, first: AccountId) -> impl Iterator<Item = (Pledge, i128)> {
-        let rest = self.0.range(Pledge { market, debtor: first, backer: None }..);
-        rest.map(|(&pledge, &amount)| (pledge, amount)).take_while(move |(it, _)| it.market == market)
-    }
-
-    fn to(&self, market: MarketId, debtor: AccountId) -> impl Iterator<Item = (Pledge, i128)> {
-        self.starting_at(market, debtor).take_while(move |(it, _)| it.debtor == debtor)
-    }
+/// The sums of one account's pledges.
+#[derive(Clone, Copy, Default)]
+pub struct Promises {
+    /// Of the unpaid ones.
+    pub pledged_to: i128,
+    pub pledged_by: i128,
+    /// Of all that it has to give back.
+    pub owed: i128,
 }
 
-impl Amounts<(AccountId, MarketId)> {
-    fn by_market(&self, account: AccountId) -> impl Iterator<Item = (MarketId, i128)> {
-        let its = self.0.range((account, MarketId(0))..=(account, MarketId(u16::MAX)));
-        its.map(|(&(_, market), &amount)| (market, amount))
+impl Promises {
+    /// What they add to its equity.
+    pub fn net(self) -> i128 {
+        self.pledged_to - self.pledged_by
     }
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 #[borsh(init = complete)]
 pub struct Pledges {
-    each: Amounts<Pledge>,
+    /// None is 0.
+    each: BTreeMap<Pledge, i128>,
     /// Their hash, so that a block need not read them.
     #[borsh(skip)]
     sum: Sum,
-    /// Changes to those. None is left when a block ends.
     #[borsh(skip)]
-    provisional: Amounts<Pledge>,
-    /// What they add to an account's equity, and to what a cover has pledged.
+    by_backer: BTreeSet<(AccountId, Pledge)>,
+    /// What each cover has yet to pay.
     #[borsh(skip)]
-    provisional_gains: Amounts<(AccountId, MarketId)>,
-    #[borsh(skip)]
-    provisional_covers: Amounts<MarketId>,
-    /// Sums of the pledges that stand: by backer, by debtor, and by cover.
-    #[borsh(skip)]
-    backings: Amounts<(AccountId, MarketId)>,
-    #[borsh(skip)]
-    debts: Amounts<(AccountId, MarketId)>,
-    #[borsh(skip)]
-    covers: Amounts<MarketId>,
-    /// The accounts whose triggers have yet to follow their pledges. One account may back thousands.
-    #[borsh(skip)]
-    unguarded: BTreeSet<AccountId>,
+    covers: BTreeMap<MarketId, i128>,
     /// The debtor with which the next block goes on.
     next: AccountId,
-    /// For each market in which nobody can trade, how far it has been settled since anybody could. In billionths a lot.
-    drifts: Amounts<MarketId>,
 }
 
 impl Pledges {
     pub fn sum(&self) -> Sum {
-        Sum::of(&(self.sum, self.next, &self.drifts))
+        Sum::of(&(self.sum, self.next))
     }
 
     /// Works out what a snapshot leaves out.
     fn complete(&mut self) {
-        std::mem::take(&mut self.each).0.into_iter().for_each(|(pledge, amount)| self.add(pledge, amount));
+        std::mem::take(&mut self.each).into_iter().for_each(|(pledge, amount)| self.add(pledge, amount));
     }
 
     pub fn by_fund(&self) -> i128 {
-        self.covers.0.values().chain(self.provisional_covers.0.values().filter(|&&it| it > 0)).sum()
+        self.covers.values().sum()
     }
 
-    /// What a cover gets back provisionally, it can only pledge again in the same way.
     pub fn by_cover(&self, market: MarketId) -> i128 {
-        self.covers.of(market) + self.provisional_covers.of(market).max(0)
+        self.covers.get(&market).copied().unwrap_or(0)
     }
 
-    /// What stands pledged to the account.
-    pub fn to(&self, debtor: AccountId) -> i128 {
-        self.debts.by_market(debtor).map(|(_, amount)| amount).sum()
+    fn to(&self, debtor: AccountId) -> impl Iterator<Item = (Pledge, i128)> {
+        let rest = self.each.range(Pledge::first(debtor)..).map(|(&pledge, &amount)| (pledge, amount));
+        rest.take_while(move |(it, _)| it.debtor == debtor)
     }
 
-    #[inline]
-    pub fn stand_in(&self, market: MarketId) -> bool {
-        !self.each.0.is_empty() && self.each.starting_at(market, AccountId(0)).next().is_some()
-    }
-
-    pub fn is_provisional(&self, market: MarketId) -> bool {
-        self.provisional.starting_at(market, AccountId(0)).next().is_some()
-    }
-
-    pub fn provisional_gains(&self, account: AccountId) -> impl Iterator<Item = (MarketId, i128)> {
-        self.provisional_gains.by_market(account)
-    }
-
-    /// What has been pledged to the account provisionally, in the markets that `counts` picks.
-    pub fn provisionally_to(&self, debtor: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
-        let markets = self.provisional_gains(debtor).map(|(market, _)| market).filter(|&it| counts(it));
-        markets.flat_map(|market| self.provisional.to(market, debtor)).map(|(_, amount)| amount.max(0)).sum()
+    fn by(&self, backer: AccountId) -> impl Iterator<Item = Pledge> {
+        let rest = self.by_backer.range((backer, Pledge::first(AccountId(0)))..);
+        rest.take_while(move |it| it.0 == backer).map(|it| it.1)
     }
 
     fn add(&mut self, pledge: Pledge, amount: i128) {
         let row = |amount: i128| if amount == 0 { Sum::default() } else { Sum::of(&(pledge, amount)) };
-        self.sum.subtract(row(self.each.of(pledge)));
-        self.each.add(pledge, amount);
-        self.sum.add(row(self.each.of(pledge)));
-        self.debts.add((pledge.debtor, pledge.market), amount);
+        let before = self.each.remove(&pledge).unwrap_or(0);
+        let after = before + amount;
+        self.sum.subtract(row(before));
+        self.sum.add(row(after));
+        self.each.extend((after != 0).then_some((pledge, after)));
         match pledge.backer {
-            Some(backer) => self.backings.add((backer, pledge.market), amount),
-            None => self.covers.add(pledge.market, amount),
-        }
-    }
-
-    fn add_provisionally(&mut self, pledge: Pledge, amount: i128) {
-        self.provisional.add(pledge, amount);
-        self.provisional_gains.add((pledge.debtor, pledge.market), amount);
-        match pledge.backer {
-            Some(backer) => self.provisional_gains.add((backer, pledge.market), -amount),
-            None => self.provisional_covers.add(pledge.market, amount),
+            Some(backer) if after == 0 => _ = self.by_backer.remove(&(backer, pledge)),
+            Some(backer) => _ = self.by_backer.insert((backer, pledge)),
+            None if pledge.is_paid => {}
+            None => *self.covers.entry(pledge.market).or_default() += amount,
         }
     }
 }
@@ -168,72 +116,57 @@ impl Pledges {
 impl Engine {
     /// Every pledge, with its amount.
     pub fn pledges(&self) -> impl Iterator<Item = (Pledge, i128)> {
-        self.pledges.each.0.iter().map(|(&pledge, &amount)| (pledge, amount))
+        self.pledges.each.iter().map(|(&pledge, &amount)| (pledge, amount))
     }
 
     pub(crate) fn restore_pledges(&mut self, saved: Pledges) {
+        saved.each.iter().for_each(|(&pledge, &amount)| self.count_pledge(pledge, amount));
         self.pledges = saved;
-        for (pledge, &amount) in &self.pledges.each.0 {
-            self.ledger.count_pledge(&self.markets, pledge.debtor, amount);
-            pledge.backer.inspect(|&backer| self.ledger.count_pledge(&self.markets, backer, -amount));
-        }
     }
 
-    /// Takes away if `amount` is negative, as does the next.
+    /// Takes away if `amount` is negative. Call [`Self::guard_parties`] after the last.
     fn pledge(&mut self, pledge: Pledge, amount: i128) {
         self.pledges.add(pledge, amount);
-        self.shift_equity(pledge, amount);
+        self.count_pledge(pledge, amount);
     }
 
-    fn pledge_provisionally(&mut self, pledge: Pledge, amount: i128) {
-        self.pledges.add_provisionally(pledge, amount);
-        self.shift_equity(pledge, amount);
-    }
-
-    fn shift_equity(&mut self, Pledge { debtor, backer, .. }: Pledge, amount: i128) {
-        let sides = backer.map(|backer| (backer, -amount)).into_iter().chain([(debtor, amount)]);
-        for (account, gain) in sides.filter(|_| amount != 0) {
-            self.ledger.count_pledge(&self.markets, account, gain);
-            self.pledges.unguarded.insert(account);
+    fn count_pledge(&mut self, pledge: Pledge, amount: i128) {
+        let unpaid = if pledge.is_paid { 0 } else { amount };
+        let to_debtor = Promises { pledged_to: unpaid, pledged_by: 0, owed: amount };
+        self.ledger.promise(&self.markets, pledge.debtor, to_debtor);
+        if let Some(backer) = pledge.backer {
+            self.ledger.promise(
+                &self.markets,
+                backer,
+                Promises { pledged_by: unpaid, ..Promises::default() },
+            );
         }
     }
 
-    /// Ends a run of changes to pledges. Returns the accounts whose equity they changed.
-    fn guard_accounts(&mut self) -> BTreeSet<AccountId> {
-        let accounts = std::mem::take(&mut self.pledges.unguarded);
-        accounts.iter().for_each(|&account| self.ledger.keep_guarded(&self.markets, account));
-        accounts
+    /// One account may be party to thousands, so each is reviewed once. Returns the work done, in positions.
+    fn guard_parties(&mut self, changes: &[(Pledge, i128)]) -> usize {
+        parties(changes).into_iter().map(|account| self.ledger.review(&self.markets, account)).sum()
     }
 
-    /// What the account's position has gained since its market was settled, after provisional pledges.
-    pub(crate) fn net_gain(&self, account: AccountId, market: MarketId) -> i128 {
-        let lots = self.ledger.positions.by_id((account, market)).map_or(0, |it| it.lots);
-        self.markets[market].unsettled_gain(lots) + self.pledges.provisional_gains.of((account, market))
+    /// Whether the account may yet get money from a frozen market, itself or through those whom it backs.
+    fn may_recover(&self, account: AccountId) -> bool {
+        self.pledges.by(account).next().is_some() || self.holds_frozen(account)
     }
 
-    /// What the account could give up, at both the settled values and the marks.
-    fn spare(&self, account: AccountId) -> i128 {
-        self.settled_equity(account, |_| true).min(self.settled_equity(account, |_| false))
-    }
-
-    /// Lets the provisional changes in a market that has just been settled stand.
-    pub(crate) fn confirm_pledges(&mut self, market: MarketId) {
-        for (pledge, amount) in Vec::from_iter(self.pledges.provisional.starting_at(market, AccountId(0))) {
-            self.pledges.add_provisionally(pledge, -amount);
-            self.pledges.add(pledge, amount);
-        }
-    }
-
-    /// In the markets that `counts` picks. Returns the accounts whose equity changes.
-    pub(crate) fn undo_provisional_pledges(
+    /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
+    pub(crate) fn note_paid(
         &mut self,
-        counts: fn(&Self, MarketId) -> bool,
-    ) -> BTreeSet<AccountId> {
-        for (pledge, amount) in self.pledges.provisional.0.clone() {
-            if counts(self, pledge.market) {
-                self.pledge_provisionally(pledge, -amount);
-            }
+        debtor: AccountId,
+        market: MarketId,
+        backer: Option<AccountId>,
+        paid: i128,
+    ) {
+        if paid > 0 && self.may_recover(debtor) {
+            self.pledge(Pledge { debtor, market, backer, is_paid: true }, paid);
         }
-        self.guard_accounts()
     }
+}
+
+fn parties(changes: &[(Pledge, i128)]) -> BTreeSet<AccountId> {
+    changes.iter().flat_map(|(it, _)| it.backer.into_iter().chain([it.debtor])).collect()
 }

@@ -16,10 +16,6 @@ impl Steps {
         Self(most)
     }
 
-    pub fn left(&self) -> usize {
-        self.0
-    }
-
     /// `None` if they have run out.
     pub fn take(&mut self, steps: usize) -> Option<()> {
         let left = self.0.checked_sub(steps);

@@ -37,7 +37,7 @@ pub enum Cause {
     },
     /// A liquidation's charge, paid to the insurance fund.
     Penalty,
-    /// The insurance fund paid towards a deficit. If negative, it collected profit that was pledged for another's.
+    /// The insurance fund paid towards a deficit. If negative, it collected a pledge, for another account or for itself.
     Insurance,
     /// The operator took a deposit back.
     Reversal,

@@ -1,6 +1,6 @@
 //! Closes a bankrupt account's positions, and makes up its deficit from the profit that its losses would have paid.
 //!
-//! Only a deficit at the marks is made up. No price is beyond a market's settled value, and profit in doubt neither pays
+//! Only a deficit at the marks of the markets that are not frozen is made up. No price is beyond a market's settled value, and profit in doubt neither pays
 //! for closing a lot nor is collected. So no step breaks the rule in `doubt`, in whatever order accounts take their turns,
 //! and wherever a turn ends.
 
@@ -12,7 +12,6 @@ use tidewater_types::{AccountId, Side};
 
 use super::{Part, Sequel, Turn};
 use crate::Engine;
-use crate::account::Position;
 use crate::doubt::Basis;
 use crate::fills::ForcedPrice;
 use crate::ledger::Ledger;
@@ -43,22 +42,18 @@ impl Market {
 }
 
 impl Engine {
-    /// Makes up the deficit from each position by what it has lost. The share of a market that can't liquidate now waits
-    /// with its position, and may have been pledged.
+    /// Makes up the deficit from each position by what it has lost. The share of a market that has only just reopened
+    /// waits with its position.
     pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
         let account = turn.account;
         if self.has_doubt(account) {
             turn.sequel.unfinished.insert(account);
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
-            // A debtor may pass what it gives straight back, so its rounding must not use up other positions' shares.
-            closable.sort_by_cached_key(|&slot| {
-                let other = self.first_opposite(slot);
-                (self.ledger.pledged(other) > 0, Reverse(self.loss_of(slot)))
-            });
+            closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
         let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
         for slot in closable {
-            let (own, deficit) = (self.loss_of(slot), -self.standing(account).equity);
+            let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(account));
             let is_done = match own {
                 0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
                 _ => self.close_loss(turn, slot, part_of(deficit, own, all).clamp(0, own)),
@@ -108,12 +103,9 @@ impl Engine {
         }
     }
 
-    /// What the position has lost since its market was settled, less what that has freed of its own pledges. One whose
-    /// share has just been pledged bears no more.
     fn loss_of(&self, slot: Slot) -> i128 {
-        let Position { account, market, .. } = self.ledger.positions[slot];
-        let is_backed = self.pledges.provisionally_to(account, |it| it == market) > 0;
-        if is_backed { 0 } else { (-self.net_gain(account, market)).max(0) }
+        let position = &self.ledger.positions[slot];
+        position.unsettled_loss(&self.markets[position.market])
     }
 
     pub(super) fn has_doubt(&self, account: AccountId) -> bool {
@@ -174,8 +166,12 @@ impl Engine {
 
     fn deleverage(&mut self, turn: &mut Turn, part: Part, other: AccountId, price: ForcedPrice) {
         turn.closings_left -= 1;
+        let (account, market) = (turn.account, self.ledger.positions[part.slot].market);
+        let before = self.standing(account).equity;
         self.close_against(part.slot, self.lots_in(part), other, price, FillKind::Liquidation);
-        if self.standing(other).equity < 0 {
+        let paid = self.standing(account).equity - before;
+        self.note_paid(account, market, Some(other), paid);
+        if self.worst_standing(other).equity < 0 {
             turn.sequel.bankrupted.insert(other);
         }
     }

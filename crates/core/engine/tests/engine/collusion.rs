@@ -137,7 +137,8 @@ impl Search {
         let has_grown =
             [CALM, THIN, SIDE].iter().any(|&it| Self::held(&after, it).abs() > Self::held(before, it).abs());
         // Twice the maintenance margin is the initial margin. The rest of the bound is for fees.
-        let pledges = self.venue.engine.pledges().filter(|(it, _)| it.backer == Some(after.id));
+        let pledges =
+            self.venue.engine.pledges().filter(|(it, _)| it.backer == Some(after.id) && !it.is_paid);
         let pledged: i128 = pledges.map(|(_, amount)| amount).sum();
         let (equity, maintenance) = (after.equity.0 - pledged, after.maintenance_margin.0 - pledged);
         if has_grown && !is_forced && equity * 100 < maintenance * 198 {

@@ -93,12 +93,12 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
         venue.move_marks(&[(A, 20_000)]);
         venue.move_marks(&[(A, 20_000), (B, 3_000)]);
 
-        // The winner's profit is pledged to the loser, so its friend gets only what it could pay without the halt.
+        // Its friend gets only what the winner could pay without the halt. The winner owes it the rest.
         assert_eq!((venue.lots(winner, A), venue.lots(winner, B)), (100, 0));
         let withdraw =
             |trader: Trader, dollars| Action::Withdraw { account: trader.1, amount: Money(dollars * DOLLAR) };
         assert_eq!(venue.run(friend.0, withdraw(friend, 5_301)), Effect::Rejected(Rejection::Margin));
-        assert_eq!(venue.account(winner).initial_margin.0 / DOLLAR, 2_000 + 8_895);
+        assert_eq!(venue.account(winner).initial_margin.0 / DOLLAR, 2_000 + 10_000 + 4_910);
 
         if is_bankrupt_real {
             venue.operate(Operation::Resume { market: A });
@@ -107,9 +107,11 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
             assert!(equities.iter().all(|&equity| equity >= 0), "{equities:?}");
             assert!(equities.iter().sum::<i128>() <= 5_300 * DOLLAR, "{equities:?}");
         } else {
-            assert_eq!(venue.run(friend.0, withdraw(friend, 5_290)), Effect::Done);
+            assert_eq!(venue.run(friend.0, withdraw(friend, 4_180)), Effect::Done);
             venue.operate(Operation::Deposit { account: loser.1, amount: Money(20_000 * DOLLAR) });
+            venue.operate(Operation::Resume { market: A });
             venue.seal();
+            assert_eq!(venue.run(friend.0, withdraw(friend, 4_910)), Effect::Done);
             assert_eq!(venue.account(winner).initial_margin.0, 2_000 * DOLLAR);
         }
     }

@@ -81,7 +81,7 @@ fn traded_under(rules: Rules) -> Venue {
 fn the_state_hash_is_pinned() {
     let hash = |rules| traded_under(rules).engine.header().state.to_string();
     assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "c9cf677e66ee8e9bbfdac968df08e986b311d56020a51299b043696b8b922022");
+    assert_eq!(hash(Rules::V3), "0e71663b8e115a5af201ace9fa75b75bfb88419fc53d5196f5c76613425db0d0");
 }
 
 #[test]

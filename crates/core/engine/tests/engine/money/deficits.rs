@@ -143,7 +143,7 @@ fn a_deficit_from_funding_comes_out_of_that_funding_to_the_last_unit() {
     let mut records = Vec::new();
     for _ in 0..720 {
         venue.wait(5_000);
-        venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_800))]));
+        venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_800)), (B, Price(10_000))]));
         records.extend(venue.seal());
     }
     let fill = fills(&records)[0];

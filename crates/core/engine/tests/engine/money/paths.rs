@@ -1,11 +1,12 @@
 //! The way that prices take during a halt must not decide who pays.
 
 use tidewater_types::action::Operation;
+use tidewater_types::risk::Control;
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::deficits::{LOTS, fund_pays, holds_back, set_up};
-use super::doubt::set_cover;
+use super::doubt::{dollars, set_cover};
 use crate::desk::{A, B, Trader};
 use crate::venue::{DOLLAR, Venue};
 
@@ -20,7 +21,7 @@ fn resume(venue: &mut Venue, markets: &[MarketId]) {
     markets.iter().for_each(|&market| venue.operate(Operation::Resume { market }));
 }
 
-/// An account that is hedged between `A` and `B`. Once both fall, it needs the deficits in `A` to be pledged.
+/// An account that is hedged between `A` and `B`. Once both fall, it needs its profit in `A`.
 fn lean_on_a(venue: &mut Venue, other: Trader) {
     let hedged = venue.open(5 * DOLLAR);
     venue.trade(A, other, hedged, 1);
@@ -28,21 +29,21 @@ fn lean_on_a(venue: &mut Venue, other: Trader) {
 }
 
 #[test]
-fn a_mark_that_wobbles_leaves_an_owner_s_pledge_with_it() {
-    let paid_after = |wobbles| {
+fn a_mark_that_wobbles_leaves_an_owner_s_share_with_it() {
+    let paid_after = |(halted, wobbles): (&[MarketId], usize)| {
         let (mut venue, [dee, outsider]) = set_up(Rules::CURRENT, 2, [21_000, 3_000_000]);
         lean_on_a(&mut venue, outsider);
         venue.operate(Operation::OpenAccount { owner: dee.0, deposit: Money(17_000 * DOLLAR) });
         set_cover(&mut venue, A, 70_000);
         venue.trade(A, dee, outsider, LOTS);
         venue.trade(A, outsider, (dee.0, AccountId(3)), 8_000);
-        halt(&mut venue, &[A]);
+        halt(&mut venue, halted);
         venue.move_marks(&[(A, 7_000), (B, 6_650)]);
         [7_030, 7_000].repeat(wobbles).into_iter().for_each(|cents| _ = venue.move_marks(&[(A, cents)]));
         resume(&mut venue, &[A]);
         fund_pays(&mut venue) / DOLLAR
     };
-    assert_eq!([0, 10].map(paid_after), [39_000; 2]);
+    assert_eq!([(&[][..], 0), (&[A], 0), (&[A], 10)].map(paid_after), [55_800; 3]);
 }
 
 #[test]
@@ -76,7 +77,7 @@ fn a_deficit_leaves_a_ring_by_a_later_winner() {
 }
 
 #[test]
-fn a_slow_fall_makes_few_pledges_for_each_debtor() {
+fn a_slow_fall_in_a_halt_makes_no_pledges_there() {
     let (mut venue, [tom]) = set_up(Rules::CURRENT, 2, [3_000_000]);
     for at in 0..100 {
         let [long, short] = [21 + at * 37 % 100, 1_000].map(|dollars| venue.open(dollars * DOLLAR));
@@ -85,8 +86,7 @@ fn a_slow_fall_makes_few_pledges_for_each_debtor() {
     lean_on_a(&mut venue, tom);
     halt(&mut venue, &[A]);
     (8_000..10_000).step_by(10).rev().for_each(|cents| _ = venue.move_marks(&[(A, cents), (B, cents - 300)]));
-    let pledges = venue.engine.pledges().count();
-    assert!((100..400).contains(&pledges), "{pledges}");
+    assert!(venue.engine.pledges().all(|(it, _)| it.market == B) && !holds_back(&venue, B));
 }
 
 /// Dee is long `A` against Hal, and long `Y` against an outsider. Hal may be hedged in `W`. All three are halted, and `act`
@@ -121,8 +121,7 @@ fn a_halted_market_that_ends_where_it_began_bears_no_deficit() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: profit that is spent in a halt leaves its deficit to another market")]
-fn known_issue_no_spending_in_a_halt_moves_a_deficit_to_another_market() {
+fn no_spending_in_a_halt_moves_a_deficit_to_another_market() {
     let lost = outsider_s_loss(false, |venue, hal| {
         let (open, friend) = (MarketId(4), venue.open(21_000 * DOLLAR));
         venue.trade(open, hal, friend, LOTS);
@@ -130,12 +129,11 @@ fn known_issue_no_spending_in_a_halt_moves_a_deficit_to_another_market() {
         venue.move_marks(&[(open, 6_800)]);
         walk(venue, &[[7_000, 7_000, 10_000]]);
     });
-    assert_eq!(lost, 0, "known issue: profit that is spent in a halt leaves its deficit to another market");
+    assert_eq!(lost, 0, "profit that is spent in a halt leaves its deficit to another market");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a debtor withdraws profit that its halted market takes back")]
-fn known_issue_no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
+fn no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
     let (mut venue, [dee, friend, outsider]) = set_up(Rules::CURRENT, 3, [200_000, 200_000, 100_000]);
     venue.trade(A, dee, outsider, LOTS);
     venue.trade(Y, dee, friend, LOTS);
@@ -146,5 +144,59 @@ fn known_issue_no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
     resume(&mut venue, &[A, Y]);
     fund_pays(&mut venue);
     let kept = venue.account(outsider).equity.0 / DOLLAR;
-    assert_eq!(kept, 200_000, "known issue: a debtor withdraws profit that its halted market takes back");
+    assert_eq!(kept, 200_000, "a debtor withdraws profit that its halted market takes back");
+}
+
+/// Hal's profit in the halted market pays for his loss in the open one, until it goes again.
+#[test]
+fn winning_back_a_loss_in_a_halt_costs_no_deposit() {
+    let (mut venue, [outsider, hal, friend]) = set_up(Rules::CURRENT, 2, [500_000, 42_000, 21_000]);
+    venue.trade(A, outsider, hal, LOTS);
+    venue.trade(B, hal, friend, LOTS);
+    halt(&mut venue, &[A]);
+    venue.move_marks(&[(A, 7_000), (B, 7_000)]);
+    assert_eq!((venue.lots(hal, B), holds_back(&venue, B)), (LOTS.into(), false));
+    venue.move_marks(&[(A, 10_000)]);
+    resume(&mut venue, &[A]);
+    assert_eq!((fund_pays(&mut venue), dollars(&venue, [outsider, hal, friend])), (0, [500_000, 0, 63_000]));
+}
+
+#[test]
+fn an_uptick_in_a_stop_or_a_reopening_moves_no_deficit() {
+    let reopen = |in_ms| Control::Reopen { in_ms };
+    for [begin, end] in [[Control::StopTrading, Control::StartTrading], [reopen(60_000), reopen(0)]] {
+        let (mut venue, [dee, hal, outsider]) = set_up(Rules::CURRENT, 3, [226_000, 42_000, 3_000_000]);
+        venue.trade(A, dee, hal, LOTS);
+        venue.trade(Y, dee, outsider, 10 * LOTS);
+        venue.operate(Operation::Control(begin));
+        [10_080, 10_000].into_iter().for_each(|cents| _ = venue.move_marks(&[(A, 7_000), (Y, cents)]));
+        venue.operate(Operation::Control(end));
+        assert_eq!((fund_pays(&mut venue), dollars(&venue, [outsider, hal])), (0, [3_000_000, 268_000]));
+    }
+}
+
+#[test]
+fn a_price_in_a_halt_sets_no_funding() {
+    let balance_after = |cents| {
+        let (mut venue, [ann, wes]) = set_up(Rules::CURRENT, 1, [500_000; 2]);
+        venue.trade(A, ann, wes, LOTS);
+        (0..50).for_each(|_| _ = venue.move_marks(&[(A, 10_000)]));
+        halt(&mut venue, &[A]);
+        venue.move_marks(&[(A, cents)]);
+        venue.wait(3_600_000);
+        venue.seal();
+        venue.account(ann).balance.0
+    };
+    assert!(balance_after(10_000) < 500_000 * DOLLAR);
+    assert_eq!(balance_after(50_000), balance_after(10_000));
+}
+
+#[test]
+fn a_price_in_a_halt_frees_no_margin() {
+    let (mut venue, [ann, wes]) = set_up(Rules::CURRENT, 1, [2_000_000, 20_000]);
+    venue.trade(A, ann, wes, LOTS);
+    halt(&mut venue, &[A]);
+    venue.move_marks(&[(A, 100)]);
+    let withdrawal = Action::Withdraw { account: wes.1, amount: Money(DOLLAR) };
+    assert_eq!(venue.run(wes.0, withdrawal), Effect::Rejected(Rejection::Margin));
 }

@@ -1,4 +1,4 @@
-//! A deficit that waits in a halted market is pledged, so that the other markets go on as if it had been made up.
+//! An open market makes up at once what an account could pay only from a halted one, and gets it back if that pays.
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
@@ -39,31 +39,64 @@ fn a_halt_holds_back_no_open_market_that_has_no_cover() {
 }
 
 #[test]
-fn the_cover_pledges_first_and_a_winner_the_rest() {
-    for (cover, equities, lots) in [(30, [-28, 4, 32], 1), (25, [-28, 4, 32], 1), (10, [-28, 18, 18], 0)] {
+fn what_deleveraging_took_is_given_back_as_far_as_the_halted_market_pays() {
+    for (cover, equities) in [(30, [0, 4, 32]), (25, [0, 1, 32]), (10, [0, 0, 18])] {
         let (mut venue, [ann, tom, wes, _]) = small_chain(cover);
         venue.engine = restored(&venue.engine.snapshot());
-        assert_eq!(pledged(&venue), [cover.min(28), 28 - cover.min(28)]);
-        assert_eq!((dollars(&venue, [ann, tom, wes]), venue.lots(tom, B)), (equities, lots));
+        assert_eq!((pledged(&venue), dollars(&venue, [ann, tom, wes])), ([0, 26], [-28, 30, 6]));
         assert_eq!((audit(&venue.engine).insurance.0, venue.engine.status().negative_equity), (FUND, 1));
         venue.operate(Operation::Resume { market: A });
         assert_eq!(fund_pays(&mut venue), cover.min(28) * DOLLAR);
-        assert_eq!((pledged(&venue), dollars(&venue, [ann]), venue.lots(ann, A)), ([0, 0], [0], 0));
+        assert_eq!(
+            (pledged(&venue), dollars(&venue, [ann, tom, wes]), venue.lots(ann, A)),
+            ([0, 0], equities, 0)
+        );
     }
+}
+
+/// The same, but Ann can pay, and the open market has a cover of 10. Tom lacks 26 until the halt ends.
+fn carried() -> (Venue, [Trader; 3]) {
+    let (mut venue, traders @ [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [100, 4, 2]);
+    set_cover(&mut venue, B, 10);
+    venue.trade(A, ann, tom, 1);
+    venue.trade(B, tom, wes, 1);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 7_000), (B, 7_000)]);
+    venue.engine = restored(&venue.engine.snapshot());
+    (venue, traders)
+}
+
+#[test]
+fn the_cover_pledges_first_and_a_winner_the_rest() {
+    let (mut venue, traders @ [_, tom, wes]) = carried();
+    assert_eq!((pledged(&venue), dollars(&venue, traders), venue.lots(tom, B)), ([10, 16], [70, 4, 32], 1));
+    let withdraw = |dollars| Action::Withdraw { account: wes.1, amount: Money(dollars * DOLLAR) };
+    assert_eq!(venue.account(wes).initial_margin.0, 16 * DOLLAR + venue.risk(B).initial_margin.0);
+    assert_eq!(venue.run(wes.0, withdraw(2)), Effect::Done);
+    venue.operate(Operation::Resume { market: A });
+    assert_eq!((fund_pays(&mut venue), pledged(&venue), dollars(&venue, traders)), (0, [0, 0], [70, 4, 30]));
 }
 
 #[test]
 fn a_pledge_is_given_back_as_its_debtor_recovers() {
-    let (mut venue, [ann, tom, ..]) = small_chain(25);
-    venue.operate(Operation::Deposit { account: ann.1, amount: Money(2 * DOLLAR) });
+    let (mut venue, [_, tom, wes]) = carried();
+    venue.operate(Operation::Deposit { account: tom.1, amount: Money(2 * DOLLAR) });
     venue.seal();
-    assert_eq!(pledged(&venue), [25, 1]);
-    venue.move_marks(&[(A, 7_100), (B, 7_000)]);
-    assert_eq!(pledged(&venue), [25, 0]);
-    venue.move_marks(&[(A, 10_000), (B, 10_000)]);
-    venue.operate(Operation::Resume { market: A });
-    assert_eq!((fund_pays(&mut venue), venue.risk(A).cover.0), (0, 25 * DOLLAR));
-    assert_eq!((dollars(&venue, [ann, tom]), venue.lots(ann, A)), ([4, 4], 1));
+    assert_eq!(pledged(&venue), [10, 14]);
+    venue.move_marks(&[(A, 7_000), (B, 7_100)]);
+    assert_eq!(pledged(&venue), [10, 13]);
+    // Wes would be bankrupt, unless he got his pledge back in the block of this jump.
+    venue.move_marks(&[(A, 7_000), (B, 10_000)]);
+    assert_eq!((pledged(&venue), venue.risk(B).cover.0), ([0, 0], 10 * DOLLAR));
+    assert_eq!((dollars(&venue, [tom, wes]), venue.lots(wes, B)), ([36, 2], -1));
+}
+
+#[test]
+fn drift_adds_nothing_to_a_cover_s_pledge() {
+    let (mut venue, _) = carried();
+    set_cover(&mut venue, B, 1_000);
+    (6_000..7_000).step_by(25).rev().for_each(|cents| _ = venue.move_marks(&[(A, cents), (B, cents)]));
+    assert_eq!(pledged(&venue), [10, 26]);
 }
 
 #[test]
@@ -75,11 +108,11 @@ fn a_small_deficit_gets_no_hedged_account_liquidated_on_the_book() {
     place(&mut venue, tom, B, Buy, 1_000, 9_000);
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 9_000), (B, 9_000)]);
-    assert_eq!((venue.lots(ann, B), pledged(&venue), holds_back(&venue, B)), (1_000, [0, 7], false));
+    assert_eq!((venue.lots(ann, B), pledged(&venue), holds_back(&venue, B)), (1_000, [0, 5_800], false));
 }
 
 #[test]
-fn nobody_joins_a_market_whose_pledges_still_wait() {
+fn nobody_joins_the_winners_of_a_halt_before_it_is_settled() {
     let (mut venue, [_, tom, _, newcomer]) = small_chain(25);
     venue.operate(Operation::Resume { market: A });
     venue.operate(Operation::Deposit { account: tom.1, amount: Money(100 * DOLLAR) });
@@ -90,21 +123,22 @@ fn nobody_joins_a_market_whose_pledges_still_wait() {
 /// Debtors take turns to give back what they can spare, and here a block has time for one.
 #[test]
 fn a_debtor_cannot_spend_a_pledge_that_it_has_yet_to_give_back() {
-    let (mut venue, [ann, bob, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 2, 8, 4]);
-    [ann, bob].into_iter().for_each(|debtor| venue.trade(A, debtor, tom, 1));
-    venue.trade(B, tom, wes, 2);
+    let (mut venue, [ann, bob, tom, wes]) = set_up(Rules::CURRENT, 2, [4, 4, 100, 100]);
+    for debtor in [ann, bob] {
+        venue.trade(A, tom, debtor, 1);
+        venue.trade(B, debtor, wes, 1);
+    }
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 7_000), (B, 7_000)]);
     venue.engine.halve_budgets(12);
     venue.operate(Operation::Deposit { account: bob.1, amount: Money(20 * DOLLAR) });
     let withdraw = Action::Withdraw { account: bob.1, amount: Money(DOLLAR) };
-    assert_eq!((venue.run(bob.0, withdraw), pledged(&venue)), (Effect::Rejected(Rejection::Margin), [0, 56]));
+    assert_eq!((venue.run(bob.0, withdraw), pledged(&venue)), (Effect::Rejected(Rejection::Margin), [0, 52]));
 }
 
-/// A search has 64 steps here. With its real budget this takes tens of thousands of bankrupt accounts.
+/// A search has 64 steps here. With its real budget that is like tens of thousands of bankrupt accounts.
 #[test]
-#[should_panic(expected = "known issue: a halt with too many deficits holds back an open market")]
-fn known_issue_no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
+fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
     let (mut venue, [tom, wes]) = set_up(Rules::CURRENT, 2, [160, 80]);
     for _ in 0..40 {
         let debtor = venue.open(2 * DOLLAR);
@@ -115,5 +149,5 @@ fn known_issue_no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 7_000), (B, 7_000)]);
     (0..500).for_each(|_| drop(venue.seal()));
-    assert!(!holds_back(&venue, B), "known issue: a halt with too many deficits holds back an open market");
+    assert!(!holds_back(&venue, B), "a halt with too many deficits holds back an open market");
 }

@@ -26,6 +26,7 @@ pub struct Market {
     /// What a lot was worth when all its holders could last pay, with the funding since, in billionths.
     pub settled: i128,
     pub is_unsettled: bool,
+    pub is_frozen: bool,
     pub halted: bool,
     pub delisted: bool,
     pause: Pause,
@@ -77,6 +78,7 @@ impl Market {
             far_since: 0,
             settled: 0,
             is_unsettled: false,
+            is_frozen: false,
             halted: false,
             delisted: false,
             pause: Pause::default(),
@@ -180,7 +182,6 @@ impl Exchange {
     pub fn halt(&mut self, id: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
         self.check_listed(id)?;
         self.decide(format!("halt {id}"), key)?;
-        self.end_drifts();
         self.market_mut(id).halted = halted;
         self.market_mut(id).pause.is_owed |= halted;
         Ok(())
@@ -192,7 +193,6 @@ impl Exchange {
             Control::SetClock => {}
             Control::StopTrading | Control::StartTrading => {
                 self.decide("stop".into(), key)?;
-                self.end_drifts();
                 self.controls.stopped = control == Control::StopTrading;
                 self.controls.pause.is_owed |= self.controls.stopped;
             }
@@ -332,19 +332,24 @@ impl Exchange {
         }
         let mut charged = self.market_ids();
         charged.retain(|&id| !self.market(id).premiums.is_empty() && !self.market(id).delisted);
+        let mut owed_by_lot = BTreeMap::new();
         for &id in &charged {
             let market = self.market_mut(id);
             let rate = market.hourly_rate() * market.premiums.len().min(720) as i128 / 720;
             (market.last_funding, market.premiums) = ((rate, now), vec![]);
-            market.settled += market.lot() * rate;
-            let (per_lot, price) = (Money(market.lot() * rate / 1_000_000_000), Price(market.mark as u32));
+            let price = market.firm_price();
+            let owed = price * market.tick() * rate;
+            market.settled += owed;
+            market.is_unsettled = if market.is_frozen { market.moved() != 0 } else { market.is_unsettled };
+            owed_by_lot.insert(id, owed);
+            let (per_lot, price) = (Money(owed / 1_000_000_000), Price(price as u32));
             self.records.push(Record::Funding { market: id, per_lot });
             self.records.push(Record::FundingRate { market: id, rate_ppb: rate as i64, price });
         }
         for account in self.account_ids() {
             for &market in &charged {
                 let (size, rate) = (self.size(account, market), self.market(market).last_funding.0);
-                let owed = ceil(size * self.market(market).lot() * rate, 1_000_000_000);
+                let owed = ceil(size * owed_by_lot[&market], 1_000_000_000);
                 self.credit(
                     account,
                     -owed,

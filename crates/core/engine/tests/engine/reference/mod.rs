@@ -76,10 +76,6 @@ struct Exchange {
     /// What the fund may pay to accounts with no position.
     reserve: i128,
     pledges: pledges::Pledges,
-    /// Changes to those, which stand if their block settles the market.
-    provisional: pledges::Pledges,
-    /// How far each market has been settled since anybody could trade in it.
-    drifts: BTreeMap<MarketId, i128>,
     withdrawals: u64,
     controls: Controls,
     /// The margin that the last check found lacking.
@@ -217,6 +213,7 @@ impl Reference {
             match now {
                 2 => {
                     self.exchange.tend_markets();
+                    self.exchange.freeze_markets();
                     self.exchange.fund(self.sealed_at);
                 }
                 4 => {

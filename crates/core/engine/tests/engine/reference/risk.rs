@@ -8,7 +8,6 @@ use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Party, Record, Removal};
 use tidewater_types::*;
 
-use super::pledges::{add, net};
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
 
@@ -36,13 +35,23 @@ impl Market {
         self.mark * self.tick()
     }
 
+    /// The price that funding is charged on.
+    pub fn firm_price(&self) -> i128 {
+        let highest = ((1 << 48) / self.tick()).min(u32::MAX.into());
+        if self.is_frozen { (self.settled / BILLION / self.tick()).clamp(1, highest) } else { self.mark }
+    }
+
+    fn margined_lot(&self) -> i128 {
+        self.mark.max(self.firm_price()) * self.tick()
+    }
+
     pub fn maintenance(&self) -> i128 {
-        ceil(self.lot(), 2 * self.leverage)
+        ceil(self.margined_lot(), 2 * self.leverage)
     }
 
     pub fn initial(&self) -> i128 {
         let pending = self.far.last().map_or(0, |price| (price - self.mark).abs());
-        ceil(self.lot(), self.spec.max_leverage.into())
+        ceil(self.margined_lot(), self.spec.max_leverage.into())
             + pending * self.tick()
             + ceil(self.doubted_move().abs(), BILLION)
     }
@@ -105,7 +114,7 @@ impl Exchange {
             let short = size - self.open_size(account, market, Side::Sell);
             long.abs().max(short.abs()) * self.market(market).initial()
         };
-        self.market_ids().into_iter().map(margin).sum::<i128>() + self.net_pledged(account).max(0)
+        self.market_ids().into_iter().map(margin).sum::<i128>() + self.owed(account)
     }
 
     pub fn maintenance(&self, account: AccountId) -> i128 {
@@ -124,26 +133,39 @@ impl Exchange {
     pub fn position_margin(&self, account: AccountId) -> i128 {
         let positions = self.account(account).positions.iter();
         positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum::<i128>()
-            + self.net_pledged(account).max(0)
+            + self.owed(account)
     }
 
-    /// What the position has gained since its market was settled, if that is not yet.
+    /// What the position has gained since its market was settled, if that is not yet, and it is not frozen.
     fn gain(&self, account: AccountId, market: MarketId) -> i128 {
-        floor(self.size(account, market) * self.market(market).doubted_move(), BILLION)
+        let moved = if self.market(market).is_frozen { 0 } else { self.market(market).doubted_move() };
+        floor(self.size(account, market) * moved, BILLION)
+    }
+
+    pub fn loss(&self, account: AccountId, market: MarketId) -> i128 {
+        (-self.gain(account, market)).max(0)
     }
 
     pub fn is_winner(&self, account: AccountId, market: MarketId) -> bool {
-        self.size(account, market) * self.market(market).doubted_move() > 0
+        !self.market(market).is_frozen && self.size(account, market) * self.market(market).doubted_move() > 0
     }
 
     fn has_doubt(&self, account: AccountId) -> bool {
         self.market_ids().into_iter().any(|id| self.is_winner(account, id))
     }
 
-    /// Equity without the doubted profit in the markets that `counts`.
+    /// Equity without the doubted or frozen profit in the markets that `counts`.
     pub fn firm_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
-        let counted = self.market_ids().into_iter().filter(|&id| counts(id));
-        self.equity(account) - counted.map(|id| self.gain(account, id).max(0)).sum::<i128>()
+        let frozen = self
+            .market_ids()
+            .into_iter()
+            .filter(|&id| counts(id))
+            .map(|id| self.frozen_gain(account, id).max(0));
+        self.equity(account) - frozen.sum::<i128>() - self.doubt(account, &counts)
+    }
+
+    fn doubt(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
+        self.market_ids().into_iter().filter(|&id| counts(id)).map(|id| self.gain(account, id).max(0)).sum()
     }
 
     fn free_fund(&self) -> i128 {
@@ -151,9 +173,14 @@ impl Exchange {
     }
 
     pub fn settled_equity(&self, account: AccountId) -> i128 {
-        self.equity(account)
-            - net(&self.provisional, account, |_| true)
+        self.frozen_equity(account)
             - self.market_ids().into_iter().map(|id| self.gain(account, id)).sum::<i128>()
+    }
+
+    /// With the markets in `held` at their settled values.
+    pub fn equity_holding(&self, account: AccountId, held: &BTreeSet<MarketId>) -> i128 {
+        let held = held.iter().filter(|&&id| !self.market(id).is_frozen);
+        self.frozen_equity(account) + held.map(|&id| self.unheld_loss(account, id)).sum::<i128>()
     }
 
     pub fn unheld_loss(&self, account: AccountId, id: MarketId) -> i128 {
@@ -165,8 +192,7 @@ impl Exchange {
         let mut unpayable = vec![];
         for account in self.account_ids() {
             let loss = |id| self.unheld_loss(account, id);
-            let has = self.equity(account) - net(&self.provisional, account, |id| held.contains(&id));
-            let mut lacking = -has - held.iter().map(|&id| loss(id)).sum::<i128>();
+            let mut lacking = -self.equity_holding(account, held);
             let mut markets = self.market_ids();
             markets.sort_by_key(|&id| -loss(id));
             for id in markets.into_iter().filter(|id| !held.contains(id) && loss(*id) > 0) {
@@ -177,22 +203,21 @@ impl Exchange {
         unpayable
     }
 
-    fn settle_markets(&mut self) {
-        let has_bankrupt =
-            |id| self.account_ids().into_iter().any(|it| self.equity(it) < 0 && self.unheld_loss(it, id) > 0);
+    pub fn markets_to_hold(&self) -> BTreeSet<MarketId> {
+        let has_bankrupt = |id| {
+            self.account_ids().into_iter().any(|it| self.is_bankrupt(it) && self.unheld_loss(it, id) > 0)
+        };
         let mut held = BTreeSet::from_iter(self.market_ids());
-        held.retain(|&id| has_bankrupt(id));
+        held.retain(|&id| self.market(id).is_frozen || has_bankrupt(id));
         while let more @ [_, ..] = &self.unpayable(&held)[..] {
             held.extend(more);
         }
-        for (pledge, amount) in self.provisional.clone().into_iter().filter(|(it, _)| !held.contains(&it.0)) {
-            self.provisional.remove(&pledge);
-            add(&mut self.pledges, pledge, amount);
-        }
-        for id in self.market_ids() {
-            if self.is_frozen(id) && !held.contains(&id) {
-                *self.drifts.entry(id).or_default() += self.market(id).moved();
-            }
+        held
+    }
+
+    pub fn settle_markets(&mut self) {
+        let held = self.markets_to_hold();
+        for id in Vec::from_iter(self.market_ids().into_iter().filter(|&id| !self.market(id).is_frozen)) {
             let market = self.market_mut(id);
             market.is_unsettled = held.contains(&id);
             market.settled = market.lot() * BILLION - market.doubted_move();
@@ -244,36 +269,17 @@ impl Exchange {
     }
 
     pub fn liquidate(&mut self) {
-        self.end_drifts();
-        self.follow_rebounds();
         self.settle_markets();
-        if self.does_doubt_spread() {
-            self.back_deficits();
-            self.settle_markets();
-            let mut provisional = self.provisional.clone();
-            provisional.retain(|it, _| !self.liquidates_in(it.0));
-            self.provisional = provisional;
-        }
-        let mut accounts = self.account_ids();
-        accounts.retain(|&account| self.slack(account) < 0);
-        let (has_distress, mut unfinished) = (!accounts.is_empty(), BTreeSet::new());
-        accounts.retain(|_| self.is_liquidating());
-        accounts.sort_by_key(|&account| {
-            let equity = self.equity(account);
-            (equity >= 0, equity < 0 && self.has_doubt(account), self.ratio(account, equity))
-        });
-        while !accounts.is_empty() {
-            accounts = accounts
-                .into_iter()
-                .flat_map(|account| self.liquidate_account(account, &mut unfinished))
-                .collect();
-            accounts.sort();
-            accounts.dedup();
-        }
-        if has_distress {
-            self.settle_markets();
-        }
-        self.provisional.clear();
+        let (mut accounts, mut unfinished) = (self.account_ids(), BTreeSet::new());
+        let firm = |it| self.worst_equity(it).min(self.equity(it) - self.frozen_profit(it));
+        accounts.retain(|&it| self.is_liquidating() && firm(it) < self.maintenance(it));
+        let deficits = self.frozen_deficits();
+        let (mut later, first): (Vec<_>, _) =
+            accounts.into_iter().partition(|&it| self.pledged_by(it) > 0 || self.may_be_spared(it, deficits));
+        self.take_turns(first, &mut unfinished);
+        self.carry(&later, deficits);
+        later.retain(|&it| !self.is_carried(it, deficits));
+        self.take_turns(later, &mut unfinished);
         for account in unfinished {
             for id in self.market_ids() {
                 if self.liquidates_in(id) && !self.market(id).is_unsettled {
@@ -287,6 +293,22 @@ impl Exchange {
                 self.settle(id);
             }
         }
+    }
+
+    fn take_turns(&mut self, mut accounts: Vec<AccountId>, unfinished: &mut BTreeSet<AccountId>) {
+        if accounts.is_empty() {
+            return;
+        }
+        accounts.sort_by_key(|&account| {
+            let equity = self.worst_equity(account);
+            (equity >= 0, equity < 0 && self.has_doubt(account), self.ratio(account, equity))
+        });
+        while !accounts.is_empty() {
+            accounts = accounts.into_iter().flat_map(|it| self.liquidate_account(it, unfinished)).collect();
+            accounts.sort();
+            accounts.dedup();
+        }
+        self.settle_markets();
     }
 
     fn settle(&mut self, market: MarketId) {
@@ -313,25 +335,24 @@ impl Exchange {
         let mut markets: Vec<MarketId> = self.account(account).positions.keys().copied().collect();
         let is_flat = markets.is_empty();
         markets.retain(|&market| self.liquidates_in(market));
-        if self.slack(account) >= 0 || markets.is_empty() && !is_flat {
+        if self.worst_equity(account) >= self.maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
         self.sweep(Removal::Liquidation, |open| open.order.account == account);
-        if self.equity(account) >= self.pledged(|(_, debtor, _)| debtor == account) {
+        if self.worst_equity(account) >= 0 {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
         if self.has_doubt(account) {
             unfinished.insert(account);
-            let first = |id| self.most_profitable(id, -self.size(account, id).signum()).unwrap();
-            markets.sort_by_key(|&id| (self.net_pledged(first(id)) > 0, self.gain(account, id)));
+            markets.sort_by_key(|&id| -self.loss(account, id));
         }
         markets.retain(|&id| !self.is_winner(account, id));
-        let mut losses: i128 = self.market_ids().into_iter().map(|id| self.net_loss(account, id)).sum();
+        let mut losses: i128 = self.market_ids().into_iter().map(|id| self.loss(account, id)).sum();
         let mut bankrupted = vec![];
         for market in markets {
             let loss = -self.gain(account, market);
-            let deficit = -self.equity(account);
+            let deficit = -self.frozen_equity(account);
             bankrupted.extend(self.deleverage(account, market, split(deficit, loss, losses)));
             losses -= loss;
         }
@@ -365,9 +386,10 @@ impl Exchange {
     }
 
     fn reduce(&mut self, account: AccountId, market: MarketId) {
-        if self.slack(account) < 0
+        let equity = self.worst_equity(account);
+        if equity < self.maintenance(account)
             && !self.is_winner(account, market)
-            && let Some(share) = self.share_of(self.firm_equity(account, |_| true), account, market, 1)
+            && let Some(share) = self.share_of(equity - self.doubt(account, |_| true), account, market, 1)
         {
             let (filled, gain) = self.offer(account, market, 0, share);
             let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
@@ -396,8 +418,10 @@ impl Exchange {
         while self.size(account, market).abs() > kept
             && let Some(other) = next(self)
         {
+            let before = self.equity(account);
             self.close_against(account, other, market, kept, price, [Deleveraging, Liquidation]);
-            bankrupted.extend((self.equity(other) < 0).then_some(other));
+            self.note_paid(account, market, Some(other), self.equity(account) - before);
+            bankrupted.extend((self.worst_equity(other) < 0).then_some(other));
         }
         bankrupted
     }
@@ -407,6 +431,7 @@ impl Exchange {
         if paid > 0 {
             self.cut_cover(market, paid);
             self.pay_from_fund(account, paid);
+            self.note_paid(account, market, None, paid);
         }
         paid
     }

@@ -145,12 +145,6 @@ impl Exchange {
             let (open, terms) = (trial.open_interest(market), self.market(market));
             let winning =
                 |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
-            let waits = !self.liquidates_in(market) && self.pledges.keys().any(|it| it.0 == market);
-            let joins = |it| {
-                let (before, after) = (self.size(it, market), trial.size(it, market));
-                after.abs() > before.abs() || before * after < 0
-            };
-            ensure(!waits || !self.account_ids().into_iter().any(joins), OpenInterest)?;
             ensure(
                 self.account_ids().into_iter().all(|it| winning(&trial, it) <= winning(self, it)),
                 OpenInterest,

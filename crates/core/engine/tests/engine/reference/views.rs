@@ -114,7 +114,7 @@ impl Reference {
 
     fn account(&self, id: AccountId) -> AccountView {
         let exchange = &self.exchange;
-        let pledged = super::pledges::net(&exchange.pledges, id, |_| true);
+        let pledged = exchange.net_pledged(id);
         let grants = exchange
             .grants
             .clone()
@@ -127,7 +127,7 @@ impl Reference {
             balance: Money(exchange.account(id).balance),
             equity: Money(exchange.equity(id) - pledged),
             initial_margin: Money(exchange.initial(id) - pledged),
-            maintenance_margin: Money(exchange.maintenance(id) - pledged.min(0)),
+            maintenance_margin: Money(exchange.maintenance(id) + exchange.pledged_by(id)),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
             grants: grants
