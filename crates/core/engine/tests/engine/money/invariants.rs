@@ -4,13 +4,15 @@
 //! It is in billionths, as funding is.
 
 mod pledges;
+mod relief;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_engine::{Engine, Pledge};
-use tidewater_types::balance::{Cause, FillKind};
+use tidewater_engine::Engine;
+use tidewater_types::balance::Cause;
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use self::pledges::{Pledges, sum};
@@ -49,8 +51,11 @@ pub struct Watch {
     cover: i128,
     penalties: i128,
     pub pledges: Pledges,
-    /// By market: how far its base lies below its highest and above its lowest, since its last trade.
-    swings: Vec<[i128; 2]>,
+    /// The markets in which nobody could trade in the last block. Rules 2 treat none apart.
+    frozen: BTreeSet<MarketId>,
+    /// For how many blocks each debtor has kept what it could give back, and how many it may.
+    delays: BTreeMap<AccountId, usize>,
+    pub longest_delay: usize,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
 }
@@ -61,7 +66,9 @@ impl Watch {
         let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
         let (fund, deleveraged) = (audit.insurance.0, vec![0; audit.markets.len()]);
         Self {
-            swings: vec![[0; 2]; audit.markets.len()],
+            frozen: BTreeSet::new(),
+            delays: BTreeMap::new(),
+            longest_delay: 1,
             fund,
             audit,
             bases,
@@ -109,6 +116,11 @@ impl Watch {
         balance.0 + gains.sum::<i128>()
     }
 
+    /// The funding that it has yet to pay.
+    pub fn unbooked(&self, account: AccountId) -> i128 {
+        self.owed.range((account, MarketId(0))..=(account, MarketId(u16::MAX))).map(|it| it.1).sum()
+    }
+
     pub fn holds_back(&self) -> bool {
         self.audit.markets.iter().any(|market| self.is_unsettled(market.id))
     }
@@ -138,13 +150,23 @@ impl Watch {
                 _ => {}
             }
         }
-        self.check_relief(&before, records, &engine.pledges().collect())?;
         let (bases, earlier) =
             (self.bases.clone(), std::mem::replace(&mut self.pledges, engine.pledges().collect()));
+        let status = engine.status();
+        let is_matching = !status.stopped && !status.disks_full && status.reopening_until.is_none();
+        self.frozen = (before.markets.iter().filter(|it| it.open_interest > 0).map(|it| it.id))
+            .filter(|id| !is_matching || status.halted.contains(id) || status.stale.contains(id))
+            .filter(|_| engine.rules() >= Rules::V3)
+            .collect();
+        self.check_relief(&before, records, &earlier)?;
         self.move_bases(engine);
         let moves = Vec::from_iter(self.bases.iter().zip(bases).map(|(new, old)| new - old));
-        self.follow_swings(records, &moves);
-        self.check_pledges(&before, &earlier, &moves)?;
+        let has_stood = |id: &MarketId| moves[usize::from(id.0)] == 0;
+        ensure(self.frozen.iter().all(has_stood), "a price at which nobody could trade is settled")?;
+        self.check_pledges(&before, records, &earlier, &moves)?;
+        if is_matching {
+            self.check_giving_back(&earlier)?;
+        }
         self.check_newcomers(&before)?;
         self.check_solvency()
     }
@@ -161,7 +183,7 @@ impl Watch {
         };
         ensure(self.accounts().all(can_pay), "profit is let go that the other side cannot pay")?;
         let unbooked: i128 = self.owed.values().sum();
-        let pledged = sum(&self.pledges, |it| it.backer.is_none());
+        let pledged = sum(&self.pledges, |it| it.backer.is_none() && !it.is_paid);
         ensure(pledged <= self.audit.insurance.0, "the fund pledges more than it has")?;
         let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked - pledged;
         ensure(kept >= self.fund - self.granted(), "the fund pays or pledges more than its markets' cover")
@@ -202,70 +224,6 @@ impl Watch {
             }
             _ => vec![],
         }
-    }
-
-    /// Deleveraging and the fund act only on accounts with negative equity at the marks, and give them only what they
-    /// lack. A price may be rounded up to a tick, and a size to a lot. Profit that others' deficits need may count as lost.
-    fn check_relief(&self, before: &Audit, records: &[Record], later: &Pledges) -> Verdict {
-        let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
-        for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
-            *equities.get_mut(&account).unwrap() -= gain;
-        }
-        let deficits: i128 = equities
-            .iter()
-            .map(|(&it, equity)| (sum(&self.pledges, |by| by.backer == Some(it)) - equity).max(0))
-            .sum();
-        let needed = |account| {
-            let moves = before
-                .markets
-                .iter()
-                .zip(&self.bases)
-                .map(|(it, base)| (it.id, exact(self.mark(it.id)) - base));
-            let gains = moves
-                .map(|(id, moved)| ceil(i128::from(lots_in(before, account, id)) * moved, BILLION).max(0));
-            let [old, new] =
-                [&self.pledges, later].map(|pledges| sum(pledges, |it| it.backer == Some(account)));
-            new.max(old + gains.sum::<i128>().min(deficits))
-        };
-        let (mut bankrupt, mut traded) = (BTreeSet::new(), 0);
-        for (at, record) in records.iter().enumerate() {
-            let gains = self.gains(record);
-            for (account, gain) in &gains {
-                let equity = equities.get_mut(account).unwrap();
-                bankrupt.extend((*equity < needed(*account)).then_some(*account));
-                *equity += gain;
-            }
-            match (record, records.get(at + 1)) {
-                (Record::Balance(change), _) if change.cause == Cause::Insurance => {
-                    let (account, paid) = (change.account, change.amount.0);
-                    let was_pledged = |it: &Pledge| {
-                        if paid > 0 { it.debtor == account } else { it.backer == Some(account) }
-                    };
-                    let is_due = (if paid > 0 { equities[&account] } else { -paid }) <= needed(account);
-                    ensure(
-                        is_due || paid.abs() <= sum(&self.pledges, was_pledged),
-                        "the fund pays more than a deficit",
-                    )?;
-                }
-                (Record::Fill(fill), _) if fill.maker.order.is_some() => traded += i128::from(fill.size.0),
-                (Record::Fill(fill), Some(Record::Balance(change)))
-                    if matches!(change.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }) =>
-                {
-                    let [(account, gain), (_, other_gain)] = gains[..] else { panic!() };
-                    ensure(bankrupt.contains(&account), "an account that is not bankrupt is deleveraged")?;
-                    ensure(other_gain <= 1, "the other side gains by deleveraging")?;
-                    let lots = i128::from(lots_in(before, account, fill.market).abs()) + traded;
-                    let moved = exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)];
-                    let rounding = lots * TICK_VALUE + ceil(moved.abs(), BILLION);
-                    ensure(
-                        gain <= 1 || equities[&account] <= rounding + needed(account),
-                        "deleveraging takes more than a deficit",
-                    )?;
-                }
-                _ => {}
-            }
-        }
-        Ok(())
     }
 
     fn move_bases(&mut self, engine: &Engine) {

@@ -31,6 +31,7 @@ const HOUR_MS: u64 = 3_600_000;
 const THREADS: u64 = 6;
 
 struct Search {
+    seed: u64,
     venue: Venue,
     rng: Xoshiro256PlusPlus,
     watch: Watch,
@@ -80,10 +81,13 @@ impl Search {
         gang.shuffle(&mut rng);
         let halvings = if rules < Rules::V3 { 0 } else { *[0, 0, 9, 11, 13].choose(&mut rng).unwrap() };
         venue.engine.halve_budgets(halvings);
-        let (watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
+        let (mut watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
+        // With the least budget, a block has time for one debtor.
+        watch.longest_delay += if halvings > 0 { gang.len() + 1 } else { 0 };
         let is_quoting = is_exposed && rng.random();
         let taken = -STAKE * gang.len() as i128;
         Self {
+            seed,
             venue,
             rng,
             watch,
@@ -128,7 +132,17 @@ impl Search {
         if self.always_restores {
             self.restore();
         }
-        self.watch.follow(&self.venue.engine, &records)
+        self.watch.follow(&self.venue.engine, &records)?;
+        self.check_savings()
+    }
+
+    /// The saver could withdraw all of its deposit, even after everyone else had withdrawn all that they may.
+    fn check_savings(&self) -> Verdict {
+        let may_take =
+            |&trader: &Trader| (self.withdrawable(trader).0 - self.watch.unbooked(trader.1)).max(0);
+        let others: i128 = self.gang.iter().chain([&self.outsider]).map(may_take).sum();
+        let is_safe = may_take(&self.saver) == SAVINGS && self.venue.deposits - others >= SAVINGS;
+        ensure(is_safe, "a saver's deposit is not all there")
     }
 
     fn place(&mut self, trader: Trader, market: MarketId, lots: i64, price: u32, kind: TimeInForce) {
@@ -173,7 +187,8 @@ impl Search {
     }
 
     fn withdrawable(&self, trader: Trader) -> Money {
-        Money(self.free(trader).min(self.venue.account(trader).balance.0))
+        let view = self.venue.account(trader);
+        Money((view.equity.0 - view.initial_margin.0).min(view.balance.0))
     }
 
     fn open(&mut self, market: MarketId, pair: [Trader; 2], percent: i128) -> Verdict {
@@ -481,6 +496,12 @@ fn a_deficit_that_goes_round_holds_back_no_open_market() {
     assert_eq!(Search::new(Rules::V2, &FEW, 20_671).run_with_upgrade(), Ok(()));
 }
 
+/// Its other positions can pay, and it and their counterparty each need the other's market to settle.
+#[test]
+fn an_account_that_is_negative_only_by_a_halted_market_holds_back_no_other() {
+    assert_eq!(Search::new(Rules::V2, &FEW, 4_532).run_with_upgrade(), Ok(()));
+}
+
 /// Two accounts back each other in two halted markets, and one of them is deleveraged in a third.
 #[test]
 fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
@@ -493,20 +514,22 @@ fn no_gang_gains_by_drift_in_a_long_halt() {
 }
 
 #[test]
-fn no_path_of_prices_in_a_halt_moves_a_deficit() {
-    assert_nothing_found(Rules::CURRENT, FEW, 1, |it| it.run_paths_in_a_halt(false));
+fn no_gang_gains_by_hedges_in_a_halt() {
+    assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_hedges_in_a_halt);
 }
 
-/// A winner's profit may be lost in another halted market just when it is needed, and come back later.
 #[test]
-#[should_panic(expected = "known issue: halted markets that swing together move a deficit")]
-fn known_issue_no_swing_of_several_halted_markets_moves_a_deficit() {
-    let found = search(Rules::CURRENT, &FEW, 4000, |it| it.run_paths_in_a_halt(true));
-    assert!(found.is_empty(), "known issue: halted markets that swing together move a deficit: {found:#?}");
+fn no_swing_of_several_halted_markets_moves_a_deficit() {
+    assert_nothing_found(Rules::CURRENT, FEW, 1, Search::run_paths_in_a_halt);
 }
 
 #[test]
 fn the_search_finds_the_mistakes_of_rules_2() {
     let found = search(Rules::V2, &FEW, 400, Search::run);
     assert!(found.len() >= 3, "{found:#?}");
+}
+
+#[test]
+fn an_upgrade_moves_no_settled_value_by_funding_where_entry_prices_explain_a_deficit() {
+    assert_eq!(Search::new(Rules::V2, &MANY, 1_099).run_long_chain(), Ok(()));
 }

@@ -1,13 +1,14 @@
-//! Pledges count towards solvency only because these checks tie each one to a move of its own market.
+//! Pledges count towards solvency only because these checks tie each one to a move of its own market, and to a deficit.
 
 use std::collections::BTreeMap;
 
 use tidewater_engine::Pledge;
+use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
 use tidewater_types::query::Audit;
 use tidewater_types::*;
 
-use super::{BILLION, Verdict, Watch, ceil, ensure, lots_in};
+use super::{BILLION, Verdict, Watch, ceil, ensure, exact, lots_in};
 
 pub type Pledges = BTreeMap<Pledge, i128>;
 
@@ -15,54 +16,100 @@ pub fn sum(pledges: &Pledges, counts: impl Fn(&Pledge) -> bool) -> i128 {
     pledges.iter().filter(|(pledge, _)| counts(pledge)).map(|(_, amount)| amount).sum()
 }
 
+/// Those to the account, and those by it.
+pub fn unpaid(pledges: &Pledges, account: AccountId) -> [i128; 2] {
+    let to = sum(pledges, |it| !it.is_paid && it.debtor == account);
+    [to, sum(pledges, |it| !it.is_paid && it.backer == Some(account))]
+}
+
 impl Watch {
-    /// Those to the account, less those by it.
+    /// What unpaid pledges add to the account's equity.
     pub fn pledged(&self, account: AccountId) -> i128 {
-        sum(&self.pledges, |it| it.debtor == account) - sum(&self.pledges, |it| it.backer == Some(account))
+        let [to, by] = unpaid(&self.pledges, account);
+        to - by
     }
 
-    pub(super) fn follow_swings(&mut self, records: &[Record], moves: &[i128]) {
-        for record in records {
-            if let Record::Fill(fill) = record {
-                self.swings[usize::from(fill.market.0)] = [0; 2];
-            }
-        }
-        for ([fall, rise], moved) in self.swings.iter_mut().zip(moves) {
-            (*fall, *rise) = ((*fall - moved).max(0), (*rise + moved).max(0));
-        }
+    /// What it has gained by the marks of frozen markets, rounded up for each lot.
+    pub(super) fn frozen_gain(&self, account: AccountId) -> i128 {
+        let gain = |&id: &MarketId| {
+            let (lots, moved) =
+                (self.lots(account, id), exact(self.mark(id)) - self.bases[usize::from(id.0)]);
+            i128::from(lots.abs()) * ceil(i128::from(lots.signum()) * moved, BILLION)
+        };
+        self.frozen.iter().map(gain).sum()
     }
 
-    /// The most that a position of `lots` can have gained since its market's last trade.
-    fn swing(&self, market: MarketId, lots: i64) -> i128 {
-        ceil(i128::from(lots.abs()) * self.swings[usize::from(market.0)][usize::from(lots > 0)], BILLION)
+    fn frozen_equity(&self, account: AccountId) -> i128 {
+        self.equity(account) + self.pledged(account) - self.frozen_gain(account)
     }
 
-    /// Pledges grow by at most this block's move, or stay within the move since the last trade.
     /// `moves` is how far each market's base has moved in this block, apart from funding.
-    pub(super) fn check_pledges(&self, before: &Audit, earlier: &Pledges, moves: &[i128]) -> Verdict {
+    pub(super) fn check_pledges(
+        &self,
+        before: &Audit,
+        records: &[Record],
+        earlier: &Pledges,
+        moves: &[i128],
+    ) -> Verdict {
         let rounding = self.audit.accounts.len() as i128;
-        for (&Pledge { market, debtor, backer }, &amount) in &self.pledges {
-            let gain = |account| {
-                let lots = [lots_in(before, account, market), self.lots(account, market)];
-                lots.map(|lots| ceil(i128::from(lots) * moves[usize::from(market.0)], BILLION))
-            };
-            let sums = |counts: &dyn Fn(&Pledge) -> bool| {
-                [earlier, &self.pledges].map(|pledges| sum(pledges, |it| it.market == market && counts(it)))
-            };
-            let ([old, new], regained) =
-                (sums(&|it| it.debtor == debtor), gain(debtor).into_iter().min().unwrap());
-            let lost = self.swing(market, -self.lots(debtor, market));
+        let growth = |counts: &dyn Fn(&Pledge) -> bool| sum(&self.pledges, counts) - sum(earlier, counts);
+        let gains_by = |account, counts: &dyn Fn(&Record) -> bool| {
+            let gains = records.iter().filter(|it| counts(it)).flat_map(|it| self.gains(it));
+            gains
+                .filter(|it| it.0 == account)
+                .fold([0; 2], |[won, lost], (_, it)| [won + it.max(0), lost - it.min(0)])
+        };
+        let is_forced = |it: &Record| matches!(it, Record::Fill(fill) if fill.maker.order.is_none());
+        let is_insurance = |it: &Record| matches!(it, Record::Balance(it) if it.cause == Cause::Insurance);
+        let holds_frozen = |account| self.frozen.iter().any(|&id| self.lots(account, id) != 0);
+        let grown = self.pledges.iter().filter(|(it, amount)| earlier.get(it) < Some(amount));
+        for (&pledge @ Pledge { market, debtor, backer, is_paid }, _) in grown {
+            if is_paid {
+                let is_its = |it: &Record| match (it, backer) {
+                    (Record::Fill(fill), Some(backer)) => {
+                        (fill.market, fill.maker.account) == (market, backer)
+                    }
+                    _ => backer.is_none() && is_insurance(it),
+                };
+                ensure(growth(&|it| *it == pledge) <= gains_by(debtor, &is_its)[0], "a debt was never paid")?;
+                continue;
+            }
+            let moved = |account| i128::from(lots_in(before, account, market)) * moves[usize::from(market.0)];
+            let here = |it: &Pledge| it.market == market && !it.is_paid;
+            let lost = ceil(-moved(debtor), BILLION);
             ensure(
-                new <= lost.max(old + (-regained).max(0)) + rounding,
+                growth(&|it| here(it) && it.debtor == debtor) <= lost,
                 "more is pledged than was lost there",
             )?;
-            if let Some(backer) = backer {
-                let ([old, new], gained) = (sums(&|it| it.backer == Some(backer)), gain(backer)[0]);
-                let most = self.swing(market, self.lots(backer, market)).max(old + gained.max(0));
-                ensure(new <= most + rounding, "a backer pledges more than it gained there")?;
-            } else {
-                ensure(amount <= lost.max(old - regained) + rounding, "a pledge outlives its loss")?;
-            }
+            let is_gain =
+                |by| growth(&|it| here(it) && it.backer == backer) <= ceil(moved(by), BILLION) + rounding;
+            ensure(backer.is_none_or(is_gain), "a backer pledges more than it gained there")?;
+            let [won, lost] = gains_by(debtor, &|_| true);
+            ensure(self.frozen_equity(debtor) <= won, "more is pledged than a deficit")?;
+            ensure(holds_frozen(debtor) && self.equity(debtor) + lost >= 0, "a bankrupt account is spared")?;
+        }
+        for debtor in self.accounts().filter(|&it| holds_frozen(it)) {
+            let kept = gains_by(debtor, &is_forced)[0] - gains_by(debtor, &is_insurance)[1];
+            let is_owed = growth(&|it| it.is_paid && it.debtor == debtor) >= kept;
+            ensure(is_owed, "a deficit that a frozen market may yet pay is made up for good")?;
+        }
+        Ok(())
+    }
+
+    /// What a debtor can spare, at both the marks and the bases, it gives back in its next turn.
+    pub(super) fn check_giving_back(&mut self, earlier: &Pledges) -> Verdict {
+        for debtor in self.accounts() {
+            let [old, owed] = [earlier, &self.pledges].map(|pledges| sum(pledges, |it| it.debtor == debtor));
+            let worth = |id: MarketId| match self.frozen.contains(&id) {
+                true => exact(self.mark(id)),
+                false => self.bases[usize::from(id.0)],
+            };
+            // That rounds each position up, where the venue rounds down.
+            let settled = || self.equity_at(debtor, worth) - self.equity(debtor) - self.bases.len() as i128;
+            let keeps = owed > 0 && owed >= old && self.frozen_equity(debtor) + settled().min(0) > 0;
+            let delay = self.delays.remove(&debtor).unwrap_or(0) + 1;
+            self.delays.extend(keeps.then_some((debtor, delay)));
+            ensure(!keeps || delay <= self.longest_delay, "a pledge outlives its loss")?;
         }
         Ok(())
     }

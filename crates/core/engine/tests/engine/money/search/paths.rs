@@ -2,12 +2,12 @@
 
 use rand::prelude::*;
 use tidewater_types::action::Operation;
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::scenarios::MAIN;
-use super::{Search, Verdict, ensure};
+use super::{FEW, Search, Verdict, ensure};
 use crate::desk::Trader;
-use crate::money::invariants::TICK_VALUE;
 use crate::venue::{DOLLAR, audit};
 
 /// The main one has the cover.
@@ -27,16 +27,6 @@ impl Search {
     fn twins(&self) -> Vec<Trader> {
         let is_twin = |it: &Trader| self.gang.iter().filter(|other| other.0 == it.0).count() == 2;
         self.gang.iter().copied().filter(is_twin).collect()
-    }
-
-    /// What is pledged to them in the main market: by the cover, and by each other.
-    fn pledged_to_twins(&self) -> [i128; 2] {
-        let twins = self.twins();
-        let is_twin = |account| twins.iter().any(|it| it.1 == account);
-        [None, Some(true)].map(|backer| {
-            let theirs = self.watch.pledges.iter().filter(|it| it.0.market == MAIN && is_twin(it.0.debtor));
-            theirs.filter(|it| it.0.backer.map(is_twin) == backer).map(|it| it.1).sum()
-        })
     }
 
     /// Random pairs and rings, and an owner on both sides of the main market.
@@ -73,52 +63,46 @@ impl Search {
         Ok(())
     }
 
-    /// After one jump from the start, a market would bear no more of a deficit than the debtor has lost in it.
-    fn check_against_one_jump(&self) -> Verdict {
-        let pledged: i128 = self.watch.pledges.iter().filter(|it| it.0.market == SIDE).map(|it| it.1).sum();
-        let rise = (i128::from(self.watch.mark(SIDE).0) - i128::from(START)) * TICK_VALUE;
-        let lost = i128::from(self.watch.lots(self.outsider.1, SIDE)) * rise;
-        // The account that leans on the main market has spent its profit.
-        ensure(pledged <= lost.max(0) + 40 * DOLLAR, "a market bears more than was lost there in its halt")
-    }
-
-    /// The side market moves alone and while all are settled, and the others fall in steps. Or all `swing` at will.
-    pub(super) fn run_paths_in_a_halt(&mut self, swing: bool) -> Verdict {
+    /// All halted markets swing at will, and then the main one wobbles. Unless `is_direct`: then they reach the same
+    /// prices in one jump. Returns what the fund and each account are left with.
+    fn take_a_path(&mut self, is_direct: bool) -> Result<Vec<i128>, &'static str> {
         (self.halvings, self.is_quoting, self.is_exposed) = (0, false, true);
         self.venue.engine.halve_budgets(0);
         self.cover_main()?;
         self.lean_on_main()?;
         self.entangle()?;
         HALTED.into_iter().for_each(|market| self.venue.operate(Operation::Halt { market }));
-        let usual = self.pick(&[7_000, 9_000]);
+        let (usual, mut path) = (self.pick(&[7_000, 9_000]), Vec::new());
         for _ in 0..self.rng.random_range(1..5) {
-            let [side, prices @ ..] =
-                [(); 4].map(|()| self.pick(&[usual, usual, usual, usual, 9_500, START, 11_000]));
-            if swing {
-                self.prices[usize::from(SIDE.0)].0 = side;
-            } else if !self.watch.holds_back() {
-                self.go_to(SIDE, side)?;
-            }
-            for (it, price) in self.prices.iter_mut().zip(prices) {
-                it.0 = if swing { price } else { price.min(it.0) };
-            }
-            self.go_to(OPEN, self.prices[usize::from(MAIN.0)].0 - 300)?;
+            path.push(HALTED.map(|_| self.pick(&[usual, usual, usual, usual, 9_500, START, 11_000])));
         }
-        if self.rng.random() && (swing || !self.watch.holds_back()) {
-            self.go_to(SIDE, START)?;
+        let mut last = path[path.len() - 1];
+        last[usize::from(SIDE.0)] = self.pick(&[last[usize::from(SIDE.0)], START]);
+        let (mut wobble, by) = (last, self.pick(&[-30, 30, 80]));
+        wobble[usize::from(MAIN.0)] = last[usize::from(MAIN.0)].strict_add_signed(by);
+        path.extend([last, wobble].repeat(6).into_iter().chain([last]));
+        for (at, prices) in path.iter().enumerate() {
+            if !is_direct || at == path.len() - 1 {
+                self.prices.iter_mut().zip(prices).for_each(|(it, &price)| it.0 = price);
+            }
+            self.go_to(OPEN, prices[usize::from(MAIN.0)] - 300)?;
         }
-        self.check_open_markets()?;
-        self.check_against_one_jump()?;
+        self.finish()?;
+        Ok(self
+            .watch
+            .accounts()
+            .map(|it| self.watch.equity(it))
+            .chain([self.watch.audit.insurance.0])
+            .collect())
+    }
 
-        let (rest, by) = (self.watch.mark(MAIN).0, self.pick(&[-30, 30, 80]));
-        let mut pledged = Vec::new();
-        for cents in [rest.strict_add_signed(by), rest].repeat(6) {
-            self.go_to(MAIN, cents)?;
-            pledged.push(self.pledged_to_twins());
-        }
-        let ([cover, own], [later_cover, later_own]) = (pledged[5], pledged[11]);
-        let has_passed = (later_cover - cover).min(own - later_own) > DOLLAR;
-        ensure(!has_passed, "each wobble moves more of an owner's pledge to the cover")?;
-        self.finish()
+    pub(super) fn run_paths_in_a_halt(&mut self) -> Verdict {
+        let direct = Self::new(Rules::CURRENT, &FEW, self.seed).take_a_path(true)?;
+        // The one lot that leans on the main market may be closed sooner, and its price moves by 40 at most.
+        let is_alike = |(one, other): (&i128, i128)| (one - other).abs() <= 40 * DOLLAR;
+        ensure(
+            direct.iter().zip(self.take_a_path(false)?).all(is_alike),
+            "the path of prices decides who pays",
+        )
     }
 }

@@ -40,7 +40,7 @@ impl Search {
 
     fn move_price(&mut self, market: MarketId, thousandths: u32) {
         let price = &mut self.prices[usize::from(market.0)].0;
-        *price = *price * thousandths / 1000;
+        *price = (*price * thousandths / 1000).max(10);
     }
 
     /// Each of the gang is long as many lots of a market as the next is short.
@@ -116,6 +116,31 @@ impl Search {
                 self.venue.operate(Operation::Deposit { account, amount });
             }
             self.block(20)?;
+        }
+        self.finish()
+    }
+
+    /// The gang hedges in a halted market against the outsider, who can pay. So the open markets carry it as they move.
+    pub(super) fn run_hedges_in_a_halt(&mut self) -> Verdict {
+        (self.is_exposed, self.is_quoting) = (true, false);
+        self.cover_main()?;
+        for trader in self.gang.clone() {
+            let (lots, other) = (self.pick(&[-1_500, 700, 1_500]), self.pick(&self.gang.clone()));
+            let (market, other) = (self.pick(&[MAIN, MAIN, MarketId(2)]), self.pick(&[other, self.outsider]));
+            if trader != other {
+                self.cross(MarketId(0), [trader, self.outsider], -lots, 0)?;
+                self.cross(market, [trader, other], lots, 0)?;
+            }
+        }
+        self.venue.operate(Operation::Halt { market: MarketId(0) });
+        for _ in 0..self.rng.random_range(2..12) {
+            let usual = self.pick(&[850, 920, 1000 - STEP, 1000 + STEP, 1_080]);
+            for market in (0..3).map(MarketId) {
+                let thousandths = self.pick(&[usual, usual, usual, usual, 1000]);
+                self.move_price(market, thousandths);
+            }
+            self.let_prices_act()?;
+            (0..self.pick(&[0, 0, 2])).try_for_each(|_| self.step())?;
         }
         self.finish()
     }
