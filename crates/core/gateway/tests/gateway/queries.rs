@@ -103,6 +103,24 @@ fn a_page_is_incomplete_only_if_no_node_has_it_whole() {
 }
 
 #[test]
+fn the_past_is_too_old_only_if_it_is_at_every_node() {
+    let mut rig = Rig::new();
+    rig.run_ms(100);
+    let readers: Vec<_> =
+        rig.dialled.iter().copied().filter(|it| matches!(it, NodeId::Executor(_))).collect();
+    let query = Query::Past(PastQuery::Withdrawals { from_number: 3, span: Span::default() });
+    let answer = Answer::Past(PastAnswer::Fills(Page { rows: Vec::new(), more: false, incomplete: false }));
+    for &other in &readers {
+        rig.forgetful = readers.iter().copied().filter(|&node| node != other).collect();
+        rig.send(CLIENT, ask(ALICE, query.clone()));
+        assert_eq!(rig.take_replies(), [Reply::Answer { id: 1, answer: answer.clone() }], "{other}");
+    }
+    rig.forgetful = readers.into_iter().collect();
+    rig.send(CLIENT, ask(ALICE, query));
+    assert_eq!(rig.take_replies(), [error(QueryError::TooOld)]);
+}
+
+#[test]
 fn only_a_sender_that_is_logged_in_may_ask() {
     let mut rig = Rig::new();
     rig.send(CLIENT, ask(SenderId::OPERATOR, Query::Audit));

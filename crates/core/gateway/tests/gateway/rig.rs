@@ -14,7 +14,7 @@ use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
     Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
 };
-use tidewater_types::query::past::{Page, PastAnswer};
+use tidewater_types::query::past::{Page, PastAnswer, PastQuery};
 use tidewater_types::query::usage::{ClassUsage, Usage};
 use tidewater_types::query::{AccountView, Answer, BookView, GrantView, Query, QueryError};
 use tidewater_types::venue::{Identity, Layout};
@@ -480,6 +480,9 @@ impl Rig {
             _ if self.repairing.contains(&node) => return Err(QueryError::Unavailable),
             Query::Account { .. } | Query::Book { .. } if height < self.opened => {
                 return Err(QueryError::NotFound);
+            }
+            Query::Past(PastQuery::Withdrawals { .. }) if self.forgetful.contains(&node) => {
+                return Err(QueryError::TooOld);
             }
             Query::Past(_) => {
                 let page = Page { rows: Vec::new(), more: false, incomplete: self.forgetful.contains(&node) };
