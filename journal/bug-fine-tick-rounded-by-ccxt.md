@@ -9,7 +9,7 @@
 **Fix.** The gateway never sees the price that was meant, and no description of the market changes that: ccxt keeps
 6 decimals less those of a size, and counts none for a size step of 1,000. So an `Ioc` limit that may have been cut is
 moved to the strictest that can have been meant, and an order that may rest is refused. The SDK rounds only the `Ioc`
-limits of its market orders, as another test showed, so its other orders, whose requests always have `vaultAddress`, are
+limits of its market orders, as another test showed, so its other orders, which [name no builder](bug-unsigned-field-ran-an-order-twice.md), are
 taken as they are.
 
 **Cost.** ccxt can take and close positions in such a market, but can rest orders only if it is listed in a larger unit.

@@ -3,8 +3,9 @@
 - **Who found it:** a review of the connector.
 - **How it showed:** By reading: Hyperliquid's `openOrders` could have both the old `oid` and the new.
 - **Cause:** The orders are read in pages, and blocks are sealed in between.
-- **Fix:** Of two orders with one `cloid` in different pages, only the later is shown. Nothing in a page ties an order
-  with no `cloid` to the one that it replaced, so that case is open.
-- **Cost:** None.
-- **Test:** `an_order_that_is_modified_between_pages_shows_once`, in `crates/roles/hyperliquid`, and the `known_issue_`
-  test after it.
+- **Fix:** The orders that ran meanwhile are read from the history, with what each replaced. One that has ended is left
+  out if its successor is listed. A first fix went by labels, and [lost
+  orders](bug-open-orders-lacked-shared-labels.md).
+- **Cost:** With over 1,000 open orders, the answer waits for one block and needs the index.
+- **Test:** `an_order_with_no_cloid_that_is_modified_between_pages_shows_once`, in `crates/roles/hyperliquid`, which
+  fails without the fix.

@@ -1,14 +1,17 @@
 """Markets other than the first. A listing is for good, so these run after all other tests."""
 
+import asyncio
+import contextlib
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import ccxt
+import ccxt.pro
 import pytest
 from hyperliquid.exchange import Exchange
-from venue import ALO, GTC, IOC, Link, status, tidewater
+from venue import ALO, GTC, IOC, Link, bid, status, tidewater
 
 
 def listed(base: str, price: str, tick: str, lot: str) -> str:
@@ -76,6 +79,37 @@ def test_the_sdk_closes_and_takes_at_a_round_limit_with_a_fine_tick(link: Link, 
     assert "resting" in status(other.sdk(other.key).order("WOJAK", True, 1_000_000, 0.0000122, ALO))
     assert "error" in status(exchange.market_close("WOJAK", px=0.0000124, slippage=0.001))
     assert "filled" in status(exchange.market_close("WOJAK", px=0.0000124))
+
+
+def test_a_request_runs_once_whatever_is_sent_unsigned_beside_it(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("BRETT", "0.00001275", "0.00000001", "1000"), 0.0000128)
+    for price, tif, outcome in [("0.000014", IOC, "filled"), ("0.000012", GTC, "resting")]:
+        action = bid(1, tif)
+        action["orders"][0] |= {"a": exchange.info.name_to_asset("BRETT"), "p": price, "s": "100000"}
+        request = link.signed(action)
+        first = status(link.post(request | {"vaultAddress": None}).json())
+        assert outcome in first and status(link.post(request, 1).json()) == first
+    assert [it["sz"] for it in link.info.user_fills(link.address)] == ["100000"]
+
+
+def test_ccxts_first_order_over_a_socket_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
+    async def buy() -> None:
+        async with ccxt.pro.hyperliquid(link.ccxt_settings()) as venue:
+            await venue.create_order_ws("POPCAT/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
+
+    quoted(link, other, ("POPCAT", "0.00001251", "0.00000001", "1000"), 0.00001299)
+    with pytest.raises(ccxt.ExchangeError, match="rounds prices of POPCAT"):
+        asyncio.run(buy())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ccxt signs a modify just as the SDK does")
+def test_known_issue_an_edit_of_ccxts_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("MEW", "0.00001251", "0.00000001", "1000"), 0.0000135)
+    oid, venue = status(exchange.order("MEW", True, 1_000_000, 0.0000124, GTC))["resting"]["oid"], client(link)
+    tidewater("operator", "price", "MEW-PERP", "0.00001251")
+    with contextlib.suppress(ccxt.ExchangeError):
+        venue.edit_order(str(oid), "MEW/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
+    assert "0.000013" not in link.open_prices()
 
 
 def test_the_sdk_keeps_its_slippage_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:

@@ -1,6 +1,5 @@
 //! Answers about a link's account as it stands.
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -76,6 +75,10 @@ fn position(coin: &Coin, held: PositionView, mark: Price, liquidation_price: Opt
         "liquidationPx": liquidation_price,
     });
     json!({ "type": "oneWay", "position": position })
+}
+
+fn standings(pages: Vec<(Height, Vec<LabelledOrder>)>) -> Vec<Standing> {
+    pages.into_iter().flat_map(|(_, orders)| orders).map(Standing::of_open).collect()
 }
 
 impl Account {
@@ -189,17 +192,21 @@ impl Account {
         }
     }
 
+    /// Each was open at some moment of the call. So one may be there with the order that has taken its place.
+    pub async fn open_as_read(&self) -> Result<Vec<Standing>> {
+        Ok(standings(self.open_pages().await?))
+    }
+
+    /// Likewise, but an order that was modified between two pages is there once.
     pub async fn open(&self) -> Result<Vec<Standing>> {
-        let (mut pages, mut later) = (self.open_pages().await?, HashSet::new());
-        // An order that is modified between two pages hands its cloid on to one in the later.
-        let cloid = |it: &LabelledOrder| Some((it.open.order.sender, it.label?));
-        for (at, (_, orders)) in pages.iter_mut().enumerate().rev() {
-            orders.retain(|it| cloid(it).is_none_or(|cloid| !later.contains(&cloid)));
-            if at > 0 {
-                later.extend(orders.iter().filter_map(cloid));
-            }
-        }
-        Ok(pages.into_iter().flat_map(|(_, orders)| orders).map(Standing::of_open).collect())
+        let pages = self.open_pages().await?;
+        let [(first, _), .., (last, _)] = pages[..] else { return Ok(standings(pages)) };
+        let mut orders = standings(pages);
+        // A post-only order rests before its block is sealed.
+        self.link.channel.wait_for_block(|header| header.height > last).await?;
+        let replaced = self.replaced_among(&orders, first).await?;
+        orders.retain(|it| !replaced.contains(&it.name));
+        Ok(orders)
     }
 
     pub async fn open_orders(&self) -> Result<String> {

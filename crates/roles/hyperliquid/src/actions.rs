@@ -4,6 +4,7 @@ use serde::Deserialize;
 use tidewater_types::UnixMillis;
 
 use crate::Address;
+use crate::markets::Rounding;
 use crate::names::{Cloid, OrderName};
 use crate::signature::HexNumber;
 
@@ -39,7 +40,7 @@ pub enum Request {
     ApproveBuilderFee(BuilderApproval),
 }
 
-/// ccxt adds a fee for this address unasked, and goes on doing so once it believes that fee approved.
+/// ccxt adds a fee for this address unasked, once that is approved. The approval is let pass for [`Request::rounding`].
 const CCXT_BUILDER: &str = "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6";
 
 /// A third party that is to get a fee, in tenths of a basis point.
@@ -55,6 +56,7 @@ pub struct Builder {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct BuilderApproval {
+    builder: Option<Address>,
     /// As in `0.01%`.
     max_fee_rate: String,
 }
@@ -62,13 +64,20 @@ pub struct BuilderApproval {
 impl Request {
     /// Whether its sender counts on a builder being paid, which this venue cannot do.
     pub fn asks_for_builder_fee(&self) -> bool {
-        match self {
-            Self::Order { builder: Some(it), .. } => {
-                it.fee > 0 && CCXT_BUILDER.parse().ok() != Some(it.address)
+        let (builder, has_fee) = match self {
+            Self::Order { builder: Some(it), .. } => (Some(it.address), it.fee > 0),
+            Self::ApproveBuilderFee(it) => {
+                (it.builder, !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty())
             }
-            Self::ApproveBuilderFee(it) => !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty(),
-            _ => false,
-        }
+            _ => return false,
+        };
+        has_fee && builder != CCXT_BUILDER.parse().ok()
+    }
+
+    /// ccxt names a builder in its orders, and the SDK does only if asked to. Nothing unsigned may decide this: copies of
+    /// one request would then differ in content, and each would run.
+    pub fn rounding(&self) -> Rounding {
+        if let Self::Order { builder: Some(_), .. } = self { Rounding::Ccxt } else { Rounding::Sdk }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
@@ -16,7 +16,6 @@ use crate::actions::{Approval, Request};
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
 use crate::links::{AGENTS_FRESH_FOR, Link};
-use crate::markets::Rounding;
 use crate::names::{Keys, MAX_ITEMS};
 use crate::shapes::text;
 use crate::signature::{Signature, action_hash, approval_digest};
@@ -35,14 +34,8 @@ struct Envelope<'a> {
     action: &'a RawValue,
     nonce: u64,
     signature: Signature,
-    /// The SDK always writes it, if only as `null`. ccxt, which rounds prices, leaves it out.
-    #[serde(default, deserialize_with = "written")]
-    vault_address: Option<Option<IgnoredAny>>,
+    vault_address: Option<IgnoredAny>,
     expires_after: Option<UnixMillis>,
-}
-
-fn written<'de, D: Deserializer<'de>>(field: D) -> std::result::Result<Option<Option<IgnoredAny>>, D::Error> {
-    Option::deserialize(field).map(Some)
 }
 
 /// `None` if the request changes nothing.
@@ -52,7 +45,7 @@ async fn authenticate<'a>(
     stopping: CancellationToken,
 ) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
-    if vault_address.flatten().is_some() {
+    if vault_address.is_some() {
         return Err(Failure::invalid(
             "vaults and sub-accounts are not offered at this venue: link each account",
         ));
@@ -87,7 +80,7 @@ async fn authenticate<'a>(
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
     let agent = (signer != link.token.wallet).then_some(signer);
-    let rounding = if vault_address.is_some() { Rounding::Sdk } else { Rounding::Ccxt };
+    let rounding = request.rounding();
     Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, rounding, stopping })))
 }
 

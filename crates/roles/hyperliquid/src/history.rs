@@ -1,13 +1,14 @@
 //! Answers about the past orders of a link's account.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use axum::http::StatusCode;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
-use tidewater_types::orders::QuoteSlot;
+use tidewater_types::orders::{Predecessor, QuoteSlot};
 use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
 use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
@@ -26,6 +27,25 @@ fn is_missed_modify(state: &OrderState) -> bool {
     matches!(state.order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
 }
 
+fn is_rejected(state: &OrderState) -> bool {
+    matches!(state.order.status, OrderStatus::Rejected(_))
+}
+
+/// The row of a search. A client that is told of no order may place it again, so a search that was cut short fails.
+fn found(Page { rows, more, incomplete }: Page<OrderState>) -> Result<Option<OrderState>> {
+    match rows.first() {
+        None if more => Err(Failure::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "that order is not open, and the account has too many others to tell whether it ever was",
+        )),
+        None if incomplete => Err(Failure::new(
+            StatusCode::GONE,
+            "that order is not in the history that is kept, and may be in what is not",
+        )),
+        row => Ok(row.map(|row| row.item)),
+    }
+}
+
 fn is_quote(name: OrderRef) -> bool {
     QuoteSlot::of(name.key).is_some()
 }
@@ -40,30 +60,18 @@ impl Account {
         self.link.channel.past(PastQuery::OrderStates { account: self.id(), which, span }, page_of).await
     }
 
-    /// The first order that `is_wanted`. A client that is told of none may place it again, so a search that was cut
-    /// short fails.
+    /// The first order that `is_wanted`.
     async fn search(
         &self,
         which: Which,
         span: Span,
         is_wanted: impl Fn(&OrderState) -> bool,
     ) -> Result<Option<OrderState>> {
-        let found = |rows: &mut Vec<Row<OrderState>>| {
+        let enough = |rows: &mut Vec<Row<OrderState>>| {
             rows.retain(|row| is_wanted(&row.item));
             !rows.is_empty()
         };
-        let Page { rows, more, incomplete } = pages(span, |span| self.orders(which, span), found).await?;
-        match rows.first() {
-            None if more => Err(Failure::new(
-                StatusCode::SERVICE_UNAVAILABLE,
-                "that order is not open, and the account has too many others to tell whether it ever was",
-            )),
-            None if incomplete => Err(Failure::new(
-                StatusCode::GONE,
-                "that order is not in the history that is kept, and may be in what is not",
-            )),
-            row => Ok(row.map(|row| row.item)),
-        }
+        found(pages(span, |span| self.orders(which, span), enough).await?)
     }
 
     /// The order with this name, if it has run on the account. It must be no quote.
@@ -71,12 +79,24 @@ impl Account {
         self.search(Which::Named(name), newest_first(), |_| true).await
     }
 
+    /// An order that is cancelled while it is queued frees its cloid at once, but is recorded as rejected only at a seal,
+    /// perhaps after the next order with that cloid. So a rejected order hides none that has a later key.
     async fn newest_with(&self, label: Label) -> Result<Option<OrderState>> {
         let (which, span) = (
             Which::Labelled { sender: self.sender(), label },
             Span { limit: LABELLED_ROWS, ..newest_first() },
         );
-        self.search(which, span, |it| !is_missed_modify(it)).await
+        let key = |row: &Row<OrderState>| row.item.order.name.key;
+        let enough = |rows: &mut Vec<Row<OrderState>>| {
+            let reached = rows.last().map_or(0, |row| row.time);
+            rows.retain(|row| !is_missed_modify(&row.item));
+            let accepted = rows.iter().position(|row| !is_rejected(&row.item));
+            rows.truncate(accepted.map_or(usize::MAX, |at| at + 1));
+            *rows = Vec::from_iter(rows.iter().copied().max_by_key(key));
+            // No block has a key from further in the future.
+            accepted.is_some() || rows.iter().any(|row| reached + KEY_FUTURE_MS < key(row).created())
+        };
+        found(pages(span, |span| self.orders(which, span), enough).await?)
     }
 
     /// Whether the newest order with this cloid, if there is one, has ended without handing it on. Between the end of an
@@ -106,19 +126,38 @@ impl Account {
         Ok(found)
     }
 
-    /// As [`Self::order_by_cloid`], once the orders that went through this gateway have run. It gives `None` only by a
-    /// block from after the call, which holds any order that another gateway has called in doubt.
-    async fn settled_order(&self, label: Label) -> Result<Option<OrderState>> {
+    /// Waits for the orders with this cloid that went through this gateway, and for a block from after the call. That one
+    /// follows any order that another gateway has answered, or called in doubt.
+    async fn settle(&self, label: Label) -> Result<()> {
         let channel = &self.link.channel;
         let asked = channel.read_clock().await?;
         channel.settled(label).await?;
-        channel.sealed().await?;
-        if let Some(order) = self.order_by_cloid(label).await? {
-            return Ok(Some(order));
-        }
         channel.wait_for_block(|header| header.time >= asked).await?;
-        channel.catch_up(Height(0)).await?;
-        self.order_by_cloid(label).await
+        channel.catch_up(Height(0)).await
+    }
+
+    /// Those of `orders` that another of them has replaced or amended since block `height`, directly or through others.
+    pub async fn replaced_among(&self, orders: &[Standing], height: Height) -> Result<HashSet<OrderRef>> {
+        let is_older = |row: &Row<OrderState>| row.cursor.height <= height;
+        let read = |span| self.orders(Which::All, span);
+        let since = pages(newest_first(), read, |rows| rows.last().is_some_and(is_older)).await?;
+        if since.more && !since.rows.last().is_some_and(is_older) {
+            return Err(Failure::unavailable());
+        }
+        let mut predecessors: HashMap<_, Vec<_>> = HashMap::new();
+        for Row { item, .. } in since.rows.iter().filter(|row| !is_older(row)) {
+            predecessors.entry(item.order.name.key).or_default().extend(item.after.map(Predecessor::key));
+        }
+        let (mut to_follow, mut keys) = (Vec::from_iter(orders.iter().map(|it| it.name.key)), HashSet::new());
+        while let Some(key) = to_follow.pop() {
+            let olds = predecessors.remove(&key).unwrap_or_default();
+            keys.extend(olds.iter().copied());
+            to_follow.extend(olds);
+        }
+        // An owner may replace its agent's order, so a key alone names the old one. Another sender may have the same.
+        let names: Vec<_> = orders.iter().map(|it| it.name).filter(|name| keys.contains(&name.key)).collect();
+        let states = self.orders_at(&names, height).await?.into_iter();
+        Ok(states.filter(|it| it.order.status != OrderStatus::Open).map(|it| it.order.name).collect())
     }
 
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
@@ -193,9 +232,12 @@ impl Account {
             OrderName::Cloid(Cloid(wanted)) => order.label == Some(wanted) && order.name.sender == sender,
         };
         let open = async || -> Result<_> {
-            let order = self.open().await?.into_iter().find(is_named);
+            let order = self.open_as_read().await?.into_iter().find(is_named);
             Ok(order.map(|it| (it, OrderStatus::Open, it.name.key.created())))
         };
+        if let OrderName::Cloid(Cloid(label)) = name {
+            self.settle(label).await?;
+        }
         let found = match name {
             OrderName::Oid(oid) if let Some(key) = key_of(oid) => match self.own_order(key).await {
                 // An order may outlast the block that placed it.
@@ -207,7 +249,10 @@ impl Account {
                 channel.sealed().await?;
                 self.foreign_order(oid).await?.map(shown)
             }
-            OrderName::Cloid(Cloid(label)) => self.settled_order(label).await?.map(shown),
+            OrderName::Cloid(Cloid(label)) => {
+                channel.sealed().await?;
+                self.order_by_cloid(label).await?.map(shown)
+            }
         };
         let Some(found) = found else { return Ok(json!({ "status": "unknownOid" })) };
         let coins = self.coins([found.0.market].into_iter()).await?;

@@ -60,12 +60,17 @@ impl Signed<'_> {
         let expires = self.expires_after.filter(|&time| time < key.deadline() + KEY_LIFETIME_MS);
         let terms = LinkTerms { agent: self.agent.map(|it| it.0), expires };
         let send = || self.channel.submit(key, action.clone(), terms);
-        let Action::PlaceLabelled(order) = action else { return send().await };
+        let label = match action {
+            Action::PlaceLabelled(order) => Some(order.label),
+            // It inherits any cloid that its order has.
+            _ if action.predecessor().is_some() => None,
+            _ => return send().await,
+        };
         // Gateways' clocks may differ by this much.
         let last = key.deadline().min(expires.unwrap_or(UnixMillis::MAX)) + KEY_FUTURE_MS;
         let left_ms = last.saturating_sub(self.channel.now()).min(KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS);
         let end = Instant::now() + Duration::from_millis(left_ms);
-        let entry = self.channel.unsettled.add(order.label, key, end);
+        let entry = self.channel.unsettled.add(label, key, end);
         let mut said = send().await;
         while said.0 == Verdict::InDoubt && Instant::now() < end && !self.stopping.is_cancelled() {
             sleep(RESEND_AFTER).await;

@@ -3,6 +3,7 @@
 mod open_orders;
 mod order_updates;
 mod resends;
+mod reused_cloids;
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use tidewater_types::balance::FillKind;
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::label::LabelledOrder;
-use tidewater_types::orders::Placement;
+use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
     Cursor, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
@@ -261,6 +262,11 @@ fn order() -> Order {
     let (account, market, side, price, size) = (AccountId(0), MarketId(0), Side::Buy, Price(1), Size(1));
     let (time_in_force, self_trade) = (TimeInForce::GoodTillCancelled, Default::default());
     Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size }
+}
+
+fn state(name: OrderRef, status: OrderStatus, after: Option<Predecessor>) -> OrderState {
+    let order = PastOrder { name, order: order(), filled: Size(0), status };
+    OrderState { order, label: None, unfilled: Size(1), changed: START, after }
 }
 
 fn cloid(number: u8) -> Cloid {

@@ -58,7 +58,7 @@ pub struct Trader<'a> {
 type Labelled = HashMap<Label, Key>;
 
 async fn labelled(account: &Account) -> Result<Labelled> {
-    let own = account.open().await?.into_iter().filter(|it| it.name.sender == account.sender());
+    let own = account.open_as_read().await?.into_iter().filter(|it| it.name.sender == account.sender());
     Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
 }
 

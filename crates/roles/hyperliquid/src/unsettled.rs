@@ -19,11 +19,12 @@ pub struct Unsettled(Mutex<Orders>);
 #[derive(Default)]
 struct Orders {
     count: u64,
-    orders: BTreeMap<Entry, (Label, Key)>,
+    orders: BTreeMap<Entry, (Option<Label>, Key)>,
 }
 
 impl Unsettled {
-    pub fn add(&self, label: Label, key: Key, until: Instant) -> Entry {
+    /// With no `label`, the order may have any.
+    pub fn add(&self, label: Option<Label>, key: Key, until: Instant) -> Entry {
         let Orders { count, orders } = &mut *lock(&self.0);
         while let Some(first) = orders.first_entry().filter(|first| first.key().0 < Instant::now()) {
             first.remove();
@@ -39,6 +40,10 @@ impl Unsettled {
 
     pub fn keys(&self, label: Label) -> Vec<Key> {
         let orders = &lock(&self.0).orders;
-        orders.range((Instant::now(), 0)..).filter(|(_, it)| it.0 == label).map(|(_, it)| it.1).collect()
+        orders
+            .range((Instant::now(), 0)..)
+            .filter(|(_, it)| it.0.is_none_or(|its| its == label))
+            .map(|(_, it)| it.1)
+            .collect()
     }
 }

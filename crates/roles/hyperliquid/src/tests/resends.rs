@@ -2,7 +2,6 @@
 
 use serde_json::json;
 use tidewater_types::Fate;
-use tidewater_types::orders::Predecessor;
 
 use super::*;
 use crate::actions::Modify;

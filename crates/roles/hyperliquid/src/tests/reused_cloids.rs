@@ -1,0 +1,72 @@
+//! Which order a cloid stands for, when several have had it.
+
+use tidewater_types::Rejection;
+
+use super::*;
+
+const STOPPED: OrderStatus = OrderStatus::Rejected(Rejection::CancelledFirst);
+
+/// What cloid 1 shows, if its records are these, newest first and one to a page. Each has its key's age in ms.
+async fn status_of(records: &'static [(u64, OrderStatus)]) -> Value {
+    let account = account(answering(Arc::new(START.into()), move |query| {
+        let Query::Past(PastQuery::OrderStates { span, .. }) = query else {
+            return without_past(None, false, query);
+        };
+        let at = span.after.map_or(0, |cursor| cursor.place + 1);
+        let (age_ms, status) = records[at as usize];
+        let name = OrderRef { sender: LINK, key: Key::new(START - age_ms, 0) };
+        let mut page = page(Some(state(name, status, None)), at as usize + 1 < records.len());
+        page.rows[0].cursor.place = at;
+        Answer::Past(PastAnswer::OrderStates(page))
+    }))
+    .await;
+    account.order_status(OrderName::Cloid(cloid(1))).await.unwrap()["order"]["status"].take()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_rejected_order_hides_only_those_that_were_signed_before_it() {
+    assert_eq!(status_of(&[(30, STOPPED), (20, STOPPED), (10, OrderStatus::Filled)]).await, "filled");
+    assert_eq!(status_of(&[(10, STOPPED), (20, OrderStatus::Cancelled)]).await, "rejected");
+    assert_eq!(status_of(&[(20, OrderStatus::Filled), (10, OrderStatus::Cancelled)]).await, "filled");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cloid_is_shown_only_by_a_block_from_after_the_question() {
+    let name = OrderRef { sender: LINK, key: Key::new(START - 9_000, 0) };
+    for was_open in [false, true] {
+        let began = Instant::now();
+        let account = account(answering(Arc::new(START.into()), move |query| {
+            let is_behind = began.elapsed() < Duration::from_secs(1);
+            let mut answer = match query {
+                Query::Header { .. } if is_behind => {
+                    Answer::Header(BlockHeader { time: START - 1, ..BlockHeader::default() })
+                }
+                Query::Past(_) => {
+                    let status = if is_behind { OrderStatus::Cancelled } else { OrderStatus::Filled };
+                    Answer::Past(PastAnswer::OrderStates(page(Some(state(name, status, None)), false)))
+                }
+                query => without_past((was_open && is_behind).then_some(name), false, query),
+            };
+            if let Answer::LabelledOrders { orders, .. } = &mut answer {
+                orders.iter_mut().for_each(|it| it.label = Some(cloid(1).0));
+            }
+            answer
+        }))
+        .await;
+        assert_eq!(
+            account.order_status(OrderName::Cloid(cloid(1))).await.unwrap()["order"]["status"],
+            "filled"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modify_that_may_inherit_a_cloid_is_waited_for_like_an_order_that_has_one() {
+    let (account, began) = (doubting(START, vec![Verdict::InDoubt]).await, Instant::now());
+    let signed = signed(&account.link.channel, None);
+    let after = Some(Predecessor::Replace(Key([1; 16])));
+    let forms = [Placement { order: order(), after, deadline: Some(signed.keys.tag()) }.into()];
+    let (said, was_unknown) = tokio::join!(biased; signed.send([signed.keys.of_order(0, 0)], &forms), is_unknown(&account, cloid(1)));
+    assert!(said.is_err_and(|failure| failure.is_in_doubt()) && !was_unknown);
+    assert_eq!(began.elapsed().as_secs(), 11);
+}
