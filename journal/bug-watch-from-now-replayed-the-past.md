@@ -11,4 +11,7 @@
   starts after the newest block that was shown. So a cut of all the client's gateways that outlasts its patience still
   replays the blocks since the cut.
 - **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up`.
-  `test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` shows what is left.
+  `test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` shows what is left. At first no fix could have
+  passed it, since it gave the SDK no turn after the cut healed. It now serves the blocks and their headers, and asserts on
+  the first that is delivered. Passing over blocks by their times passes it, but
+  [loses those that an outage held up](bug-from-now-skipped-a-block.md), which is worse.

@@ -108,5 +108,4 @@ An independent review, by a model that had not written them, found these. None h
   engine's own new pledges (`a1c8439`). Its scenario for wobbles was narrowed to one market after it failed.
 - `a_venue_that_stays_slower…` runs with longer blocks and allows three times the copies, and `a_caller_is_closed…` puts
   its gateway 600 s behind.
-- The expected failure `no_swing_of_several` would hide other failures, and no
-  fix could make Python's `now_is_not_taken` pass.
+- The expected failure `no_swing_of_several` would hide other failures.

@@ -360,11 +360,25 @@ async def test_a_subscription_that_begins_in_an_outage_skips_no_block(venue: Ven
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a long cut looks like an outage")
 async def test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long(venue: Venue) -> None:
     sender, peer = await venue.login(patience_s=5)
-    peer.is_stuck = True
-    trades = await sender.watch_trades("A")
-    # The venue had sealed these before the call.
-    peer.height, peer.is_stuck = HEIGHT + 9, False
-    assert trades.cursor == HEIGHT + 10
+    peer.is_stuck, called_ms, present = True, time.time_ns() // 10**6, HEIGHT + 10
+
+    async def heal() -> None:
+        await asyncio.sleep(6)
+        peer.height, peer.is_stuck = present - 1, False
+        while True:
+            request = await peer.requests.get()
+            if request["type"] == "subscribe":
+                await send_trades(peer, request, range(request["from"], present + 1))
+            elif request["type"] == "query":
+                # The venue sealed a block in every second, and all before `present` before the call.
+                await peer.answer_header(
+                    request, called_ms + 900 + 1000 * (request["query"]["height"] - present)
+                )
+
+    healing = asyncio.create_task(heal())
+    height, _ = await asyncio.wait_for(anext(await sender.watch_trades("A")), 50)
+    healing.cancel()
+    assert height == present
 
 
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:
