@@ -10,12 +10,14 @@ use super::WINDOW;
 use super::pending::SweepId;
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, SMALL_SWEEP};
+use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, SMALL_SWEEP, sized};
 use crate::order::Resting;
 use crate::order_index::ListId;
 use crate::prefetch::Dead;
 use crate::store::{Keyed, Slot};
 
+/// So many rows stay in a core's own cache from when they are found until they are removed.
+const CLEARED_TOGETHER: usize = sized(4096, 2);
 /// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
 const LONGEST_STEP_MS: u64 = 250;
 // The last step may pass the end by its whole length, and 2 s are promised.
@@ -32,11 +34,14 @@ impl Engine {
             budget = budget.max((pending * step_ms.min(sweep.left_ms)).div_ceil(sweep.left_ms) as usize);
         }
         for sweep in sweeps {
-            let cleared = self.clear(sweep.id(), None, budget);
-            if cleared < sweep.pending as usize {
+            let due = budget.min(sweep.pending as usize);
+            for cleared in (0..due).step_by(CLEARED_TOGETHER) {
+                self.clear(sweep.id(), None, CLEARED_TOGETHER.min(due - cleared));
+            }
+            if due < sweep.pending as usize {
                 break;
             }
-            budget -= cleared;
+            budget -= due;
             // Only now, since an older sweep may have had dead in its scope.
             if self.rules >= Rules::V3 {
                 self.end_sweep(sweep.scope);
