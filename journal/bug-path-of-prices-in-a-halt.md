@@ -31,6 +31,10 @@ block. An account that was negative only by a halted price kept an open market u
 two units went round a ring of debtors in every block. It also showed that an upgrade moved a calm market's settled value by
 its funding where entry prices explained the deficit (seed 1,099 of the long chain, which passed under the old pledges).
 
+Comparing each path with one jump showed another. In a jump of several markets, an account that might yet be bankrupted held
+only the markets of its greatest losses. A one-lot account's deficit could so decide which markets shared a deficit of 6,650
+(seed 6,304). It now holds all in which it has lost, until liquidation has caught up.
+
 **Cost.** A hedge in a frozen market does not keep the other leg from being sold on the book. In any halt, stop or
 reopening, both sides' initial margin holds back the move, even if nobody is bankrupt. A winner in an open market may wait
 for part of its profit until the halt ends. A debtor's deposit goes first to those who made up its deficit. An owner's

@@ -17,7 +17,6 @@
 //! Doubt only ever holds money back, and ends when the deficit is made up. It never waits for a market in which nobody can
 //! trade: see `frozen`.
 
-use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
@@ -187,8 +186,9 @@ impl Engine {
         }
     }
 
-    /// The markets of the losses that accounts could not pay if all but those in `held` were settled. Their greatest
-    /// come first, so that these are few. `None` if `steps` run out. The risk index must have caught up.
+    /// The other markets in which accounts have lost that need profit from those in `held` to pay all their losses. That is
+    /// all of them, since which ones share a deficit must not depend on others' deficits. `None` if `steps` run out. The risk
+    /// index must have caught up.
     fn find_unpayable(&self, held: &BTreeSet<MarketId>, steps: &mut Steps) -> Option<Vec<MarketId>> {
         let mut at_risk = BTreeSet::new();
         for market in self.markets.table.iter() {
@@ -206,17 +206,12 @@ impl Engine {
         }
         let mut unpayable = Vec::new();
         for account in at_risk {
-            let mut lacking = -self.settled_equity(account, |it| held.contains(&it));
-            if lacking > 0 {
-                let mut losses: Vec<(MarketId, i128)> = (self.ledger.open_positions(account))
-                    .map(|(_, it)| (it.market, it.unsettled_loss(&self.markets[it.market])))
-                    .filter(|&(market, loss)| loss > 0 && !held.contains(&market))
-                    .collect();
-                losses.sort_by_key(|&(_, loss)| Reverse(loss));
-                for (market, loss) in losses {
-                    unpayable.extend((lacking > 0).then_some(market));
-                    lacking -= loss;
-                }
+            let positions = self.ledger.open_positions(account).map(|(_, it)| it);
+            let losing = positions.filter(|it| it.unsettled_loss(&self.markets[it.market]) > 0);
+            let losing = Vec::from_iter(losing.map(|it| it.market));
+            if self.settled_equity(account, |it| held.contains(&it) && losing.binary_search(&it).is_err()) < 0
+            {
+                unpayable.extend(losing.into_iter().filter(|it| !held.contains(it)));
             }
         }
         if !unpayable.is_empty() {

@@ -524,6 +524,11 @@ fn no_swing_of_several_halted_markets_moves_a_deficit() {
 }
 
 #[test]
+fn a_small_account_s_deficit_does_not_decide_which_markets_share_another_s() {
+    assert_eq!(Search::new(Rules::CURRENT, &FEW, 6_304).run_paths_in_a_halt(), Ok(()));
+}
+
+#[test]
 fn the_search_finds_the_mistakes_of_rules_2() {
     let found = search(Rules::V2, &FEW, 400, Search::run);
     assert!(found.len() >= 3, "{found:#?}");

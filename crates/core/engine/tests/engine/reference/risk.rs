@@ -187,20 +187,13 @@ impl Exchange {
         -floor(self.size(account, id) * self.market(id).moved(), BILLION)
     }
 
-    /// The markets of the greatest losses that accounts cannot pay, with those in `held` at their settled values.
+    /// The other markets in which accounts have lost that cannot pay without their profit in those in `held`.
     fn unpayable(&self, held: &BTreeSet<MarketId>) -> Vec<MarketId> {
-        let mut unpayable = vec![];
-        for account in self.account_ids() {
-            let loss = |id| self.unheld_loss(account, id);
-            let mut lacking = -self.equity_holding(account, held);
-            let mut markets = self.market_ids();
-            markets.sort_by_key(|&id| -loss(id));
-            for id in markets.into_iter().filter(|id| !held.contains(id) && loss(*id) > 0) {
-                unpayable.extend((lacking > 0).then_some(id));
-                lacking -= loss(id);
-            }
-        }
-        unpayable
+        let (mut accounts, mut markets) = (self.account_ids(), self.market_ids());
+        let won = |it| held.iter().copied().filter(|&id| self.unheld_loss(it, id) <= 0).collect();
+        accounts.retain(|&it| self.equity_holding(it, &won(it)) < 0);
+        markets.retain(|&id| !held.contains(&id) && accounts.iter().any(|&it| self.unheld_loss(it, id) > 0));
+        markets
     }
 
     pub fn markets_to_hold(&self) -> BTreeSet<MarketId> {
