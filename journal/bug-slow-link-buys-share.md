@@ -6,7 +6,11 @@ holders got 280 cancels a second, where 200 was fair.
 **Cause.** `Transit` calls a delay a wait until the quicker messages have aged out. `count_against_floor` lets that wait off
 again in every slow epoch, though the copies arrive evenly.
 
-**Still open.** The wait should be let off only once. But the copies do bunch when the delay ends, and those within their
-share must not be throttled then.
+**Fix.** What was let off is remembered. Copies bunch only after a gap, so the time that a holder leaves its floor unused
+pays that back. So does a slow epoch within the floor, since the holder may then be within its share when the delay
+ends. The holder above now gets 1.01 times what the others do.
 
-**Test.** `known_issue_a_lasting_delay_buys_no_share`.
+**Cost.** None measured. While the delay is new, a holder that keeps to its floor for 0.4 s is let off once more.
+
+**Tests.** `lasting_delay.rs`. Its first test was seen to fail without the fix. The other two guard holders within their
+share, as a delay ends and through repeated stalls.

@@ -40,8 +40,9 @@ struct Holder {
     slow_epoch: u32,
     /// The slow epoch in which it last claimed a part of the floor.
     floor_epoch: u16,
-    /// The longest that a copy of this slow epoch had waited, and how much time at the floor was let off for that.
+    /// The longest that a copy of this slow epoch had waited.
     waited_ms: u16,
+    /// Time at the floor that was let off for waits, and that the holder has not left unused since.
     excused_s: f32,
     /// Copies offered at any replica, and those of them offered here.
     fast: Pair<u32>,
@@ -332,7 +333,7 @@ impl ClassLedger {
     ) -> Account<'_> {
         let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
-            holder.catch_up(&mut self.fast, &mut self.slow, || weight_of(weights, used.holder));
+            holder.catch_up(&mut self.fast, &mut self.slow, self.floor_s, || weight_of(weights, used.holder));
         }
         self.fast.count(&mut holder.fast, holder.weight, demand);
         self.slow.count(&mut holder.slow, holder.weight, demand);
@@ -367,6 +368,9 @@ impl Holder {
     #[inline]
     fn count_against_floor(&mut self, now_s: f64, used: &Used, each_s: f64) -> f64 {
         // Copies that waited were sent over that time, so as many as the floor passes in it are no burst.
+        // They bunch only after a gap, which pays for the last bunch. A delay that lasts is thus let off once.
+        let unused_s = (now_s - self.floor_done_s.old.max(self.last_s)).max(0.0);
+        self.excused_s = (self.excused_s - unused_s as f32).max(0.0);
         self.waited_ms = self.waited_ms.max((used.waited_us / 1_000).try_into().unwrap_or(u16::MAX));
         let (waited_s, listed_s) =
             (f64::from(self.waited_ms) * 1e-3, f64::from(used.offered - used.pulls) * each_s);
@@ -407,7 +411,13 @@ impl Holder {
     }
 
     /// Drops the windows that closed since the holder was last seen.
-    fn catch_up(&mut self, fast: &mut Windows, slow: &mut Windows, weight: impl FnOnce() -> u32) {
+    fn catch_up(
+        &mut self,
+        fast: &mut Windows,
+        slow: &mut Windows,
+        floor_s: f64,
+        weight: impl FnOnce() -> u32,
+    ) {
         let halves = fast.epoch.wrapping_sub(std::mem::replace(&mut self.fast_epoch, fast.epoch));
         if halves > 0 {
             self.fast.shift(halves);
@@ -417,11 +427,15 @@ impl Holder {
         if halves == 0 {
             return;
         }
+        // One that kept to its floor for a whole epoch may soon be within its share, whatever it did before.
+        if f64::from(self.slow.young) * floor_s * f64::from(self.weight.inverse) <= seconds(SLOW_HALF_US) {
+            self.excused_s = 0.0;
+        }
         self.slow.shift(halves);
         self.slow_here.shift(halves);
         self.senders.shift(halves);
         self.floor_done_s.shift(halves);
-        (self.waited_ms, self.excused_s) = (0, 0.0);
+        self.waited_ms = 0;
         let weight = weight();
         if weight != self.weight.units {
             fast.forget(&mut self.fast, self.weight);
