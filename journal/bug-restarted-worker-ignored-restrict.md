@@ -10,6 +10,4 @@ it, it asks the other replicas' workers every 100 ms. Those that have them at fi
 
 **Cost.** After a restart, a worker may take messages one round trip later. Links have one more message.
 
-**Still open.** A worker whose executor freezes or falls behind, with its link up, keeps the settings that it had.
-
-**Tests.** The first three in `crates/core/worker/tests/intake.rs`, and the `known_issue_` one after them.
+**Tests.** The first three in `crates/core/worker/tests/intake.rs`.

@@ -201,14 +201,17 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Policy(policy)) => {
-                self.settings.set_policy(from, policy, &mut self.intake.admission)
+                self.settings.set_policy(now_us, from, policy, &mut self.intake.admission)
             }
-            (NodeId::Worker(..), ToWorker::AskSettings) => self.settings.answer(from, out),
+            (NodeId::Worker(..), ToWorker::AskSettings) => self.settings.answer(now_us, from, out),
+            (NodeId::Executor(_), ToWorker::SettingsHold(time)) => {
+                self.settings.confirm(now_us, time, &mut self.intake.admission)
+            }
             (NodeId::Executor(_), ToWorker::Bills(bills)) => {
                 bills.into_iter().for_each(|bill| self.intake.admission.pay(now_us, bill))
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
-                self.settings.set_restrictions(from, limits, &mut self.intake.admission)
+                self.settings.set_restrictions(now_us, from, limits, &mut self.intake.admission)
             }
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 if std::mem::replace(&mut self.is_cut_off, progress.cut_off) != progress.cut_off {
@@ -314,6 +317,7 @@ impl Worker {
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.filter.advance(progress.time);
+        self.settings.committed_time = progress.time;
         self.forget_stranded(&progress.lanes)?;
         self.batch_store.prune(&progress)?;
         // Lanes never open twice.

@@ -176,12 +176,37 @@ fn a_worker_passes_on_only_what_its_own_executor_has_said() {
 
 /// A frozen executor keeps its link, and tells of no change.
 #[test]
-#[should_panic(expected = "known issue: a worker relies on a silent executor")]
-fn known_issue_a_worker_whose_executor_is_frozen_looks_for_newer_limits() {
+fn a_worker_whose_executor_is_frozen_looks_for_newer_limits() {
     let worker = &mut restarted_worker();
     tell(worker, NodeId::Executor(ME), false);
     let has_asked = (0..100).any(|step| asks(worker, step * 100_000));
-    assert!(has_asked, "known issue: a worker relies on a silent executor");
+    assert!(has_asked, "a worker relies on a silent executor");
+}
+
+#[test]
+fn a_worker_goes_by_its_peers_while_its_executor_is_behind_and_by_that_executor_again_afterwards() {
+    let (worker, executor) = (&mut restarted_worker(), NodeId::Executor(ME));
+    tell(worker, executor, false);
+    let give_at = |worker: &mut Worker, after_ms: u64, from, message: ToWorker| {
+        let (now, mut out) = (Now { mono_us: NOW.mono_us + after_ms * 1_000, ..NOW }, Outbox::default());
+        worker.handle_message(now, from, message.into(), &mut out);
+        out.0.len()
+    };
+    for after_ms in (0..1_000).step_by(100) {
+        give_at(worker, after_ms, executor, ToWorker::SettingsHold(NOW.wall_ms));
+        assert!(!asks(worker, after_ms * 1_000));
+    }
+    for after_ms in (1_000..1_500).step_by(100) {
+        give_at(worker, after_ms, executor, ToWorker::SettingsHold(NOW.wall_ms - 1_000));
+    }
+    assert!(asks(worker, 1_500_000));
+    assert_eq!(give_at(worker, 1_500, PEERS_WORKER, ToWorker::AskSettings), 0, "it passed old limits on");
+    settings(true).into_iter().for_each(|message| _ = give_at(worker, 1_500, PEERS_WORKER, message));
+    assert!(is_throttled(worker, 1));
+
+    give_at(worker, 1_600, executor, ToWorker::SettingsHold(NOW.wall_ms));
+    assert_eq!(submit(worker, take(2)), None);
+    assert!(!asks(worker, 1_700_000));
 }
 
 #[test]

@@ -11,11 +11,10 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_dag::{batches, moved};
-use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::{Bill, Step, Stored, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
@@ -55,6 +54,8 @@ pub struct ReplicaFeed {
     disk_low: bool,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
+    /// When they are next told that it still holds.
+    confirm_at_us: Micros,
 }
 
 impl ReplicaFeed {
@@ -73,6 +74,7 @@ impl ReplicaFeed {
             reported: None,
             disk_low: false,
             policy_sent: None,
+            confirm_at_us: 0,
             layout,
         }
     }
@@ -124,12 +126,16 @@ impl ReplicaFeed {
         }
     }
 
-    fn inform_workers(&mut self, engine: &Engine, context: &mut Context) {
+    fn inform_workers(&mut self, Runner { engine, anchor, .. }: &Runner, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
         let version = Some(engine.policy_version());
         if mem::replace(&mut self.policy_sent, version) != version {
             context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
-            context.out.multicast(workers, ToWorker::Restrictions(engine.restrictions()));
+            context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
+        }
+        if context.now_us >= self.confirm_at_us {
+            self.confirm_at_us = context.now_us + SETTINGS_HOLD_US;
+            context.out.multicast(workers, ToWorker::SettingsHold(anchor.time));
         }
     }
 
@@ -290,7 +296,7 @@ impl Feed for ReplicaFeed {
         // News from the past would be worse than what the workers have.
         let bills = runner.engine.take_bills();
         if self.caught_up {
-            self.inform_workers(&runner.engine, context);
+            self.inform_workers(runner, context);
             self.send_bills(&bills, context.out);
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }

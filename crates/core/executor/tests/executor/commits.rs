@@ -211,6 +211,9 @@ fn its_own_workers_hear_of_each_policy() {
     world.operate(Operation::SetCapacity { per_second: 123_000 });
     world.run_ms(50);
     assert_eq!(world.policies, [0, 1].map(|shard| (NodeId::Worker(ReplicaId(0), Shard(shard)), 123_000)));
+    world.settings_holds = 0;
+    world.run_ms(1_000);
+    assert!((2 * 8..=2 * 10).contains(&world.settings_holds), "{}", world.settings_holds);
 }
 
 #[test]

@@ -64,6 +64,7 @@ pub struct World {
     /// What gateways and workers were sent, with the sender.
     pub inbox: Vec<(NodeId, ToGateway)>,
     pub policies: Vec<(NodeId, u32)>,
+    pub settings_holds: usize,
     /// Changes messages on their way.
     pub tamper: fn(NodeId, &mut Message),
     /// For nodes that start from now on.
@@ -95,6 +96,7 @@ impl World {
             streams: BTreeSet::new(),
             inbox: Vec::new(),
             policies: Vec::new(),
+            settings_holds: 0,
             tamper: |_, _| {},
             backlog: Backlog::default(),
             store: None,
@@ -404,6 +406,7 @@ impl World {
                 ));
             }
             Message::Worker(ToWorker::Restrictions(_)) => {}
+            Message::Worker(ToWorker::SettingsHold(_)) => self.settings_holds += 1,
             other => panic!("{from} sent {other:?}"),
         }
     }

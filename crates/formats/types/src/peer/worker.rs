@@ -40,9 +40,13 @@ pub enum ToWorker {
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].
     Demand(Shard, Bytes),
-    /// From the same shard on another replica, whose executor is down or catching up: send `Policy` and `Restrictions`.
+    /// From the same shard on another replica, whose executor is down, silent or behind: send `Policy` and `Restrictions`.
     AskSettings,
+    /// From its executor, every [`SETTINGS_HOLD_US`]: those that it last sent hold as of the anchor of this time.
+    SettingsHold(UnixMillis),
 }
+
+pub const SETTINGS_HOLD_US: Micros = 100_000;
 
 /// One copy on its way to admission. A worker answers it only if it does not enter a batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
