@@ -12,8 +12,9 @@ cancels made trials, so a gateway that carried orders alone left no slow worker,
 **Fix.** A round of trials covers every spare at once, and those include one replica of any quorum. Copies that take
 over three blocks start a round, whatever the usual pace. Where cancels are rare, orders serve.
 
-**Cost.** A round sends up to three times as many second copies, about 100. A gateway whose copies are all late holds
-one at least every 32 s.
+**Cost.** At first a round sent three times as many second copies, and rounds never ended while all were late. A test was
+[loosened](loosened-checks.md) to allow that, and is now as it was. A spare that shows no gain in five samples gets no
+more. After two rounds in which all were late, the next comes when the wait changes, in time or in blocks, or after 10 s.
 
 **Tests.** `a_region_that_slows_by_degrees_is_left_for_another_and_gone_back_to` and
 `a_region_that_stays_slow_when_the_venue_recovers_is_left`, in the gateway's `sick_replicas.rs`.

@@ -18,6 +18,10 @@ const TRIAL_US: Micros = LIMP_US * 3 / 5;
 const SAMPLE_EVERY_US: Micros = 20_000;
 /// A mean of fewer waits than this decides nothing.
 const FEW_WAITS: u64 = 3;
+/// A spare that has shown no gain in this many samples gets no more.
+const ENOUGH_SAMPLES: u64 = 5;
+/// Once all have proved late, and while nothing changes, spares are tried only this often.
+const REST_US: Micros = 10_000_000;
 /// A message is promised a block at most this far above the one that it arrived at.
 const PROMISED_BLOCKS: u64 = 3;
 
@@ -93,6 +97,19 @@ impl Trial {
         Some([mean(self.own)?, mean(self.waits[0])?, mean(self.waits[1])?])
     }
 
+    fn wants_sample(&self, now_us: Micros) -> bool {
+        // Half of what it takes to win.
+        let is_promising = |[own_us, first_us, second_us]: [Micros; 3]| {
+            outdoes(first_us, 2 * own_us.max(second_us).max(first_us) - first_us)
+        };
+        self.sample.is_none()
+            && now_us >= self.sample_at_us
+            && self.waits[0].count <= self.own.count
+            && (self.is_return
+                || self.waits[0].count < ENOUGH_SAMPLES
+                || self.means_us().is_none_or(is_promising))
+    }
+
     /// Whether a spare beats the worker in use, once that is known.
     fn is_won(&self, now_us: Micros) -> Option<bool> {
         let [own_us, first_us, second_us] = self.means_us().filter(|_| now_us >= self.began_us + TRIAL_US)?;
@@ -114,6 +131,22 @@ impl Trial {
     }
 }
 
+/// How long the worker in use took when no spare was quicker.
+struct Baseline {
+    at_us: Micros,
+    wait_us: Micros,
+    blocks: u64,
+}
+
+impl Baseline {
+    /// Whether nothing suggests that the spares have changed. A venue that recovers does so in time or in blocks.
+    fn holds(&self, now_us: Micros, wait_us: Micros, blocks: u64) -> bool {
+        now_us < self.at_us + REST_US
+            && !outdoes(wait_us.min(self.wait_us), wait_us.max(self.wait_us))
+            && blocks.abs_diff(self.blocks) <= self.blocks / 4
+    }
+}
+
 /// Trials by one kind of message, whose waits can be compared.
 #[derive(Default)]
 pub struct Trials {
@@ -126,10 +159,12 @@ pub struct Trials {
     window_us: Micros,
     /// The lowest mean wait since trials last showed that all are slow.
     best_us: Option<Micros>,
-    /// One round of trials has shown that, since a window last came near `best_us`.
+    /// One round of trials has shown that, since a window last gave no cause for one.
     all_seemed_slow: bool,
     /// How long lateness alone is no cause for another round.
     late_rounds: Probation,
+    /// From the last two rounds, while copies have been late ever since.
+    all_late: Option<Baseline>,
     /// The spares among them are in order of rank.
     trials: Vec<Trial>,
 }
@@ -150,10 +185,8 @@ impl Trials {
 
     /// A worker on trial, if this message is to go there too. Those in between show the other's waits.
     pub fn sample(&mut self, now_us: Micros, entry: &Entry) -> Option<usize> {
-        let is_due = |it: &&mut Trial| {
-            it.sample.is_none() && now_us >= it.sample_at_us && it.waits[0].count <= it.own.count
-        };
-        let trial = self.trials.iter_mut().filter(is_due).min_by_key(|it| it.sample_at_us)?;
+        let trial =
+            self.trials.iter_mut().filter(|it| it.wants_sample(now_us)).min_by_key(|it| it.sample_at_us)?;
         let name = (entry.sender, entry.key);
         trial.sample = Some(Sample { name, sent_us: now_us, reports_from: [(0, false); _], reports: 0 });
         trial.sample_at_us = now_us + SAMPLE_EVERY_US;
@@ -185,6 +218,7 @@ impl Trials {
     pub fn review(&mut self, now_us: Micros, patience_us: Micros, peers: &mut Peers) {
         if mem::replace(&mut self.current, peers.current_rank()) != self.current {
             self.trials.clear();
+            self.all_late = None;
             self.open_window(now_us);
         }
         let Some(current) = self.current else { return };
@@ -207,13 +241,17 @@ impl Trials {
         } else if let Some(mean_us) = self.waits.get().filter(|_| now_us >= self.window_us + WINDOW_US) {
             let best_us = *self.best_us.insert(self.best_us.map_or(mean_us, |us| us.min(mean_us)));
             let is_slow = self.minds_pace && outdoes(best_us, mean_us);
-            self.all_seemed_slow &= is_slow;
             // However usual its pace has become, the venue may have got quicker without it.
-            let is_late = self.blocks.get() > Some(PROMISED_BLOCKS) && self.late_rounds.is_over(now_us);
-            if is_late {
+            let blocks = self.blocks.get().unwrap_or(0);
+            let is_late = blocks > PROMISED_BLOCKS;
+            self.all_late.take_if(|it| !is_late || !it.holds(now_us, mean_us, blocks));
+            let is_suspect = is_late && self.all_late.is_none();
+            self.all_seemed_slow &= is_slow || is_suspect;
+            let is_due = is_suspect && self.late_rounds.is_over(now_us);
+            if is_due {
                 self.late_rounds.begin(now_us);
             }
-            if is_slow || is_late {
+            if is_slow || is_due {
                 let spares = (0..peers.len()).filter(|&it| it != current && peers.is_good(peers.node(it)));
                 self.trials.extend(spares.map(|rank| Trial::new(now_us, rank, false)));
             }
@@ -241,6 +279,8 @@ impl Trials {
         // A fault that makes a worker limp often slows all for a moment, so it takes two rounds to show that.
         } else if mem::replace(&mut self.all_seemed_slow, true) {
             self.best_us = self.waits.get();
+            let means = self.waits.get().zip(self.blocks.get());
+            self.all_late = means.map(|(wait_us, blocks)| Baseline { at_us: now_us, wait_us, blocks });
         }
         self.trials.retain(|trial| trial.is_return);
         self.open_window(now_us);

@@ -101,13 +101,12 @@ fn a_moment_in_which_all_are_slow_does_not_excuse_a_worker_that_limps() {
 }
 
 #[test]
-fn a_venue_that_stays_slower_gets_no_more_second_copies_after_two_trials_of_each_spare() {
+fn a_venue_that_stays_slower_gets_no_more_second_copies_after_two_trials() {
     let (mut rig, mut traffic) = calm();
-    rig.block_ms = 20;
     traffic.run(&mut rig, 3_000, |_, _| Some(50));
     let tried = traffic.tried;
     traffic.run(&mut rig, 5_000, |_, _| Some(50));
-    assert!((1..=3 * 30).contains(&tried), "{tried}");
+    assert!((1..=30).contains(&tried), "{tried}");
     assert_eq!((traffic.tried, rig.metric("gateway_moves_total")), (tried, 0.0));
 }
 
@@ -155,5 +154,15 @@ fn a_region_that_stays_slow_when_the_venue_recovers_is_left() {
     traffic.run(&mut rig, 1_500, slow_region(|_| 55));
     traffic.sent.clear();
     traffic.run(&mut rig, 2_000, slow_region(|_| 55));
+    assert_eq!(traffic.percent_to(worker(3)), 100);
+}
+
+#[test]
+fn a_region_that_stays_late_when_the_others_recover_is_left_though_nothing_shows_it() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 3_000, |_, _| Some(55));
+    traffic.run(&mut rig, 10_500, slow_region(|_| 55));
+    traffic.sent.clear();
+    traffic.run(&mut rig, 500, slow_region(|_| 55));
     assert_eq!(traffic.percent_to(worker(3)), 100);
 }
