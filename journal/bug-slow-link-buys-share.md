@@ -12,5 +12,5 @@ ends. The holder above now gets 1.01 times what the others do.
 
 **Cost.** None measured. While the delay is new, a holder that keeps to its floor for 0.4 s is let off once more.
 
-**Tests.** `lasting_delay.rs`. Its first test was seen to fail without the fix. The other two guard holders within their
-share, as a delay ends and through repeated stalls.
+**Tests.** `lasting_delay.rs`. Its first two tests were seen to fail without the fix. The second and third guard holders
+within their share, as a delay ends and through repeated stalls.

@@ -100,12 +100,20 @@ One delay is the longest that anything can still be held, so the new end is no l
 excused on each side of it moves with it, and does not grow. The simulator needs no such tail, since its lag lets go of all
 that it holds as it ends (`crates/testing/sim/src/network.rs:90`).
 
+## A gateway's trials, and its door
+
+`a_venue_that_stays_slower…` was given longer blocks and three times the copies. It is as it was, and
+[the gateway meets it](bug-slow-region-kept.md).
+
+`a_caller_is_closed…` had its gateway moved from 100 ms to 600 s behind. The old test was wrong: a gateway that greets
+nobody at 100 ms lets one client keep all others out. But nothing then pinned the door at 100 ms.
+`a_gateway_that_stays_behind_greets_one_caller…` now does: one handshake in each wait, the rarest address first, and the
+rest closed with none. It was seen to fail with callers taken in order of arrival.
+
 ## Still too loose
 
 An independent review, by a model that had not written them, found these. None has been put right yet.
 
 - The money search's `check_pledges` allows the whole swing since a market's last fill, and `check_relief` trusts the
   engine's own new pledges (`a1c8439`). Its scenario for wobbles was narrowed to one market after it failed.
-- `a_venue_that_stays_slower…` runs with longer blocks and allows three times the copies, and `a_caller_is_closed…` puts
-  its gateway 600 s behind.
 - The expected failure `no_swing_of_several` would hide other failures.
