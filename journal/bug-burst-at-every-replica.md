@@ -1,16 +1,28 @@
-# A holder that pauses, and then bursts at every replica, gets over its share for 2 s
+# A holder that paused, and then burst at every replica, got over its share
 
 **Who found it.** The model that wrote admission listed it as a limit. Another measured it against `unfair`.
 
-**How it shows.** After a pause of 1 s, a burst sent to all seven replicas at once gives its holder 138% of its part in
-the next 2 s. After 0.5 s it is up to 114%. Over the pause and those 2 s together it gets less than its part.
+**How it showed.** After a pause of 1 s, a burst sent to all seven replicas at once gave its holder 138% of its part in
+the next 2 s. A burst every 0.9 s got 1.75 times what each of three others did, for as long as it went on.
 
 **Cause.** Each replica admits what the holder has saved, before it hears of the others. Only half a second of the
-debt is kept.
+debt was kept.
 
-**Still open.** Keeping 0.9 s of debt left 126%. Keeping all of it would leave the holder under 90% in the 2 s that
-begin just after the burst, so the burst itself must be small: at most 0.4 s of a share. But each replica must admit
-100 ms at the floor at once, and where the floor is the share that makes 0.7 s. A fix would have a burst wait for word
-from the other replicas, which puts a network delay in a quiet holder's cancels.
+**Fix.** The rest is kept too, as an overdraft, and a bunch in it costs a quarter more. An overdrawn holder may lead its
+floor by 110 ms, where others have 150. What a worker admitted while it limited nothing, or after a fault had kept the
+copies waiting, makes no overdraft: a flooder would otherwise starve for seconds after each such fault.
 
-**Test.** `known_issue_a_burst_at_every_replica_after_a_pause_gets_one_share`, in admission's `cheats.rs`.
+**Cost.** One byte for each sender in a report of usage. In the 2 s that begin just after such a burst, its holder gets
+about half its part, where it got 80%.
+
+**Still open.** That is under the 90% that `unfair` promises. To keep both bounds, the burst must be at most 0.4 s of a
+share. But each replica must admit 100 ms at the floor at once, since it cannot tell whose copies were sent first. Where
+the floor is the share, that makes 0.7 s.
+
+A spread holder may also lead its floor by the delay between replicas, at each of them. Between continents, and with the
+floor near the share, repeated bursts still get 1.5 shares that way. Without that lead, cancels within their share
+would be throttled.
+
+**Tests.** In admission's `cheats.rs`. `a_burst_at_every_replica_after_a_pause_gets_one_share` and
+`repeated_bursts_at_every_replica_gain_nothing` were seen to fail without the fix, and
+`what_a_sick_worker_admitted_is_not_paid_back` without its exception. The two `known_issue_` tests show what is open.

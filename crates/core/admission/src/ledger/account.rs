@@ -21,6 +21,9 @@ const LEAST_RATIONED_PER_S: f64 = 300.0;
 /// minted keys can have between them. Together they are no more than the share, so neither adds to it.
 const RESERVED_PART: f64 = 0.5;
 
+/// What an overdrawn holder loses of its lead over the floor.
+const BUNCHING_S: f64 = 0.04;
+
 /// On what grounds a copy was admitted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Grant {
@@ -40,6 +43,7 @@ pub struct Account<'a> {
     pub lead_s: f64,
     /// How long the venue kept the copies waiting.
     pub waited_s: f64,
+    pub may_overdraw: bool,
     pub refill: &'a Refill,
     pub fast: &'a Windows,
     pub slow: &'a Windows,
@@ -103,7 +107,9 @@ impl Account<'_> {
 
         // The floor counts list prices until the bills come.
         let is_overdrawing = awaits_bills && local.is_some_and(|local| local.credit(holder.local) < 1.0);
-        let grant = if (self.lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
+        // Seven replicas' room for bunching adds up, so one that has used it so gets little more than the promise.
+        let lead_s = self.lead_s + if share.is_overdrawn(holder.deficit) { BUNCHING_S } else { 0.0 };
+        let grant = if (lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
             self.rescue(share)
@@ -124,7 +130,8 @@ impl Account<'_> {
             local.spend(&mut self.holder.local, f64::from(cost) * markup);
         }
         let prepaid = self.prepayment(now_us, cost, markup);
-        held.spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
+        held.with_overdraft(self.may_overdraw)
+            .spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
         self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 }, cost);
         Ok((grant, prepaid))
     }
@@ -146,7 +153,11 @@ impl Account<'_> {
         let share = self.share(now_us);
         let [prepaid, most] = [used.admitted, used.largest].map(|it| self.prepayment(now_us, it, markup));
         let cost = f64::from(used.admitted) + f64::from(prepaid);
-        share.charge(&mut self.holder.deficit, cost, used.largest.saturating_add(most));
+        share.with_overdraft(self.may_overdraw).charge(
+            &mut self.holder.deficit,
+            cost,
+            used.largest.saturating_add(most),
+        );
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.

@@ -2,9 +2,11 @@
 
 use std::ops::Range;
 
-use tidewater_types::Class;
+use tidewater_admission::{Admission, Offer};
+use tidewater_types::venue::{Budgets, Layout, Policy};
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
-use crate::cluster::{CONTINENTAL, Cluster, GLOBAL, check_everywhere};
+use crate::cluster::{CONTINENTAL, Cluster, GLOBAL, TOPOLOGIES, Topology, check_everywhere};
 use crate::load::*;
 use crate::record::Record;
 
@@ -148,18 +150,94 @@ fn short_pulses_through_every_replica_get_an_equal_share() {
     });
 }
 
-/// Each replica owes it a burst of 100 ms at its floor, and none knows of the others'. To take the seven bursts back
-/// would leave it too little in the 2 s that begin just after them.
-#[test]
-#[should_panic(expected = "known issue: a burst at every replica")]
-fn known_issue_a_burst_at_every_replica_after_a_pause_gets_one_share() {
+/// A holder's part of what the venue admitted, in shares, when it pauses for 1 s and then sends a burst to every replica.
+fn shares_after_a_burst(topology: Topology, span_ms: Range<u32>) -> f64 {
     let spread = Load::new(2..3, 800.0, CANCELS).route(Route::Everywhere);
     let burst = Load { per_s: 800_000.0, ..spread.clone() }.during(4_000..4_001);
     let others = Load::new(10..13, 2_400.0, CANCELS);
-    let loads = [spread.clone().during(0..3_000), burst, spread.during(4_000..6_000), others];
-    let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
-    cluster.run_until(6_000);
-    let shares = cluster.record.admitted_per_s(2..3, Class::Cancel, 4_000..6_000)
-        / (cluster.record.venue_admitted_per_s(4_000..6_000) / 4.0);
-    assert!(shares <= 1.1, "known issue: a burst at every replica got {shares} shares");
+    let loads = [spread.clone().during(0..3_000), burst, spread.during(4_000..span_ms.end.into()), others];
+    let mut cluster = Cluster::new(topology, 1_000, &loads);
+    cluster.run_until(span_ms.end.into());
+    cluster.record.admitted_per_s(2..3, Class::Cancel, span_ms.clone())
+        / (cluster.record.venue_admitted_per_s(span_ms) / 4.0)
+}
+
+#[test]
+fn a_burst_at_every_replica_after_a_pause_gets_one_share() {
+    for topology in TOPOLOGIES {
+        let shares = shares_after_a_burst(topology, 4_000..6_000);
+        assert!(
+            (0.9..=1.1).contains(&shares),
+            "a burst at every replica got {shares} shares on {topology:?}"
+        );
+    }
+}
+
+/// Each replica owes it a burst of 100 ms at its floor, and none knows of the others'. It pays the seven bursts back.
+#[test]
+#[should_panic(expected = "known issue: paying back a burst")]
+fn known_issue_paying_back_a_burst_leaves_a_holder_its_share() {
+    let shares = shares_after_a_burst(CONTINENTAL, 4_100..6_100);
+    assert!(shares >= 0.9, "known issue: paying back a burst left {shares} shares");
+}
+
+/// A worker that has just restarted limits nothing, and one that has woken lets a backlog in.
+#[test]
+fn what_a_sick_worker_admitted_is_not_paid_back() {
+    for has_restarted in [true, false] {
+        let mut cluster = Cluster::new(CONTINENTAL, 1_000, &[Load::new([2, 4, 6, 8], 3_200.0, CANCELS)]);
+        let (sick, offer) =
+            ((ReplicaId(0), Shard(0)), Offer::new(HolderId(2), SenderId(2), Class::Cancel, 1));
+        cluster.pause = Some((sick, 2_400..3_000));
+        cluster.run_until(3_000);
+        if has_restarted {
+            let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
+            cluster.workers.insert(sick, Admission::new(&layout, sick.0, sick.1));
+            cluster.set_policy(cluster.record.policy.clone());
+        }
+        let waited_us = if has_restarted { 0 } else { 3_000_000 };
+        let admitted = (0..700).filter(|_| cluster.admit(sick, Offer { waited_us, ..offer })).count();
+        assert!(admitted > 250, "{admitted}");
+        cluster.run_until(6_000);
+        let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 4_000..6_000);
+        assert!(per_s > 225.0, "{per_s} a second, restarted: {has_restarted}");
+    }
+}
+
+/// The same over time, for one of twelve holders that sends such a burst `every_ms`, and a trickle in between.
+fn shares_by_bursts(topology: Topology, budgets: [u8; 4], every_ms: u32, trickle_per_s: f64) -> f64 {
+    let trickle = Load::new(2..3, trickle_per_s, CANCELS).route(Route::Everywhere);
+    let bursts = Load { per_s: 800_000.0, ..trickle.clone() }.pulsing(1, every_ms.into());
+    let mut cluster = Cluster::new(topology, 3_000, &[trickle, bursts, Load::new(10..21, 8_800.0, CANCELS)]);
+    cluster.set_policy(Policy { capacity: 3_000, budgets: Budgets(budgets), weights: Vec::new() });
+    let span_ms = 3 * every_ms..11 * every_ms;
+    cluster.run_until(span_ms.end.into());
+    cluster.record.assert_none_wrongly_throttled(Class::Cancel);
+    cluster.record.admitted_per_s(2..3, Class::Cancel, span_ms.clone())
+        / (cluster.record.venue_admitted_per_s(span_ms) / 12.0)
+}
+
+/// With this, the floor is nearly the share, as it is when every class is busy.
+const ALL_FOR_CANCELS: [u8; 4] = [1, 97, 1, 1];
+
+#[test]
+fn repeated_bursts_at_every_replica_gain_nothing() {
+    let usual = Policy::default().budgets.0;
+    for (topology, budgets) in [(CONTINENTAL, usual), (CONTINENTAL, ALL_FOR_CANCELS), (GLOBAL, usual)] {
+        for (every_ms, trickle_per_s) in [(800, 0.01), (900, 0.01), (900, 100.0)] {
+            let shares = shares_by_bursts(topology, budgets, every_ms, trickle_per_s);
+            assert!(
+                shares <= 1.1,
+                "{shares} shares on {topology:?}, {budgets:?}, {every_ms}, {trickle_per_s}"
+            );
+        }
+    }
+}
+
+/// Each replica also lets a spread holder lead its floor by the delay between replicas.
+#[test]
+#[should_panic(expected = "known issue: bursts between continents")]
+fn known_issue_bursts_between_continents_gain_nothing_where_the_floor_is_the_share() {
+    let shares = shares_by_bursts(GLOBAL, ALL_FOR_CANCELS, 900, 100.0);
+    assert!(shares <= 1.1, "known issue: bursts between continents got {shares} shares");
 }
