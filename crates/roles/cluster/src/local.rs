@@ -186,6 +186,16 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Gives the target's processes, which must be down, the disks that they will come back with.
+    pub fn swap_disks(&self, target: Target, disk: Disk) -> Result<()> {
+        let target = self.resolve(target)?;
+        let mut state = self.state();
+        let nodes =
+            Vec::from_iter(self.struck(&mut state.processes, target).iter().flat_map(|it| it.nodes()));
+        drop(state);
+        nodes.into_iter().try_for_each(|node| disks::swap(&self.file.folder, node, disk))
+    }
+
     /// Saves the copies that [`Disk::Old`] restores.
     pub fn save_disks(&self, target: Target) -> Result<()> {
         let target = self.resolve(target)?;

@@ -1,6 +1,5 @@
 //! Inflicts a workload's faults on a local cluster, on time, and notes what really happened.
 
-use std::collections::BTreeMap;
 use std::sync::{Mutex, OnceLock};
 use std::thread;
 use std::time::Duration;
@@ -31,8 +30,6 @@ pub(super) struct FaultInjector<'a> {
 struct Holds {
     killed: Vec<Target>,
     paused: Vec<Target>,
-    /// The killed processes that come back with another disk than they had.
-    disks: BTreeMap<NodeId, Disk>,
 }
 
 impl FaultInjector<'_> {
@@ -74,13 +71,10 @@ impl FaultInjector<'_> {
         let mut begin = |harm| self.cluster.harm(target, harm).map(|id| cut = Some(id));
         match fault.harm {
             Harm::Kill(disk) => {
-                let mut holds = holds();
-                holds.killed.push(target);
-                let file = &self.site.file;
-                let struck = file.processes().filter(|&node| disk != Disk::Kept && target.covers(file, node));
-                holds.disks.extend(struck.map(|node| (node, disk)));
-                drop(holds);
+                holds().killed.push(target);
                 self.cluster.kill(target)?;
+                // Deleting files takes a while, which is no part of the start.
+                self.cluster.swap_disks(target, disk)?;
             }
             Harm::Restart => {
                 self.announce(&record.label);
@@ -152,7 +146,7 @@ impl FaultInjector<'_> {
 
     fn restart(&self, target: Target, holds: &mut Holds) -> Result<()> {
         for node in self.release(target, &mut holds.killed) {
-            self.cluster.restart(Target::Node(node), holds.disks.remove(&node).unwrap_or(Disk::Kept))?;
+            self.cluster.restart(Target::Node(node), Disk::Kept)?;
         }
         Ok(())
     }
