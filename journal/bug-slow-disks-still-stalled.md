@@ -16,13 +16,13 @@ so sealed up to 110 ms late. It now counts from when that seal was written.
 
 **Cost.** None on sound disks. After a disk's hang, the first block can come up to 0.5 s later.
 
-**Still open.**
-
-- A block may wait 200 ms for one failure. A second failure near its end adds a takeover, and breaks `stalled` (seed 1204).
-  `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. A shorter wait would make messages `late`.
-- In 1 of 500 shortened runs, a quorum measured one sync as twice its length, the timers followed, and a gap was 1,263 ms against 1,208.
-  The likely cause is other work on those disks. It has no test.
+**Still open.** A block may wait 200 ms for one failure. A second failure near its end adds a takeover, and breaks `stalled`
+(seed 1204). `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. A shorter wait would make messages `late`.
 
 **Tests.** `as_every_disk_slows_down_no_gap_comes_near_four_syncs` and
 `on_slow_disks_a_takeover_at_any_moment_of_a_block_leaves_no_gap_near_four_syncs` allow three and a half syncs. Without the fixes their
 longest gaps were 3.7 and 3.85, and with them 3.0 and 3.2. The fixes were taken out together, not one by one. Only seed 5304 showed the last.
+
+One gap in 500 shortened runs remained. Five workers had measured the same sync as twice its length, and the next block was made twice as
+long. By reading, that is a segment's first sync, which may take two requests, and replicas begin their segments together. It now counts as
+half its time, or as the last one if that is more. `the_two_requests_that_begin_a_segment_do_not_pass_for_a_slower_disk` failed without that.

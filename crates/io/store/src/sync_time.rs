@@ -13,12 +13,20 @@ pub(crate) struct SyncTime {
     running: Option<(Position, Micros)>,
     /// How long the last took, and until when that says anything of the disk.
     last: (Micros, Micros),
+    /// The newest segment that a finished sync wrote to.
+    segment: u64,
 }
 
 impl SyncTime {
     pub fn follow(&mut self, now_us: Micros, woke_us: Micros, running: Option<Position>) -> Micros {
-        let mut running_us = self.running.map(|(_, began_us)| now_us - began_us.max(woke_us));
+        let known_us = if now_us < self.last.1 { self.last.0 } else { 0 };
+        let mut running_us = self.running.map(|(position, began_us)| {
+            let took_us = now_us - began_us.max(woke_us);
+            // A segment's first may also wait for its file or its header, and all replicas begin one together.
+            if position.segment == self.segment { took_us } else { took_us.min(known_us).max(took_us / 2) }
+        });
         if running != self.running.map(|(position, _)| position) {
+            self.segment = self.running.map_or(self.segment, |(position, _)| position.segment);
             self.last = running_us.take().map_or(self.last, |took_us| (took_us, now_us + 4 * took_us));
             self.running = running.map(|position| (position, now_us));
         }
@@ -40,5 +48,16 @@ mod tests {
         assert_eq!(time.follow(160_000, 0, None), 160_000);
         assert_eq!(time.follow(900_000, 0, sync(2)), 0);
         assert_eq!(time.follow(5_000_000, 5_000_000, None), 0);
+    }
+
+    #[test]
+    fn the_two_requests_that_begin_a_segment_do_not_pass_for_a_slower_disk() {
+        let sync = |segment, offset| Some(Position { segment, offset, ..Position::default() });
+        let mut time = SyncTime::default();
+        time.follow(0, 0, sync(0, 1));
+        assert_eq!(time.follow(80_000, 0, sync(1, 1)), 80_000);
+        assert_eq!(time.follow(240_000, 0, sync(1, 2)), 80_000);
+        assert_eq!(time.follow(400_000, 0, sync(2, 1)), 160_000);
+        assert_eq!(time.follow(560_000, 0, None), 160_000);
     }
 }
