@@ -1,6 +1,6 @@
 # On slow disks, a term's first anchor could be stored without its four promises
 
-**Found by** the simulator, in seed 17898 of `7d189d1`, one of 26,000.
+**Found by** the simulator, in seed 17898 of `7d189d1`, one of 26,000. An independent test then showed it on real processes.
 
 **How it showed.** "anchor 18: it begins a term without 4 promises". `tidewater verify` has the same check, so it would have
 rejected that archive for good. The election itself was sound: four had promised when the leader counted.
