@@ -109,9 +109,10 @@ fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)
     let is_archive = |&id: &_| cluster.follower(id).archive && cluster.history.discard_beyond_mb.is_some();
     let problem = |id| {
         let node = NodeId::Follower(id);
-        let oldest = now.gauge(node, "archive_oldest_block")? as u64;
+        let oldest = now.gauge(node, "archive_whole_from_block")? as u64;
+        let some = if now.gauge(node, "archive_oldest_block")? < oldest as f64 { "some of " } else { "" };
         let problem = format!(
-            "is an archive, and lacks the blocks before {oldest}. Keep any disk that has them, and see \"Replace an \
+            "is an archive, and lacks {some}the blocks before {oldest}. Keep any disk that has them, and see \"Replace an \
              archive\" in docs/operations.md. If none has, give it `archive_from = {oldest}` in the host list"
         );
         (oldest > cluster.follower(id).archive_from.unwrap_or(1)).then_some((NodeName(node), problem))

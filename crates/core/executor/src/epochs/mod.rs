@@ -7,11 +7,13 @@
 //! |---|---|
 //! | `set_aside` | a node takes back what it set aside |
 //! | `stored` | a node fetches from the store's earlier folders |
+//! | `undone` | a node finds an undone history's files among its own |
 //! | `joined` | a reader sees the store's folders as one archive |
 
 mod joined;
 mod set_aside;
 mod stored;
+mod undone;
 
 use std::io;
 use std::sync::Arc;
@@ -23,6 +25,7 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 pub use self::joined::join_epochs;
 pub use self::set_aside::{Reclaim, SetAside};
 pub use self::stored::{EndedEpochs, Sought};
+pub use self::undone::set_aside_undone;
 use crate::snapshot::Name;
 
 /// A take that waits its turn runs after its deadline, so this many of the last pieces of fates are read for one.

@@ -1,6 +1,7 @@
 //! Hands each message, link and poll to the part that it is for.
 
 use super::Executor;
+use crate::epochs::set_aside_undone;
 use crate::feed::Context;
 use crate::repair::{self};
 use crate::serve::Question;
@@ -158,6 +159,7 @@ impl Machine for Executor {
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let now_us = now.mono_us;
         if !std::mem::replace(&mut self.dialled, true) {
+            set_aside_undone(&self.runner, &mut self.history, &mut self.snapshots)?;
             self.feed.dials().into_iter().for_each(|peer| out.dial(peer));
             // With the genesis on disk, `verify` needs nothing but the folder.
             if self.snapshots.is_empty() {

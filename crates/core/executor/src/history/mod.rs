@@ -16,6 +16,7 @@
 //! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |
 //! | A piece is damaged | Likewise. Each read is checked, and so are all pieces in turn, at up to 8 MB/s |
 //! | A read fails for a cause that may pass | The reader is told `unavailable`, and the piece stays |
+//! | A file is of a history that an epoch undid | It is found at the start, and renamed to `undone-NAME` |
 //! | A piece is of an unknown version | The node stops, and the piece stays |
 //! | An old snapshot is damaged | One is checked every 30 s. The genesis is made again, and any other gives way to a peer's nearest before it |
 //!
@@ -105,6 +106,11 @@ impl History {
             has_new_loss: false,
             losses: 0,
         }
+    }
+
+    /// For a start that has found files in the folder that are not this chain's.
+    pub fn count_only(&mut self, listing: &[(String, u64)]) {
+        self.local.sound = Catalog::of(listing);
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -319,6 +325,9 @@ impl History {
         }
         let oldest = self.held(Kind::Records).first().map_or(newest + 1, |first| first.start);
         status.add("archive_oldest_block", &[], oldest as f64);
+        let blocks = &self.held(Kind::Input) | &self.held(Kind::Records);
+        let unbroken = blocks.get(&newest).map_or(newest + 1, |run| run.start);
+        status.add("archive_whole_from_block", &[], unbroken.max(oldest) as f64);
         let awaits_input =
             (self.is_repairing || self.may_get_more) && gaps.iter().any(|gap| gap.kind == Kind::Input);
         status.add("archive_awaits_input", &[], f64::from(u8::from(awaits_input)));

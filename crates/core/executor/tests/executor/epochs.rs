@@ -7,6 +7,7 @@ use tidewater_archive::Archive;
 use tidewater_executor::{Retention, Role, SetAside, join_epochs, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::disk::Files;
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use crate::failed_reads::store;
@@ -264,4 +265,114 @@ fn a_folder_that_cannot_be_shown_to_be_this_venues_stays_aside() {
     start_archive(&mut world, Some(former));
     world.run_ms(3_000);
     assert!(oldest_input(&world, ARCHIVE) > 2_000);
+}
+
+/// A venue that was restored after its archive was lost.
+struct Forked {
+    world: World,
+    /// The lost archive's disk.
+    former: FakeDisk,
+    old: Key,
+    undone: Key,
+    /// The number of the new epoch's first block.
+    fork: u64,
+}
+
+/// The archive is lost, and a restore under `rules` undoes its last 14 s. Then the venue trades for `trading_ms`.
+fn forked(rules: Rules, trading_ms: u64) -> Forked {
+    let mut world = World::with_venue_under(rules, 1, discarding());
+    start_archive(&mut world, None);
+    let old = world.junk(1, 1);
+    world.trade_ms(25_000, 20);
+    let backup = back_up(&mut world);
+    let fork = world.chain[backup.1 as usize].height.number() + 1;
+    let undone = world.junk(1, 1);
+    world.trade_ms(14_000, 1);
+    let former = world.kill(ARCHIVE);
+    restore(&mut world, discarding(), backup);
+    world.trade_ms(trading_ms, 20);
+    Forked { world, former, old, undone, fork }
+}
+
+/// Starts a new archive, and restarts it with the old one's files among its own.
+fn copy_into_a_new_archive(world: &mut World, former: &FakeDisk) {
+    start_archive(world, None);
+    world.trade_ms(3_000, 1);
+    let own = world.kill(ARCHIVE);
+    for (name, _) in former.list().unwrap().into_iter().filter(|(name, _)| name != "hashes") {
+        store(&own, &name, former.read(&name, 0, usize::MAX).unwrap());
+    }
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+}
+
+/// The epochs of the blocks that the archive serves, of these numbers in either history.
+fn served_epochs(world: &mut World, numbers: impl Iterator<Item = u64>) -> Vec<Epoch> {
+    let heights = numbers.flat_map(|number| [0, 10].map(|epoch| Height(number).in_epoch(Epoch(epoch))));
+    let told = heights.map(|height| world.query(ARCHIVE, SenderId::OPERATOR, query::Query::Block { height }));
+    told.filter_map(|it| {
+        if let query::Answer::Block(block) = it { Some(block.header.height.epoch()) } else { None }
+    })
+    .collect()
+}
+
+#[test]
+fn an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone() {
+    for rules in [Rules::V2, Rules::CURRENT] {
+        let Forked { mut world, former, old, undone, fork } = forked(rules, 2_000);
+        copy_into_a_new_archive(&mut world, &former);
+        assert!(!served_epochs(&mut world, (fork..fork + 1_300).step_by(50)).contains(&Epoch(0)));
+        world.run_ms(12_000);
+        assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
+        assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+        assert_eq!(world.fate(ARCHIVE, undone), Fate::NeverRan);
+        assert!(!world.files(ARCHIVE, "undone-input").is_empty());
+    }
+}
+
+#[test]
+fn nor_do_they_once_no_node_has_the_blocks_around_the_fork() {
+    let Forked { mut world, former, old, undone, fork } = forked(Rules::CURRENT, 40_000);
+    assert!(oldest_input(&world, NODE) > fork + 1_500);
+    copy_into_a_new_archive(&mut world, &former);
+    world.run_ms(3_000);
+    let taken = Archive::open(Arc::new(world.node(ARCHIVE).disk.copy())).unwrap();
+    assert_eq!(taken.numbers().first(), Some(&(1..fork)));
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
+}
+
+/// An archive that stayed away after a restore under rules 2, until no node had the blocks around the fork.
+fn long_away_under_rules_2() -> Forked {
+    let mut forked = forked(Rules::V2, 40_000);
+    assert!(oldest_input(&forked.world, NODE) > forked.fork + 1_500);
+    start_archive(&mut forked.world, Some(forked.former.clone()));
+    forked.world.run_ms(3_000);
+    forked
+}
+
+#[test]
+fn what_cannot_be_shown_to_be_true_stays_aside() {
+    let Forked { mut world, undone, fork, .. } = long_away_under_rules_2();
+    assert!(oldest_input(&world, ARCHIVE) > fork + 1_500);
+    assert_eq!(world.fate(ARCHIVE, undone), Fate::TooOld);
+    assert_eq!(served_epochs(&mut world, (fork..fork + 1_300).step_by(50)), []);
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing records where a restore under rules 2 forked")]
+fn known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone() {
+    let oldest = oldest_input(&long_away_under_rules_2().world, ARCHIVE);
+    assert_eq!(oldest, 1, "known issue: nothing records where a restore under rules 2 forked");
+}
+
+#[test]
+fn an_archive_that_was_away_for_too_long_says_where_its_hole_ends() {
+    let (mut world, _) = venue_with_an_archive();
+    assert_eq!(world.metric(ARCHIVE, "archive_whole_from_block"), 1.0);
+    let (end, own) = (world.header(ARCHIVE).height.0, world.kill(ARCHIVE));
+    world.trade_ms(45_000, 20);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.run_ms(3_000);
+    assert_eq!(world.metric(ARCHIVE, "archive_oldest_block"), 1.0);
+    assert!(world.metric(ARCHIVE, "archive_whole_from_block") > end as f64);
 }

@@ -7,6 +7,7 @@ use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -23,7 +24,12 @@ pub fn frequent() -> Retention {
 
 impl World {
     pub fn with_venue(replicas: u8, retention: Retention) -> Self {
+        Self::with_venue_under(Rules::CURRENT, replicas, retention)
+    }
+
+    pub fn with_venue_under(rules: Rules, replicas: u8, retention: Retention) -> Self {
         let mut world = Self::new(replicas, retention);
+        world.next.rules = rules;
         let market = MarketSpec {
             symbol: "BTC".into(),
             tick_micros: 1_000_000,

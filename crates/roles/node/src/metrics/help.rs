@@ -25,6 +25,7 @@ archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
 archive_store_lag_seconds    How far the copy in the object store trails the archive
 archive_store_up             1 unless the last call to the object store failed
+archive_whole_from_block     The number of the block from which the archive has every one
 authority_violations         Messages that a gateway had no right to send
 cached_batch_bytes           Batches held in memory until their commit is executed
 caught_up                    1 once this replica's votes count

@@ -1,0 +1,226 @@
+//! Finds the files in a node's own folder that are of a history that an epoch undid, such as an old archive's.
+//!
+//! Epochs only rise along a chain, so a few of its heights rule out all undone blocks: this node's own, and those on
+//! both sides of each fork. Pieces that one node cut follow each other end to start, in *strands*. Undone ones lie
+//! together, at a fork or at the end of a strand, so a start reads a few headers of each strand and not of each piece.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io::{self, Write};
+use std::ops::Range;
+use std::sync::{Arc, mpsc};
+
+use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::disk::Files;
+use tidewater_types::key::{KEY_LIFETIME_MS, shift};
+use tidewater_types::{Epoch, Height, UnixMillis};
+
+use crate::history::History;
+use crate::runner::Runner;
+use crate::snapshot::{Name, Snapshots};
+
+/// A take that waits its turn runs after its deadline, so the fates of this much earlier may name an undone block.
+const LONGEST_WAIT_MS: u64 = 60_000;
+
+/// Call before anything is served, with the `runner` of the node's newest snapshot.
+pub fn set_aside_undone(runner: &Runner, history: &mut History, snapshots: &mut Snapshots) -> io::Result<()> {
+    let height = runner.header().height;
+    if height.epoch() == Epoch(0) {
+        return Ok(());
+    }
+    let files = history.background.files();
+    let mut listing = files.list()?;
+    let undone = Undone::find(files, &listing, height, runner.engine.epoch_ends());
+    undone.snapshots.iter().for_each(|&name| _ = snapshots.set_aside(name));
+    if !undone.pieces.is_empty() {
+        // They may have hidden pieces that lie within them.
+        listing.retain(|(name, _)| Piece::parse(name).is_none_or(|piece| !undone.pieces.contains(&piece)));
+        history.count_only(&listing);
+    }
+    undone.put_aside(history);
+    Ok(())
+}
+
+#[derive(Default)]
+struct Undone {
+    snapshots: Vec<Name>,
+    pieces: BTreeSet<Piece>,
+    /// The starts of those that begin before their fork.
+    cut: Vec<(Piece, Vec<u8>)>,
+}
+
+/// Heights that are on this node's chain.
+struct Chain(Vec<Height>);
+
+/// Reads each piece alone, whatever others overlap it. One that cannot be read proves nothing.
+struct Folder {
+    files: Arc<dyn Files>,
+    /// Of input and of records.
+    strands: Vec<Vec<Piece>>,
+}
+
+impl Undone {
+    fn find(files: Arc<dyn Files>, listing: &[(String, u64)], height: Height, epoch_ends: &[Height]) -> Self {
+        let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
+        let (fates, blocks): (Vec<_>, Vec<_>) = pieces.partition(|piece| piece.kind == Kind::Fates);
+        let folder = Folder { files, strands: strands(blocks) };
+        let chain = Chain::trace(&folder, height, epoch_ends);
+        let snapshots = listing.iter().filter_map(|(file, _)| Name::parse(file));
+        let mut undone = Self {
+            snapshots: snapshots.filter(|it| chain.rules_out(it.height)).collect(),
+            ..Self::default()
+        };
+
+        // For each epoch, the number and the time of its first undone block, and the time of its last.
+        let mut spans = BTreeMap::<Epoch, (u64, UnixMillis, UnixMillis)>::new();
+        for (piece, last) in folder.strands.iter().flat_map(|strand| folder.undone_in(strand, &chain)) {
+            undone.pieces.insert(piece);
+            let fork = first_where(piece.range(), |number| {
+                folder.header(piece, number).is_none_or(|it| !chain.holds(it.height))
+            });
+            if (piece.start + 1..piece.end).contains(&fork) {
+                undone.cut.extend(cut(&*folder.files, piece, fork).ok());
+            }
+            let from = folder.header(piece, fork).unwrap_or(last).time;
+            let span = spans.entry(last.height.epoch()).or_insert((fork, from, last.time));
+            *span = (span.0.min(fork), span.1.min(from), span.2.max(last.time));
+        }
+        for (fork, from, until) in spans.into_values() {
+            let expired = from.saturating_sub(KEY_LIFETIME_MS);
+            let may_be_theirs = |piece: &&Piece| {
+                (expired.saturating_sub(LONGEST_WAIT_MS)..=until).contains(&(piece.end % shift(1)))
+            };
+            // That a key never ran is as much an undone chain's word, so only a key of a later block clears a piece.
+            let is_theirs = |&&piece: &&Piece| {
+                let last = folder.alone(piece).last_block_in(piece).unwrap_or_default();
+                chain.rules_out(last) || piece.end % shift(1) > expired && last.number() < fork
+            };
+            undone.pieces.extend(fates.iter().filter(may_be_theirs).filter(is_theirs));
+        }
+        undone
+    }
+
+    /// Renames the files to `undone-NAME`. Only the blocks show which fates are undone, so they go last.
+    fn put_aside(self, history: &mut History) {
+        let pieces = [Kind::Fates, Kind::Records, Kind::Input]
+            .into_iter()
+            .flat_map(|kind| self.pieces.iter().filter(move |piece| piece.kind == kind));
+        self.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
+        for name in self.snapshots.iter().map(|name| name.file()).chain(pieces.map(|piece| piece.name())) {
+            tracing::warn!(name, "setting aside a file of a history that was undone");
+            let (files, from, (read, content)) = (history.background.files(), name.clone(), mpsc::channel());
+            history.background.run(Box::new(move || _ = read.send(files.read(&from, 0, usize::MAX))));
+            // One that cannot be read must not stop the node.
+            let write = move |copy: &mut dyn Write| {
+                copy.write_all(&content.try_recv().ok().and_then(Result::ok).unwrap_or_default())
+            };
+            history.background.put(&format!("undone-{name}"), Box::new(write));
+            history.background.remove(&name);
+        }
+    }
+}
+
+impl Chain {
+    fn trace(folder: &Folder, height: Height, epoch_ends: &[Height]) -> Self {
+        let mut known = vec![height];
+        for &end in epoch_ends.iter().rev() {
+            let next_epoch = known[known.len() - 1].epoch();
+            known.extend([Height(end.number() + 1).in_epoch(next_epoch), end]);
+        }
+        // The engine has no record of the forks under rules 2, which only hashes can show.
+        let mut epoch = known[known.len() - 1].epoch();
+        while epoch > Epoch(0)
+            && let Some(first) = folder.first_of(epoch)
+        {
+            known.push(first.height);
+            let Some(parent) = folder.parent_of(first).filter(|it| it.height.epoch() < epoch) else { break };
+            known.push(parent.height);
+            epoch = parent.height.epoch();
+        }
+        Self(known)
+    }
+
+    fn rules_out(&self, height: Height) -> bool {
+        self.0.iter().any(|known| {
+            known.epoch() > height.epoch() && known.number() <= height.number()
+                || known.epoch() < height.epoch() && known.number() >= height.number()
+        })
+    }
+
+    /// An epoch has one chain.
+    fn holds(&self, height: Height) -> bool {
+        !self.rules_out(height)
+            && self.0.iter().any(|&known| known.epoch() == height.epoch() && known >= height)
+    }
+}
+
+impl Folder {
+    fn alone(&self, piece: Piece) -> Archive {
+        Archive { files: self.files.clone(), catalog: Catalog::of(&[(piece.name(), 0)]) }
+    }
+
+    fn header(&self, piece: Piece, number: u64) -> Option<BlockHeader> {
+        self.alone(piece).any_header(number).ok().flatten()
+    }
+
+    /// The oldest block of `epoch` that is here.
+    fn first_of(&self, epoch: Epoch) -> Option<BlockHeader> {
+        let first_in = |strand: &Vec<Piece>| {
+            let header = |number| self.header(*strand.get(place_in(strand, number))?, number);
+            let numbers = strand[0].start..strand[strand.len() - 1].end;
+            header(first_where(numbers, |number| header(number).is_some_and(|it| it.height.epoch() >= epoch)))
+        };
+        let firsts = self.strands.iter().filter_map(first_in);
+        firsts.filter(|it| it.height.epoch() == epoch).min_by_key(|it| it.height)
+    }
+
+    fn parent_of(&self, child: BlockHeader) -> Option<BlockHeader> {
+        let number = child.height.number() - 1;
+        let pieces = self.strands.iter().filter_map(|strand| strand.get(place_in(strand, number)));
+        pieces.filter_map(|&piece| self.header(piece, number)).find(|it| it.digest() == child.parent)
+    }
+
+    /// The pieces whose last block is undone, with that block's header.
+    fn undone_in(&self, strand: &[Piece], chain: &Chain) -> Vec<(Piece, BlockHeader)> {
+        let at_forks = chain.0.iter().map(|known| place_in(strand, known.number()));
+        let mut suspects: Vec<usize> = at_forks.chain([0, strand.len() - 1]).collect();
+        let (mut read, mut undone) = (BTreeSet::new(), Vec::new());
+        while let Some(place) = suspects.pop() {
+            let Some(&piece) = strand.get(place).filter(|_| read.insert(place)) else { continue };
+            match self.header(piece, piece.end - 1) {
+                Some(last) if !chain.rules_out(last.height) => continue,
+                last => undone.extend(last.map(|last| (piece, last))),
+            }
+            suspects.extend([place.saturating_sub(1), place + 1]);
+        }
+        undone
+    }
+}
+
+fn strands(mut pieces: Vec<Piece>) -> Vec<Vec<Piece>> {
+    pieces.sort_unstable();
+    let (mut strands, mut by_end) = (Vec::<Vec<Piece>>::new(), BTreeMap::new());
+    for piece in pieces {
+        let at = by_end.remove(&(piece.kind, piece.start)).unwrap_or_else(|| {
+            strands.push(Vec::new());
+            strands.len() - 1
+        });
+        strands[at].push(piece);
+        by_end.insert((piece.kind, piece.end), at);
+    }
+    strands
+}
+
+/// The place of the first piece that ends after the block `number`.
+fn place_in(strand: &[Piece], number: u64) -> usize {
+    strand.partition_point(|piece| piece.end <= number)
+}
+
+/// The first of `numbers` that `is_reached`, as all later ones must be, or else their end.
+fn first_where(mut numbers: Range<u64>, is_reached: impl Fn(u64) -> bool) -> u64 {
+    while !numbers.is_empty() {
+        let middle = numbers.start.midpoint(numbers.end - 1);
+        if is_reached(middle) { numbers.end = middle } else { numbers.start = middle + 1 }
+    }
+    numbers.start
+}

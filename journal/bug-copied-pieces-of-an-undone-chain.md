@@ -1,0 +1,15 @@
+# An old archive's files brought undone deposits and withdrawals back
+
+- **Found by:** an independent test of the operator's tools, by a model that had not written them.
+- **How it showed:** After a restore, the manual's steps copied a lost archive's files into a new one. Its gateway then
+  listed a deposit and payouts that the restore had undone, and `status` exited 0.
+- **Cause:** Pieces are named by blocks' numbers, with no epoch, and a node trusted every piece in its folder.
+- **Fix:** At its start, a node that has left epoch 0 works out where its chain forked, from the engine's record and from
+  the hashes in its pieces. Pieces and snapshots beyond a fork are renamed to `undone-NAME`, with the fates that the undone
+  blocks may have settled. What lies before the fork is kept, and the rest is fetched or replayed.
+- **Cost:** Such a start lists the folder once more, and reads a few headers for each run of pieces.
+- **Still open:** Of a fork under rules 2, nothing is known once no node has the blocks around it. So the manual now has
+  the files copied to a `discarded-epoch-` folder, from which only what is shown to be true is taken. Nor does the start tell
+  apart two histories that have one epoch.
+- **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone` and
+  `nor_do_they_once_no_node_has_the_blocks_around_the_fork`, in the executor's `epochs.rs`.

@@ -1,0 +1,18 @@
+# An archive that was long away after a restore under rules 2 does not serve its older history
+
+- **Found by:** an independent test of storage and recovery, by a model that had not written them.
+- **How it shows:** The archive comes back once no node, and no store, has the blocks around the fork. Its files stay in
+  `discarded-epoch-N`, and readers are told that those blocks are too old.
+- **Cause:** Only rules 3 record where each epoch ended.
+- **Still open.** Any block of the old folder may be undone, and none of these, tried on paper, shows which:
+
+  | evidence | why it fails |
+  |---|---|
+  | Have rules 3 record the earlier forks when they begin | That state must follow from the state before, which has no trace of them |
+  | Hashes | Each header names only its parent, and those between are gone |
+  | The backup's height, from the cluster file | It names only the last restore, and no forced start. One between may have gone further back |
+  | Blocks' times | The fork lies before the new epoch's oldest block by an unknown time |
+
+  Serving an undone payout is worse than serving none, so the folder stays aside. `verify` and `export` still read it.
+- **Test:** `what_cannot_be_shown_to_be_true_stays_aside`, and
+  `known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone`.
