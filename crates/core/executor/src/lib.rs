@@ -41,6 +41,7 @@ mod task;
 mod trading_metrics;
 mod upstreams;
 mod verify;
+mod worker_space;
 
 pub use epochs::{SetAside, join_epochs};
 pub use executor::{Executor, Role};
@@ -50,3 +51,4 @@ pub use replayer::{ReplayError, Replayer};
 pub use roll_forward::{RolledForward, check_file, newest_snapshot};
 pub use tidewater_types::retention::Retention;
 pub use verify::{Verified, VerifyError, check_span, verify};
+pub use worker_space::WorkerSpace;

@@ -12,6 +12,8 @@ const RESERVE_BYTES: u64 = 2 << 30;
 pub struct SpaceWatch {
     /// The operator's reserve, in place of the default.
     reserve_bytes: Option<u64>,
+    /// The operator's reserve is meant for an archive, so on a disk of logs it can only lower the default.
+    has_only_logs: bool,
     space: Option<Space>,
     look_us: Micros,
     pub is_low: bool,
@@ -22,6 +24,10 @@ impl SpaceWatch {
         Self { reserve_bytes: reserve_mb.map(|mb| mb.saturating_mul(1_000_000)), ..Self::default() }
     }
 
+    pub fn of_logs(reserve_mb: Option<u64>) -> Self {
+        Self { has_only_logs: true, ..Self::new(reserve_mb) }
+    }
+
     /// The disk is low below the reserve, and stays so until a quarter more than that is free.
     pub fn poll(&mut self, disk: &dyn Disk, snapshot_bytes: u64, now_us: Micros) {
         if now_us < self.look_us {
@@ -29,8 +35,9 @@ impl SpaceWatch {
         }
         self.look_us = now_us + LOOK_EVERY_US;
         let Ok(space @ Space { free_bytes, total_bytes }) = disk.space() else { return };
-        let reserve_bytes =
-            self.reserve_bytes.unwrap_or(RESERVE_BYTES.min(total_bytes / 8) + 2 * snapshot_bytes);
+        let default_bytes = RESERVE_BYTES.min(total_bytes / 8) + 2 * snapshot_bytes;
+        let given_bytes = self.reserve_bytes.filter(|&given| !self.has_only_logs || given < default_bytes);
+        let reserve_bytes = given_bytes.unwrap_or(default_bytes);
         let is_low =
             free_bytes < reserve_bytes.saturating_add(if self.is_low { reserve_bytes / 4 } else { 0 });
         if is_low != self.is_low {

@@ -102,6 +102,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::NeedOldState(_)
         | E::NeedHeader(_)
         | E::HeaderOffer(..)
+        | E::DiskLow(_)
         | E::StateOffer(_)
         | E::ReadState { .. }
         | E::StateChunk { .. } => false,

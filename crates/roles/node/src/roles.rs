@@ -5,9 +5,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Store};
-use tidewater_executor::{Executor, Role};
+use tidewater_executor::{Executor, Role, WorkerSpace};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
+use tidewater_types::disk::Disk;
 use tidewater_types::retention::Retention;
 use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
 use tidewater_worker::Worker;
@@ -54,7 +55,10 @@ pub(crate) fn run(
             driver.run(shutdown.watch(executor))
         }
         NodeId::Worker(replica, shard) => {
-            driver.run(shutdown.watch(Worker::open(replica, shard, layout, incarnation(), disk()?)?))
+            let disk = disk()?;
+            let watched = disk.background_queue();
+            let worker = Worker::open(replica, shard, layout, incarnation(), disk)?;
+            driver.run(shutdown.watch(WorkerSpace::new(worker, replica, watched, cluster.history.reserve_mb)))
         }
         NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown),
         NodeId::Follower(id) => {

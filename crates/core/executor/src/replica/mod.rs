@@ -6,6 +6,7 @@
 mod lanes;
 mod source;
 
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
@@ -52,6 +53,8 @@ pub struct ReplicaFeed {
     /// The anchor and the snapshot that the primary last heard of.
     reported: Option<(u64, Stored)>,
     disk_low: bool,
+    /// Its own workers whose disks were nearly full when they last spoke. One may since have stopped for that.
+    low_workers: BTreeSet<NodeId>,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
     /// When they are next told that it still holds.
@@ -73,6 +76,7 @@ impl ReplicaFeed {
             impassable: 0,
             reported: None,
             disk_low: false,
+            low_workers: BTreeSet::new(),
             policy_sent: None,
             confirm_at_us: 0,
             layout,
@@ -194,6 +198,9 @@ impl Feed for ReplicaFeed {
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
         let now_us = context.now_us;
         match (from, message) {
+            (NodeId::Worker(replica, _), ToExecutor::DiskLow(is_low)) if replica == self.replica => {
+                _ = if is_low { self.low_workers.insert(from) } else { self.low_workers.remove(&from) };
+            }
             (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
                 (self.newest, self.active) = (newest, active);
                 if newest < self.taken.id.index {
@@ -303,6 +310,7 @@ impl Feed for ReplicaFeed {
     }
 
     fn set_disk_low(&mut self, is_low: bool) {
+        let is_low = is_low || !self.low_workers.is_empty();
         if mem::replace(&mut self.disk_low, is_low) != is_low {
             self.reported = None;
         }

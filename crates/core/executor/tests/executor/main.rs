@@ -16,4 +16,5 @@ mod store;
 mod tampering;
 mod venue;
 mod verify;
+mod worker_space;
 mod world;

@@ -250,6 +250,10 @@ impl World {
         self.take_inbox()
     }
 
+    pub fn send_from(&mut self, from: NodeId, to: NodeId, message: Message) {
+        self.wire.push_back((from, to, message));
+    }
+
     pub fn send(&mut self, to: NodeId, message: ToExecutor) {
         self.wire.push_back((GATEWAY, to, message.into()));
     }

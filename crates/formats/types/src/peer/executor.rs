@@ -108,6 +108,8 @@ pub enum ToExecutor {
     /// From an executor that has run this block's input, and cannot tell from it what a grant cost.
     NeedHeader(Height),
     HeaderOffer(Height, HeaderOffer),
+    /// From a worker of its replica, on each link and at each change: whether that one's disk is nearly full.
+    DiskLow(bool),
 }
 
 /// The answer to [`ToExecutor::NeedHeader`].
