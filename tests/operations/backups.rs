@@ -258,3 +258,27 @@ fn a_host_that_is_used_again_backs_up_the_node_that_it_has_now() {
     assert_eq!(source_node(&second, None).unwrap(), new);
     assert_eq!(source_node(&second, Some(old)).unwrap(), old);
 }
+
+#[test]
+fn a_replica_that_never_caught_up_makes_no_backup() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let host = venue.folder_of(PRIMARY);
+    venue.stop(|_| true);
+    fs::remove_dir_all(host.path().join("data")).unwrap();
+    venue.start(in_replicas(&[4]), "");
+    let executor = host.data(NodeId::Executor(ReplicaId(4)));
+    let holds = |folder: &Path, prefix: &str| {
+        let mut entries = fs::read_dir(folder).into_iter().flatten().flatten();
+        entries.any(|entry| {
+            let name = entry.file_name().to_string_lossy().into_owned();
+            name.starts_with(prefix) && !name.contains('.')
+        })
+    };
+    eventually("its first files", || {
+        holds(&executor, "snapshot-") && WORKERS.iter().all(|&worker| holds(&host.data(worker), "log-"))
+    });
+    venue.stop(|_| true);
+    let refused = command(host.path(), "backup ../../empty").output().unwrap();
+    assert!(!refused.status.success(), "{refused:?}");
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("holds no block"), "{refused:?}");
+}

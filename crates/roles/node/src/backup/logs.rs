@@ -95,6 +95,13 @@ pub(super) fn settle(folder: &Path, shards: u8, archived: &Anchor) -> Result<Opt
     Ok(Some(Reach { height: last.height, is_cut }))
 }
 
+/// Whether the logs of the backup in `folder` are shown to have no block that leads on from the genesis.
+pub(super) fn lack_the_first_block(folder: &Path) -> bool {
+    read_chain(&RealDisk::inspect(&folder.join(part(PRIMARY)))).is_ok_and(|(anchors, _)| {
+        !anchors.contains_key(&1) || anchors.values().all(|anchor| anchor.height == Height(0))
+    })
+}
+
 /// The number of workers that the primary's log in `folder` was written with, if it can be read.
 pub(crate) fn shards_of(folder: &Path) -> Option<u8> {
     read_chain(&RealDisk::inspect(folder)).ok()?.0.values().next().map(|anchor| anchor.cut.shards())

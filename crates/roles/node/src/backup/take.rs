@@ -6,7 +6,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_archive::Fault;
+use tidewater_archive::{Fault, Piece};
 use tidewater_config::{ClusterFile, tls};
 use tidewater_executor::{check_file, newest_snapshot};
 use tidewater_store::Folder;
@@ -80,6 +80,13 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
         tidewater_upgrade::upgrade_folder(node, to)?;
         names.retain(|name| name.contains('/'));
         names.extend(data::names(to)?.into_iter().filter(|name| to.join(name).is_file()));
+        let is_of_a_block = |name: &String| {
+            Piece::parse(name).is_some() || newest_snapshot([name]).is_some_and(|height| height.0 > 0)
+        };
+        ensure!(
+            names.iter().any(is_of_a_block) || !logs::lack_the_first_block(to),
+            "{node} holds no block, so nothing could be restored from it. Back up another replica"
+        );
     }
     ensure!(data::lineage(&folder)?.epoch == epoch, "a new epoch began during the backup. Take another");
     finish(cluster, epoch, names, to)
