@@ -1,5 +1,6 @@
 //! Storage: a checksummed log with group commit, over a real disk or a fake one that loses power.
 
+mod bad_sectors;
 mod fake;
 mod folder;
 pub mod format;

@@ -6,6 +6,7 @@ use std::io;
 use tidewater_types::disk::{Disk, SECTOR_BYTES};
 
 use crate::Position;
+use crate::bad_sectors::{self, Unreadable, is_given_up};
 use crate::format::{self, FILE_PREFIX, FRAME_BYTES, Header, VERSION};
 
 /// What opening a log found. A log that looks whole may still be old, or have lost its end.
@@ -47,10 +48,20 @@ pub fn read_log(
     version: u32,
     mut visit: impl FnMut(&[u8]) -> io::Result<()>,
 ) -> io::Result<Condition> {
-    Ok(recover(disk, version, |_, content| visit(content))?.condition)
+    Ok(read_back(disk, version, |_, content| visit(content))?.condition)
 }
 
+/// For a node's start, which counts towards giving up a file that cannot be read.
 pub fn recover(
+    disk: &dyn Disk,
+    version: u32,
+    visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
+) -> io::Result<Recovered> {
+    let recovered = read_back(disk, version, visit).inspect_err(|error| bad_sectors::note(disk, error))?;
+    bad_sectors::forget(disk).map(|()| recovered)
+}
+
+fn read_back(
     disk: &dyn Disk,
     version: u32,
     mut visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
@@ -78,7 +89,9 @@ pub fn recover(
     let mut has_lost_a_segment = oldest > 0 && number >= oldest;
     for &file in &unreadable_files {
         // A spare's header is zeros, and a header is too short to be torn. This may have been the newest segment.
-        has_lost_a_segment |= read(disk, &file_name(file), FRAME_BYTES)?.iter().any(|&byte| byte != 0);
+        let name = file_name(file);
+        has_lost_a_segment |=
+            is_given_up(disk, &name) || read(disk, &name, FRAME_BYTES)?.iter().any(|&byte| byte != 0);
     }
 
     let (mut segments, mut end, mut condition) = (BTreeMap::new(), 0, Condition::Empty);
@@ -108,16 +121,15 @@ pub fn recover(
     })
 }
 
-/// A failure is not taken for damage. It may pass, and may strike many replicas at once, while a damaged log is cut short
-/// for good.
 fn read(disk: &dyn Disk, name: &str, length: usize) -> io::Result<Vec<u8>> {
-    disk.read(name, 0, length).map_err(|error| {
-        let advice = "If this disk has failed for good, start the node with an empty data folder";
-        io::Error::new(error.kind(), format!("{name} cannot be read: {error}. {advice}"))
-    })
+    disk.read(name, 0, length)
+        .map_err(|cause| io::Error::new(cause.kind(), Unreadable { name: name.into(), cause }))
 }
 
 fn read_header(disk: &dyn Disk, name: &str, versions: &[u32]) -> io::Result<Option<Header>> {
+    if is_given_up(disk, name) {
+        return Ok(None);
+    }
     let sector = read(disk, name, SECTOR_BYTES)?;
     let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
     match Header::version_of(content)? {

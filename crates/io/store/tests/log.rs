@@ -173,16 +173,32 @@ fn a_segment_that_cannot_be_read_is_named_and_nothing_is_lost() {
 
 /// The other replicas hold what it held, so a node could start without it, as it does with a damaged one.
 #[test]
-#[should_panic(expected = "known issue: a bad sector stops the node at each start")]
-fn known_issue_a_header_that_stays_unreadable_costs_only_time() {
+fn a_header_that_stays_unreadable_costs_only_time() {
     let (disk, files) = trimmed_log();
     disk.set_unreadable(Some(file_name(files[0])));
     let opened = (0..10).find_map(|_| {
         disk.settle();
         Log::open(disk.handle(), |_, _: Record| {}).ok()
     });
-    let (_, condition) = opened.expect("known issue: a bad sector stops the node at each start");
+    let (_, condition) = opened.expect("a bad sector stops the node at each start");
     assert_eq!(condition, Condition::Damaged);
+}
+
+#[test]
+fn failures_that_pass_do_not_add_up_to_damage() {
+    let (disk, files) = trimmed_log();
+    let (_, _, records) = open(disk.copy().handle());
+    for failed_starts in [3, 1] {
+        disk.set_unreadable(Some(file_name(files[1])));
+        for _ in 0..failed_starts {
+            assert!(Log::open(disk.handle(), |_, _: Record| {}).is_err());
+            disk.settle();
+        }
+        disk.set_unreadable(None);
+        let (_log, condition, found) = open(disk.handle());
+        assert_eq!((condition, &found), (Condition::Whole, &records));
+        disk.settle();
+    }
 }
 
 #[test]

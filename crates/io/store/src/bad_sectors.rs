@@ -1,0 +1,65 @@
+//! Tells a bad sector from a failure that passes.
+//!
+//! A log that counts as damaged is cut short for good, and a failure that passes may strike every replica at once. So a
+//! file that cannot be read stops the node, and leaves a mark `unreadable-FILE-N`. It counts as damaged only when it has
+//! failed at several starts in a row, on a disk that took a mark each time.
+
+use std::{fmt, io};
+
+use rustix::io::Errno;
+use tidewater_types::disk::Disk;
+
+const MARK_PREFIX: &str = "unreadable-";
+const FAILED_STARTS: u32 = 3;
+
+#[derive(Debug)]
+pub struct Unreadable {
+    pub name: String,
+    pub cause: io::Error,
+}
+
+impl fmt::Display for Unreadable {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            f,
+            "{} cannot be read: {}. If that is a bad sector, this node gives the file up after {FAILED_STARTS} such \
+             starts, and catches up. If the disk has failed for good, start the node with an empty data folder",
+            self.name, self.cause
+        )
+    }
+}
+
+impl std::error::Error for Unreadable {}
+
+fn is_bad_sector(cause: &io::Error) -> bool {
+    Errno::from_io_error(cause) == Some(Errno::IO)
+}
+
+fn mark(name: &str, start: u32) -> String {
+    format!("{MARK_PREFIX}{name}-{start}")
+}
+
+fn is_marked(disk: &dyn Disk, name: &str, start: u32) -> bool {
+    disk.read(&mark(name, start), 0, 0).is_ok()
+}
+
+pub fn is_given_up(disk: &dyn Disk, name: &str) -> bool {
+    is_marked(disk, name, FAILED_STARTS) && disk.read(name, 0, usize::MAX).is_err_and(|it| is_bad_sector(&it))
+}
+
+/// Counts a start that failed with `error`.
+pub fn note(disk: &dyn Disk, error: &io::Error) {
+    let Some(Unreadable { name, cause }) = error.get_ref().and_then(|it| it.downcast_ref()) else { return };
+    let start = (1..=FAILED_STARTS).find(|&start| !is_marked(disk, name, start));
+    if let Some(start) = start.filter(|_| is_bad_sector(cause)) {
+        // Dropping a queue waits for its requests.
+        disk.second_queue().put(&mark(name, start), Box::new(|_| Ok(())));
+    }
+}
+
+/// Call once the log has opened.
+pub fn forget(disk: &dyn Disk) -> io::Result<()> {
+    let marks = disk.list()?.into_iter().filter(|(name, _)| name.starts_with(MARK_PREFIX));
+    marks.for_each(|(name, _)| _ = disk.second_queue().remove(&name));
+    Ok(())
+}

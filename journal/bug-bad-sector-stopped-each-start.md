@@ -1,0 +1,12 @@
+# A bad sector in a log stopped its node at each start
+
+- **Found by:** an independent test of disks and libraries, by a model that had not written them, from reading.
+- **How it showed:** The node named the file and exited, until it was given an empty folder. The contract has a node with
+  a damaged disk catch up.
+- **Cause:** No failed read counted as damage. A damaged log is cut short for good, and an error that passes could do that
+  to all seven.
+- **Fix:** Each start that fails with `EIO` leaves a mark beside the file. After three in a row, a file that still cannot be
+  read counts as lost, and the log as damaged. A disk that is away takes no mark, and a start that succeeds clears them.
+- **Cost:** Three failed starts.
+- **Test:** `a_header_that_stays_unreadable_costs_only_time`, which was expected to fail before, and
+  `failures_that_pass_do_not_add_up_to_damage`, of the store.
