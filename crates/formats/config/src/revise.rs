@@ -34,10 +34,11 @@ impl<'a> Likeness<'a> {
 /// keeps its own and a new machine inherits that of the one it replaces. Others count up from `unused`.
 pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: u16) -> Vec<u16> {
     let (mut left, mut numbers) = (before.to_vec(), vec![None; now.len()]);
-    let tests: [fn(&Likeness, &Likeness) -> bool; 4] = [
+    let tests: [fn(&Likeness, &Likeness) -> bool; 5] = [
         |a, b| a == b,
         |a, b| (a.host, a.place) == (b.host, b.place),
         |a, b| a.host == b.host,
+        |a, b| Likeness { host: b.host, ..*a } == *b,
         |a, b| a.place == b.place,
     ];
     for is_alike in tests {

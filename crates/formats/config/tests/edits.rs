@@ -287,3 +287,14 @@ fn a_list_whose_order_and_addresses_change_at_once_is_refused() {
     assert!(error.contains("nothing says which replica"), "{error}");
     assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
 }
+
+#[test]
+fn a_follower_that_moves_keeps_its_number_when_another_is_deleted() {
+    let archive = r#"{ region = 0, host = "10.0.0.40", archive = true },"#;
+    let both = EXAMPLE.replace(archive, &format!(r#"{{ region = 0, host = "10.0.0.40" }}, {archive}"#));
+    let (dir, before) = venue(&both);
+    assert_eq!(before.followers.iter().map(|it| it.archive).collect::<Vec<_>>(), [false, true]);
+    let (after, _) = init(&dir, &EXAMPLE.replace("10.0.0.40", "10.0.0.41"), &[]).unwrap();
+    assert!(!after.contains(node("follower-0")));
+    assert_eq!(after.host(node("follower-1")), "10.0.0.41");
+}
