@@ -1,0 +1,15 @@
+# The thief of a removed gateway's key can pose as a gateway to clients
+
+- **Found by:** a model, while it made clients refuse removed gateways.
+- **How it shows:** A client that has only `ca.pem` accepts the removed gateway's certificate, until the authority is replaced.
+- **Cause:** Nothing that such a client holds changes when a gateway is removed.
+- **Still open.** Its input is the same before and after, if the thief is all that it reaches. Tried on paper:
+
+  | remedy | why it fails |
+  |---|---|
+  | A list of revoked certificates | It must reach the client, as a new `ca.pem` must, and released programs read none |
+  | Short-lived certificates, or stapled proofs | The authority's key is with the operator, not on a host. The venue would stop whenever nobody renewed them |
+  | Ask a second gateway | The client may know only one, and whoever can redirect one address can redirect both |
+
+  Replacing the authority, in three steps and with no outage, shuts the key out.
+- **Test:** `known_issue_a_client_with_only_the_authority_refuses_a_removed_gateway`.
