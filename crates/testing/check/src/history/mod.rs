@@ -4,8 +4,8 @@
 //! whole blocks from height 1. Each thread of a load generator writes a stream of its own, so that
 //! recording takes no lock, and the streams of many machines merge by sharing a folder.
 //!
-//! This is version 3 of the layout, written down so that another program can judge a run too. Version 2,
-//! which lacks some events and facts, is still read.
+//! This is version 4 of the layout, written down so that another program can judge a run too. Version 3, which
+//! lacks `catching_up_us`, and version 2, which lacks some events and other facts too, are still read.
 //!
 //! | file | content |
 //! |---|---|
@@ -21,7 +21,7 @@
 //!
 //! | key | value |
 //! |---|---|
-//! | `version` | 3 |
+//! | `version` | 4 |
 //! | `name`, `seed`, `topology` | Labels for the report |
 //! | `start_us`, `end_us` | The measured time. Keys first due outside it are held to the safety promises only |
 //! | `capacity`, `budgets` | Messages a second, and the guaranteed percentages of exit, cancel, make and take |
@@ -44,7 +44,7 @@
 //! | bytes | content |
 //! |---|---|
 //! | 8 | `TWHISTRY` |
-//! | 4 | The version, 3 |
+//! | 4 | The version, 4 |
 //! | 4 + *n* | A frame: its length *n*, then whole values laid end to end. Repeated |
 //! | 4 | 0. A file without this was cut short |
 //!
@@ -90,7 +90,7 @@ pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;
 
 /// The version of every file in a history.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 /// Later versions only add events, and facts with defaults.
 const OLDEST_VERSION: u32 = 2;
 
