@@ -110,6 +110,11 @@ impl Trial {
                 || self.means_us().is_none_or(is_promising))
     }
 
+    /// Whether its samples' first or second reports come clearly sooner than those of another trial.
+    fn outdoes(&self, other: &Self, report: usize) -> Option<bool> {
+        Some(outdoes(self.waits[report].so_far()?, other.waits[report].so_far()?))
+    }
+
     /// Whether a spare beats the worker in use, once that is known.
     fn is_won(&self, now_us: Micros) -> Option<bool> {
         let [own_us, first_us, second_us] = self.means_us().filter(|_| now_us >= self.began_us + TRIAL_US)?;
@@ -266,11 +271,13 @@ impl Trials {
     /// Ends the spares' trials once one has won, or all have lost.
     fn decide(&mut self, now_us: Micros, current: usize, peers: &mut Peers) {
         let spares = || self.trials.iter().filter(|trial| !trial.is_return);
-        if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true)) {
+        // A spare that is slower than the worker in use shows that only in its second reports. Its first are that
+        // worker's, and may make it seem to win.
+        let is_beaten = |trial: &Trial| spares().any(|other| other.outdoes(trial, 1) == Some(true));
+        if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true) && !is_beaten(trial)) {
             peers.bar(now_us, current);
             for nearer in spares().take_while(|trial| trial.rank < winner.rank) {
-                let waits_us = winner.waits[0].so_far().zip(nearer.waits[0].so_far());
-                if waits_us.is_none_or(|(won_us, nearer_us)| outdoes(won_us, nearer_us)) {
+                if winner.outdoes(nearer, 0) != Some(false) || is_beaten(nearer) {
                     peers.bar(now_us, nearer.rank);
                 }
             }

@@ -166,3 +166,16 @@ fn a_region_that_stays_late_when_the_others_recover_is_left_though_nothing_shows
     traffic.run(&mut rig, 500, slow_region(|_| 55));
     assert_eq!(traffic.percent_to(worker(3)), 100);
 }
+
+/// The nearer spare's samples keep finding the worker in use at its quick moments, so their first reports are early.
+#[test]
+fn a_spare_that_is_slower_than_the_worker_in_use_wins_no_trial() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 2_500, |to, now_ms| match to {
+        _ if to == worker(0) && (now_ms + 24) % 40 >= 8 => Some(52),
+        _ if to == worker(1) => Some(76),
+        _ => Some(28),
+    });
+    assert_eq!(traffic.sent.last().map(|&(_, to)| to), Some(worker(3)));
+    assert_eq!(rig.metric("gateway_moves_total"), 1.0);
+}
