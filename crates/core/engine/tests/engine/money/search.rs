@@ -538,3 +538,12 @@ fn the_search_finds_the_mistakes_of_rules_2() {
 fn an_upgrade_moves_no_settled_value_by_funding_where_entry_prices_explain_a_deficit() {
     assert_eq!(Search::new(Rules::V2, &MANY, 1_099).run_long_chain(), Ok(()));
 }
+
+#[test]
+#[should_panic(expected = "known issue: money is still held back 200 blocks after a halt")]
+fn known_issue_all_settles_soon_after_hedges_in_a_halt() {
+    let verdict = Search::new(Rules::CURRENT, &FEW, 47_598).run_hedges_in_a_halt();
+    let is_held = verdict == Err("an account stays negative, or profit is held back for good");
+    assert!(!is_held, "known issue: money is still held back 200 blocks after a halt");
+    assert_eq!(verdict, Ok(()));
+}
