@@ -110,10 +110,12 @@ nobody at 100 ms lets one client keep all others out. But nothing then pinned th
 `a_gateway_that_stays_behind_greets_one_caller…` now does: one handshake in each wait, the rarest address first, and the
 rest closed with none. It was seen to fail with callers taken in order of arrival.
 
-## Still too loose
+## The money search
 
-An independent review, by a model that had not written them, found these. None has been put right yet.
+An independent review, by a model that had not written it, found that `a1c8439` let `check_pledges` allow the whole swing
+since a market's last fill, and `check_relief` trust the engine's new pledges. Its scenario for wobbles had been narrowed to
+one market after it failed, and the expected failure for several would have hidden other failures.
 
-- The money search's `check_pledges` allows the whole swing since a market's last fill, and `check_relief` trusts the
-  engine's own new pledges (`a1c8439`). Its scenario for wobbles was narrowed to one market after it failed.
-- The expected failure `no_swing_of_several` would hide other failures.
+Those pledges are [gone](bug-path-of-prices-in-a-halt.md). `check_pledges` again allows only a block's own move, and bounds
+a pledge by its deficit. `check_relief` excuses no gains, and counts only pledges that are bounded in that way. All halted
+markets swing again, in an ordinary test that compares every account with one jump.
