@@ -22,6 +22,8 @@ const TRIM_S: f64 = 0.4;
 const TRIM_RANGE: (f64, f64) = (0.5, 8.0);
 /// The trim works only while copies are refused at least this often.
 const REFUSAL_GAP_S: f64 = 0.12;
+/// Until the machines' speed is known, they are trusted with this much that is not paced: three normal days.
+const LIGHT_PER_S: f64 = 250_000.0;
 /// The time over which the rates of [`Load`] are averaged.
 const LOAD_S: f64 = 0.2;
 
@@ -96,6 +98,8 @@ pub struct Controller {
     /// How far admissions have fallen short of the capacity since the last refusal, as time at capacity.
     shortfall_s: f64,
     limits: Limits,
+    /// For each class, the part of the level that would be left at a capacity which the machines surely carry.
+    pub light_parts: [f64; 4],
     pub load: Load,
 }
 
@@ -112,6 +116,7 @@ impl Controller {
             since_refusal_s: f64::INFINITY,
             shortfall_s: 0.0,
             limits: Limits::default(),
+            light_parts: [1.0; 4],
             load: Load::default(),
         };
         controller.set_policy(&Policy::default());
@@ -127,6 +132,13 @@ impl Controller {
     #[inline]
     pub fn limits(&self) -> Limits {
         self.limits
+    }
+
+    /// Whether the capacity may be more than the machines carry.
+    #[inline]
+    pub fn is_untried(&self) -> bool {
+        self.working_per_s.is_none_or(|per_s| per_s > self.ceiling_per_s)
+            && f64::from(self.ceiling_per_s) > LIGHT_PER_S
     }
 
     /// Works out new limits from `venue`, which is `complete` if every shard is in it. `peers` are the
@@ -148,15 +160,24 @@ impl Controller {
             self.venue_gate.step(span_s, offered.iter().sum(), waited_s, capacity_per_s, burst_s);
         let demands_per_s = venue.curves.each_ref().map(|curve| curve.total_per_s());
         let trimmed_per_s = capacity_per_s * self.limits.trim.exp();
+        let light_per_s = if self.is_untried() { LIGHT_PER_S } else { trimmed_per_s };
         for (class, limit) in self.limits.classes.iter_mut().enumerate() {
             let guarantee_per_s = capacity_per_s * self.budgets[class];
             // A class within its guarantee is never limited, so it takes back at once what it lent.
             let borrowing =
                 self.class_gates[class].step(span_s, offered[class], waited_s, guarantee_per_s, burst_s);
-            let budget_per_s = available_per_s(class, trimmed_per_s, self.budgets, demands_per_s);
+            let [level_per_s, light_per_s] = [trimmed_per_s, light_per_s].map(|venue_per_s| {
+                venue.curves[class].level_per_s(available_per_s(
+                    class,
+                    venue_per_s,
+                    self.budgets,
+                    demands_per_s,
+                ))
+            });
+            self.light_parts[class] = (light_per_s / level_per_s).min(1.0);
             *limit = Limit {
                 enforced: overloaded && borrowing,
-                level_per_s: venue.curves[class].level_per_s(budget_per_s),
+                level_per_s,
                 floor_per_s: guarantee_per_s / venue.weights[class].max(1) as f64,
             };
         }

@@ -1,23 +1,40 @@
-//! Tells heavy holders from light ones. In an overload they are those that this worker throttles. Otherwise nobody's
-//! share is known, and they are those that send it thousands a second.
+//! Tells heavy holders from light ones. Only heavy ones' messages are paced, so the light ones' together must never be
+//! more than the executors run.
+//!
+//! In an overload they are those that this worker throttles. Before that nobody's share is known. They are then those
+//! that send thousands a second, or more than their share of a modest capacity, which catches a crowd.
 
-use tidewater_types::bucket::Bucket;
 use tidewater_types::{Class, HolderId, Micros};
 
+use crate::seconds;
 use crate::table::Table;
 
-/// In each class a holder is light up to this rate, and this far ahead of it.
-const LIGHT_PER_S: u64 = 5_000;
-const LEAD_US: Micros = 10_000;
+/// Outside an overload, nobody is light beyond this rate in one class.
+pub const LIGHT_PER_S: f64 = 5_000.0;
+/// A light holder may be this many messages ahead of its rate, or this much time.
+const LEAD: f64 = 50.0;
+const LEAD_S: f64 = 0.01;
 /// The same for its floor, so that nothing within its promised share is heavy.
-const FLOOR_LEAD_US: Micros = 150_000;
+const FLOOR_LEAD_S: f64 = 0.15;
 /// How long a holder stays heavy after a throttle.
 const THROTTLED_US: Micros = 100_000;
+/// How long it is then light only within its floor. A full gateway reads a flood in bunches that are far apart,
+/// and each begins with what the holder has saved up.
+const SUSPECT_US: Micros = 1_000_000;
+
+/// When a holder was last throttled.
+pub enum Recency {
+    Now,
+    Lately,
+    Never,
+}
 
 #[derive(Default)]
 struct Sending {
-    sent: Bucket,
-    throttled_until_us: Micros,
+    /// In messages, since the rate that they are held against changes.
+    ahead: f64,
+    sent_us: Micros,
+    throttled_us: Option<Micros>,
 }
 
 pub struct Heavy {
@@ -30,7 +47,7 @@ impl Heavy {
         Self { shards: shards.into(), holders: Table::default() }
     }
 
-    /// Counts an admitted message, and says whether its holder is sending thousands a second.
+    /// Counts an admitted message, and says whether its holder is beyond both rates.
     #[inline]
     pub fn is_fast(
         &mut self,
@@ -38,24 +55,29 @@ impl Heavy {
         holder: HolderId,
         class: Class,
         cost: u32,
-        floor_per_s: u64,
+        light_per_s: f64,
+        floor_per_s: f64,
     ) -> bool {
-        let rate_per_s = LIGHT_PER_S.max(floor_per_s);
-        let lead_us = LEAD_US.max(FLOOR_LEAD_US * floor_per_s / rate_per_s);
-        let sent = &mut self.sending(holder, class).sent;
-        sent.fill(now_us, cost.into(), rate_per_s);
-        sent.forgive_after(now_us + lead_us + LEAD_US);
-        sent.ahead_us(now_us) > lead_us
+        let (sending, rate_per_s) = (self.sending(holder, class), light_per_s.max(floor_per_s));
+        let lead = LEAD.max(LEAD_S * rate_per_s).max(FLOOR_LEAD_S * floor_per_s);
+        let passed_s = seconds(now_us.saturating_sub(std::mem::replace(&mut sending.sent_us, now_us)));
+        let ahead = (sending.ahead - passed_s * rate_per_s).max(0.0) + f64::from(cost);
+        sending.ahead = ahead.min(lead + LEAD_S * rate_per_s);
+        ahead > lead
     }
 
     #[inline]
-    pub fn is_throttled(&mut self, now_us: Micros, holder: HolderId, class: Class) -> bool {
-        now_us < self.sending(holder, class).throttled_until_us
+    pub fn throttled(&mut self, now_us: Micros, holder: HolderId, class: Class) -> Recency {
+        match self.sending(holder, class).throttled_us {
+            Some(at_us) if now_us < at_us + THROTTLED_US => Recency::Now,
+            Some(at_us) if now_us < at_us + SUSPECT_US => Recency::Lately,
+            _ => Recency::Never,
+        }
     }
 
     #[inline]
     pub fn note_throttle(&mut self, now_us: Micros, holder: HolderId, class: Class) {
-        self.sending(holder, class).throttled_until_us = now_us + THROTTLED_US;
+        self.sending(holder, class).throttled_us = Some(now_us);
     }
 
     #[inline]

@@ -35,7 +35,7 @@ use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, Shard, codec
 pub use capacity::{CapacityFinder, Load};
 use control::{Controller, Limits};
 use gossip::{Demand, Flow, Source, Usage, Used};
-use heavy::Heavy;
+use heavy::{Heavy, Recency};
 pub use lateness::Lateness;
 use ledger::Ledger;
 pub use offer::Offer;
@@ -158,13 +158,26 @@ impl Admission {
         let is_heavy = match class {
             Class::Exit => false,
             _ if is_pull => self.controller.limits().classes[class as usize].enforced,
-            _ if self.is_limiting() => self.heavy.is_throttled(now_us, holder, class),
-            _ => {
-                let cost = self.ledger.expected_cost(holder, class, cost);
-                self.heavy.is_fast(now_us, holder, class, cost, self.ledger.floor_per_s(holder, class))
-            }
+            _ => self.is_heavy(now_us, offer),
         };
         Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
+    }
+
+    /// Counts an admitted message, and says whether it may wait behind others.
+    #[inline]
+    fn is_heavy(&mut self, now_us: Micros, Offer { holder, class, cost, .. }: Offer) -> bool {
+        let modest_per_s =
+            self.ledger.share_per_s(holder, class) * self.controller.light_parts[class as usize];
+        let light_per_s = match self.heavy.throttled(now_us, holder, class) {
+            _ if !self.is_limiting() => modest_per_s.min(heavy::LIGHT_PER_S),
+            Recency::Now => return true,
+            Recency::Lately => 0.0,
+            Recency::Never if self.controller.is_untried() => modest_per_s,
+            Recency::Never => return false,
+        };
+        let (cost, floor_per_s) =
+            (self.ledger.expected_cost(holder, class, cost), self.ledger.floor_per_s(holder, class) as f64);
+        self.heavy.is_fast(now_us, holder, class, cost, light_per_s, floor_per_s)
     }
 
     /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.

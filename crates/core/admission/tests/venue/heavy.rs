@@ -1,0 +1,52 @@
+//! Whose messages may wait behind the others'.
+
+use tidewater_admission::{Admitted, Offer};
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+
+use crate::cluster::{CONTINENTAL, Cluster, Worker};
+use crate::load::*;
+
+const HOME: Worker = (ReplicaId(0), Shard(0));
+const CROWD: std::ops::Range<u32> = 60_000..60_400;
+
+/// Sends so many cancels in each of the next milliseconds. Returns how many were light, and how many heavy.
+fn send(cluster: &mut Cluster, holder: u32, each: usize, for_ms: u64) -> [usize; 2] {
+    let (offer, mut verdicts) =
+        (Offer::new(HolderId(holder), SenderId(holder), Class::Cancel, 1), Vec::new());
+    for _ in 0..for_ms {
+        let now_us = cluster.clock_us(HOME);
+        let worker = cluster.workers.get_mut(&HOME).unwrap();
+        verdicts.extend((0..each).filter_map(|_| worker.admit(now_us, offer).ok()));
+        cluster.run_until(cluster.now_ms + 1);
+    }
+    [Admitted::Light, Admitted::Heavy].map(|kind| verdicts.iter().filter(|&&it| it == kind).count())
+}
+
+#[test]
+fn a_crowd_is_heavy_before_anybody_is_throttled_and_its_neighbours_are_not() {
+    let crowd = Load::new(CROWD, 1_200_000.0, CANCELS).during(500..900);
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &with_bystanders([crowd]));
+    cluster.run_until(400);
+    assert_eq!(send(&mut cluster, 60, 3, 100), [300, 0]);
+    cluster.run_until(550);
+    let [light, heavy] = send(&mut cluster, 62, 3, 100);
+    assert!(light < 80 && light + heavy == 300, "{light} were light, and {heavy} heavy");
+    assert_eq!(send(&mut cluster, 64, 40, 1), [40, 0]);
+    assert_eq!(cluster.record.throttled(), 0);
+    // What it sent in the crowd's time is soon paid for.
+    cluster.run_until(2_000);
+    assert_eq!(send(&mut cluster, 62, 3, 100), [300, 0]);
+}
+
+#[test]
+fn a_flood_that_comes_in_bunches_stays_heavy_between_its_throttles() {
+    let loads = with_bystanders([Load::new(MAKERS, 600_000.0, CANCELS)]);
+    let mut cluster = Cluster::new(CONTINENTAL, 200_000, &loads);
+    cluster.run_until(1_000);
+    send(&mut cluster, 60, 2_000, 1);
+    cluster.run_until(1_200);
+    let [light, heavy] = send(&mut cluster, 60, 2_000, 1);
+    assert!(light <= 50 && heavy > 300, "{light} were light, and {heavy} heavy");
+    cluster.run_until(2_300);
+    assert_eq!(send(&mut cluster, 60, 300, 1), [300, 0]);
+}
