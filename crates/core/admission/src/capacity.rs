@@ -1,7 +1,8 @@
 //! Finds the capacity that the machines really carry. The leader runs this, and its seals commit the figure.
 //!
-//! While there is a backlog, what gets done is the venue's speed. The figure lies below that speed by enough to work
-//! the backlog off. While there is none the estimate rises, ever faster, until it meets one or all that is offered fits.
+//! While there is a backlog, what gets done is the venue's speed. The figure lies a tenth below that speed, and by
+//! more to work the backlog off. While there is none the estimate rises, ever faster, until it meets one or all that is
+//! offered fits.
 
 use tidewater_types::Micros;
 
@@ -16,16 +17,27 @@ const TARGET_US: Micros = 2_000;
 /// A backlog must last this much longer, and reach this, so that neither a signal nor a stall throttles anybody.
 const PATIENCE_S: f64 = 0.2;
 const ONSET_S: f64 = 0.04;
+/// Where throttling began less than this long ago, a backlog needs no patience. More is offered than the
+/// ceiling, and until there is a figure that much is admitted.
+const FRESH_S: f64 = 0.5;
+/// The most of the speed that is admitted. Executors that are always busy never make up for a stall, and a slower
+/// one falls behind for good.
+const MOST_PART: f64 = 0.9;
 /// A backlog is worked off over about this time, but with no less than this part of the speed admitted. Quiet holders
 /// pass it meanwhile, and a figure that swings would split the capacity unevenly.
-const DRAIN_S: f64 = 0.45;
-const LEAST_PART: f64 = 0.5;
+const DRAIN_S: f64 = 0.6;
+const LEAST_PART: f64 = 0.6;
 /// How slowly the estimate follows what gets done.
 const LEARN_S: f64 = 0.3;
 /// After `t` seconds with no backlog, the estimate's logarithm rises by this times `t` a second.
-const PROBE_PER_S2: f64 = 2.0;
-/// A figure of which less than this part is used says nothing of a higher one, and stays where it is.
+const PROBE_PER_S2: f64 = 0.1;
+/// The same while the executors are busy for less than this part of the time.
+const BOLD_PROBE_PER_S2: f64 = 2.0;
+const IDLE_PART: f64 = 0.75;
+/// A figure of which less than this part is used says nothing of a higher one, and stays where it is. After this
+/// long it is given up, since it must be the operator's ceiling that throttles.
 const USED_PART: f64 = 0.7;
+const UNUSED_S: f64 = 1.0;
 /// A backlog at less than this rate more likely comes from a busy host than from the load, and shedding would
 /// reach quiet holders without curing it. So the figure falls further only as the backlog grows past `SEVERE_S`.
 const MODEST_PER_S: f64 = 100_000.0;
@@ -40,6 +52,8 @@ pub struct Load {
     pub backlog_us: Micros,
     /// The cost that the executors run.
     pub done_per_s: u32,
+    /// For how much of the time they are busy, which is above 0. `None` while workers are behind.
+    pub busy_part: Option<f64>,
     pub is_throttling: bool,
 }
 
@@ -51,6 +65,9 @@ pub struct CapacityFinder {
     /// How long the backlog has been over the target, and how long under it. One of them is 0.
     behind_s: f64,
     clear_s: f64,
+    unused_s: f64,
+    /// When the venue was last seen not to throttle.
+    unthrottled_us: Option<Micros>,
     /// Set while the venue admits less than the operator's ceiling.
     speed_per_s: Option<f64>,
 }
@@ -65,7 +82,9 @@ impl CapacityFinder {
             span_began_us: now_us,
             behind_s: 0.0,
             clear_s: 0.0,
-            speed_per_s: committed.map(f64::from),
+            unused_s: 0.0,
+            unthrottled_us: None,
+            speed_per_s: committed.map(|per_s| f64::from(per_s) / MOST_PART),
         }
     }
 
@@ -83,17 +102,26 @@ impl CapacityFinder {
         (self.behind_s, self.clear_s) =
             if excess_s > 0.0 { (self.behind_s + span_s, 0.0) } else { (0.0, self.clear_s + span_s) };
 
-        let is_onset = self.behind_s >= PATIENCE_S && backlog_s > self.target_s + ONSET_S;
-        let mut speed_per_s = self.speed_per_s.take().or(is_onset.then_some(done_per_s))?;
+        self.unthrottled_us = if load.is_throttling { self.unthrottled_us } else { Some(now_us) };
+        let is_fresh =
+            load.is_throttling && self.unthrottled_us.is_some_and(|at_us| seconds(now_us - at_us) < FRESH_S);
+        let is_onset = excess_s > ONSET_S && (is_fresh || self.behind_s >= PATIENCE_S);
+        // Workers get no slack: their queue shows only once it is long, so a probe from far below would overshoot.
+        let busy_part = load.busy_part.unwrap_or(MOST_PART);
+        let measured_per_s = done_per_s / busy_part;
+        let mut speed_per_s = self.speed_per_s.take().or(is_onset.then_some(measured_per_s))?;
+        let is_used = excess_s > 0.0 || done_per_s > USED_PART * MOST_PART * speed_per_s;
+        self.unused_s = if is_used { 0.0 } else { self.unused_s + span_s };
         if excess_s > 0.0 {
-            speed_per_s += (done_per_s - speed_per_s) * span_s / LEARN_S;
-        } else if self.clear_s >= PATIENCE_S && !load.is_throttling {
+            speed_per_s += (measured_per_s - speed_per_s) * span_s / LEARN_S;
+        } else if self.clear_s >= PATIENCE_S && !load.is_throttling || self.unused_s >= UNUSED_S {
             return None;
-        } else if done_per_s > USED_PART * speed_per_s {
-            speed_per_s *= 1.0 + PROBE_PER_S2 * self.clear_s * span_s;
+        } else if is_used {
+            let probe_per_s2 = if busy_part < IDLE_PART { BOLD_PROBE_PER_S2 } else { PROBE_PER_S2 };
+            speed_per_s *= 1.0 + probe_per_s2 * self.clear_s * span_s;
         }
         let least_per_s = MODEST_PER_S / (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
         let speed_per_s = *self.speed_per_s.insert(speed_per_s.max(least_per_s));
-        Some((speed_per_s * (1.0 - excess_s / DRAIN_S).max(LEAST_PART)).max(least_per_s) as u32)
+        Some((speed_per_s * (MOST_PART - excess_s / DRAIN_S).max(LEAST_PART)).max(least_per_s) as u32)
     }
 }

@@ -10,7 +10,7 @@
 //! | complete | A seal states the time up to which every present worker's input is in the cut. A take with a later stamp waits for the next, so it runs after every cancel that arrived before it |
 //! | seal | Block *h* is sealed once the cut covers every present worker's watermark *h* − 2, and is complete past those watermarks. A message that arrived when *g* was the newest block is therefore in block *g* + 3 at the latest |
 //! | length | A block lasts at least the longest round trip, and 10 ms. An empty one lasts 100 ms. Whatever the watermarks say, none lasts over 200 ms, or three round trips if that is more |
-//! | absent | No seal waits for a replica or a worker that has been silent for 80 ms. Nor for one whose watermark trails the others' by `90 ms + 4 × pace + round trip`, until it has kept up for twice that, or 300 ms if that is less. A worker gives its gateways 20 ms less |
+//! | absent | No seal waits for a replica or a worker that has been silent for 80 ms. Nor for one whose watermark trails the others' by `90 ms + 4 × pace + round trip`, or 400 ms more on full machines, until it has kept up for twice that, or 300 ms if that is less. A worker gives its gateways 20 ms less |
 //! | clock | A worker whose newest time trails the others' by as much is taken to have a clock that is behind by that |
 //!
 //! Waiting delays only the seal, never a commit.

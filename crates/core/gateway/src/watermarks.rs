@@ -14,6 +14,11 @@ const IN_TRANSIT_US: Micros = 3_000;
 /// How much longer a watermark waits for the unread input of a burst that is being admitted. It is less than
 /// any worker's patience.
 const UNREAD_US: Micros = 50_000;
+/// A gateway that is this far behind with its input is as slow to write, and its clients are busy too. The time in
+/// transit is then this, until it has kept up for a while.
+const BEHIND_US: Micros = 10_000;
+const BEHIND_TRANSIT_US: Micros = 25_000;
+const KEPT_UP_US: Micros = 500_000;
 /// The time in transit while clients come back to a gateway that has just started. Each sends all that
 /// it has saved up, and is slow to read meanwhile. It is less than a worker's patience.
 const RETURNING_US: Micros = 40_000;
@@ -40,6 +45,7 @@ pub struct Watermarks {
     logins: usize,
     first_login_us: Option<Micros>,
     returning_until_us: Micros,
+    behind_until_us: Micros,
 }
 
 impl Watermarks {
@@ -87,6 +93,7 @@ impl Watermarks {
     /// The replies so far have gone out, so what was published is on its way to the clients.
     pub fn announced(&mut self, now_us: Micros) {
         let transit_us = self.transit_us.max(if now_us < self.returning_until_us { RETURNING_US } else { 0 });
+        let transit_us = transit_us.max(if now_us < self.behind_until_us { BEHIND_TRANSIT_US } else { 0 });
         self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + transit_us)));
     }
 
@@ -96,6 +103,9 @@ impl Watermarks {
             self.announced(now_us);
         }
         let read_at_us = self.read_at_us.unwrap_or(now_us);
+        if now_us > read_at_us + BEHIND_US {
+            self.behind_until_us = now_us + KEPT_UP_US;
+        }
         while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
             self.released = self.waiting.pop_front().expect("a watermark is due").0;
         }
@@ -111,6 +121,23 @@ impl Watermarks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_gateway_that_has_been_behind_allows_its_clients_longer_to_hear_of_a_block() {
+        let mut watermarks = Watermarks::new(1_000);
+        let mut wait_us = |now_us, behind_us| {
+            watermarks.input_read(now_us - behind_us, false);
+            watermarks.release(now_us);
+            watermarks.published(Height(now_us));
+            watermarks.await_header(|_| false);
+            watermarks.announced(now_us);
+            watermarks.due_us().unwrap() - now_us
+        };
+        assert_eq!(wait_us(100_000, 5_000), IN_TRANSIT_US);
+        assert_eq!(wait_us(200_000, 15_000), BEHIND_TRANSIT_US);
+        assert_eq!(wait_us(300_000, 0), BEHIND_TRANSIT_US);
+        assert_eq!(wait_us(800_000, 0), IN_TRANSIT_US);
+    }
 
     #[test]
     fn a_watermark_waits_for_a_header_that_clients_are_owed_but_not_beyond_the_next_block() {

@@ -1,6 +1,6 @@
 //! What this replica holds of each lane, and what its workers need to hear in return.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_dag::{quorum_reaches, receipt};
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
@@ -15,6 +15,8 @@ use crate::chain::Chain;
 use crate::peers::Peers;
 
 const REMEMBERED_RUNS: usize = 16;
+/// Receipts remembered for a lane that is held back or cannot be proposed. Later batches are proposed all together.
+pub const MAX_WAITING_RECEIPTS: usize = 8192;
 
 #[derive(Default)]
 struct Worker {
@@ -26,6 +28,8 @@ struct Worker {
     heard_us: Micros,
     watermark: Watermark,
     receipts: BTreeMap<LaneId, Receipt>,
+    /// Every receipt for heavy batches that are not committed, and when it came. A new leader paces by them.
+    heavy: BTreeMap<LaneId, VecDeque<(Micros, Receipt)>>,
 }
 
 pub struct Holdings {
@@ -75,6 +79,12 @@ impl Holdings {
             match receipt.tip.seq {
                 0 => _ = worker.receipts.remove(&receipt.lane),
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
+            }
+            if receipt.lane.kind == LaneKind::Heavy {
+                let trail = worker.heavy.entry(receipt.lane).or_default();
+                while trail.pop_back_if(|(_, last)| last.tip.seq >= receipt.tip.seq).is_some() {}
+                trail.truncate(MAX_WAITING_RECEIPTS - 1);
+                trail.push_back((now_us, *receipt));
             }
         }
     }
@@ -149,6 +159,11 @@ impl Holdings {
         self.workers[usize::from(lane.shard.0)].receipts.get(&lane)
     }
 
+    /// The receipts of a heavy lane beyond the committed cut, oldest first, and when each came.
+    pub fn heavy_receipts(&self, lane: LaneId) -> impl Iterator<Item = (Micros, Receipt)> {
+        self.workers[usize::from(lane.shard.0)].heavy.get(&lane).into_iter().flatten().copied()
+    }
+
     pub fn tip(&self, lane: LaneId) -> Tip {
         self.receipt(lane).map_or_else(Tip::default, |receipt| receipt.tip)
     }
@@ -211,7 +226,7 @@ impl Holdings {
             .sum()
     }
 
-    /// Keeps the list of ended lanes in step with the chain.
+    /// Keeps the ended lanes and the heavy receipts in step with the chain.
     pub fn follow(&mut self, chain: &Chain) {
         let (base, committed) = (chain.base().id.index, chain.committed().id.index);
         self.ended.retain(|(index, ..)| (base..committed).contains(index));
@@ -221,6 +236,13 @@ impl Holdings {
             self.ended.extend(ended.map(|(lane, tip)| (before.id.index, lane, tip)));
         }
         self.searched = committed;
+        for worker in &mut self.workers {
+            worker.heavy.retain(|&lane, trail| {
+                let Some(tip) = chain.committed().cut.tip(lane) else { return false };
+                while trail.pop_front_if(|(_, first)| first.tip.seq <= tip.seq).is_some() {}
+                true
+            });
+        }
     }
 
     /// Every lane that an anchor of the chain lists. Workers drop the batches up to `floor`.

@@ -22,6 +22,8 @@ use crate::view::View;
 const MOST_WAITING: usize = 16;
 /// Disks that seem slow get an anchor after this long, unless the seal is due within as long again.
 const IDLE_DISKS_US: Micros = 500_000;
+/// Machines that have been full may still be catching up for this long.
+const FULL_US: Micros = 1_000_000;
 /// Verifying can start at every such block.
 const SEQUENCER_EVERY_BLOCKS: u64 = 16;
 
@@ -41,6 +43,7 @@ pub struct Leader {
     proposed_us: Option<Micros>,
     /// How much of the open block passed while the venue was starting. Its watermarks get their time after that.
     starting_us: Micros,
+    full_until_us: Micros,
 }
 
 impl Leader {
@@ -50,6 +53,7 @@ impl Leader {
         let Timers { longest_block_us, shortest_block_us, round_trip_us, .. } = view.timers;
         let outage = now_us - sealed_us > longest_block_us + 2 * round_trip_us + shortest_block_us;
         let sealed_us = if outage { now_us.saturating_sub(shortest_block_us) } else { sealed_us };
+        let was_full = view.chain.tip().constants.lane_patience_us >= view.timers.full_patience_us;
         let epoch = view.history.epoch_of_term(start, &view.chain);
         Self {
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
@@ -66,6 +70,7 @@ impl Leader {
             successors: successors(now_us, view),
             proposed_us: None,
             starting_us: 0,
+            full_until_us: if was_full { now_us + FULL_US } else { 0 },
         }
     }
 
@@ -123,11 +128,10 @@ impl Leader {
     fn load(&self, pressure: Pressure, view: &View) -> Load {
         let executors_us = Micros::from(pressure.executor_us) + self.overlap.held_us();
         let workers_us = 1_000 * Micros::from(pressure.workers_ms);
-        // Executors may be idle while the pacer holds work for them.
-        let factor = if self.overlap.is_holding() && workers_us == 0 { spare_factor(pressure) } else { 1.0 };
         Load {
             backlog_us: executors_us.max(workers_us),
-            done_per_s: (1e3 * f64::from(pressure.cost_per_ms) * factor) as u32,
+            done_per_s: 1_000 * u32::from(pressure.cost_per_ms),
+            busy_part: (workers_us == 0).then(|| 1.0 / spare_factor(pressure)),
             is_throttling: view.load.is_throttling(),
         }
     }
@@ -154,6 +158,9 @@ impl Leader {
         let cancels = &self.overlap.advance(now_us, view, &linked, pressure, overdue);
         let load = self.load(pressure, view);
         let capacity = self.capacity.step(now_us, load);
+        if capacity.is_some() || self.overlap.is_full() {
+            self.full_until_us = now_us + FULL_US;
+        }
         let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
         let is_starting = outage::awaits_start(now_us, age_us, view);
         self.starting_us = if is_starting { age_us } else { self.starting_us };
@@ -167,7 +174,11 @@ impl Leader {
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
-            lane_patience_us: timers.lane_patience_us,
+            lane_patience_us: if now_us < self.full_until_us {
+                timers.full_patience_us
+            } else {
+                timers.lane_patience_us
+            },
             shortest_block_us: added_us + timers.shortest_block_us.min(longest_block_us),
             idle_block_us: added_us + timers.idle_block_us.min(longest_block_us),
             longest_block_us: added_us + longest_block_us,

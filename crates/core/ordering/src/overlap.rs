@@ -8,6 +8,9 @@
 //! replica has a receipt, and after a takeover only once what it inherited is certified. While disks are what
 //! is slow, nothing overlaps.
 
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_dag::{Linked, certified};
@@ -17,11 +20,14 @@ use tidewater_types::peer::Receipt;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Height, Micros, QUORUM};
 
-use crate::pacer::Pacer;
+use crate::holdings::MAX_WAITING_RECEIPTS;
+use crate::pacer::{Pacer, bytes_per_us};
 use crate::view::View;
 
-/// Receipts remembered for a lane that cannot be proposed.
-const MAX_WAITING_RECEIPTS: usize = 1024;
+/// Executors at which commits wait this long are full.
+const FULL_US: u32 = 20_000;
+/// The most work that full executors are given at once for a seal's sake. More would stall the blocks.
+const OVERDUE_US: f64 = 60_000.0;
 
 #[derive(Default)]
 struct Lane {
@@ -47,13 +53,19 @@ pub struct Overlap {
     /// The venue has throttled since the pacer began to hold them. Their holders are over their shares, so no seal
     /// waits for them.
     is_overloaded: bool,
+    /// The executors have been full since then.
+    is_full: bool,
 }
 
 impl Overlap {
     pub fn new(now_us: Micros, view: &View) -> Self {
         let pacer = Pacer::new(now_us, view.timers.pace_us);
-        let mut overlap = Self { lanes: BTreeMap::new(), pacer, held_us: None, is_overloaded: false };
+        let mut overlap =
+            Self { lanes: BTreeMap::new(), pacer, held_us: None, is_overloaded: false, is_full: false };
         for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
+            for (came_us, receipt) in view.holdings.heavy_receipts(id) {
+                overlap.note_arrivals(came_us, &[receipt], view);
+            }
             overlap.note_arrivals(now_us, view.holdings.receipt(id).copied().as_slice(), view);
             let lane = overlap.lanes.entry(id).or_default();
             lane.inherited = lane.arrived.max(tip.seq);
@@ -73,6 +85,11 @@ impl Overlap {
         self.is_overloaded
     }
 
+    /// Whether heavy batches are being held back from executors that are full.
+    pub fn is_full(&self) -> bool {
+        self.is_full
+    }
+
     /// A batch comes up when it arrives, and again when it is synced.
     pub fn note_arrivals(&mut self, now_us: Micros, receipts: &[Receipt], view: &View) {
         for receipt in receipts.iter().filter(|receipt| receipt.lane.kind != LaneKind::Orders) {
@@ -87,7 +104,7 @@ impl Overlap {
     }
 
     /// The parent's cut, with its cancel lanes moved on. Heavy batches with a watermark up to
-    /// `overdue` are not paced if the seal needs them, since it cannot wait any longer.
+    /// `overdue` are not paced if the seal needs them, since it cannot wait any longer, unless they are too many.
     pub fn advance(
         &mut self,
         now_us: Micros,
@@ -101,8 +118,10 @@ impl Overlap {
         self.set_limits(now_us, view, linked, &mut cut);
 
         self.is_overloaded |= view.load.is_throttling();
-        let overdue = overdue.filter(|_| !self.is_overloaded);
-        if self.is_overloaded {
+        self.is_full |= pressure.executor_us > FULL_US;
+        let fits = |watermark| self.heavy_bytes(watermark) as f64 <= OVERDUE_US * bytes_per_us(pressure);
+        let overdue = overdue.filter(|&watermark| !self.is_overloaded && (!self.is_full || fits(watermark)));
+        if self.is_overloaded || self.is_full {
             self.pacer.refill_in_overload(now_us, pressure, self.is_holding());
         } else {
             self.pacer.refill(now_us, pressure.executor_us.into(), self.is_holding());
@@ -128,8 +147,15 @@ impl Overlap {
             self.pacer.spend(receipt.bytes);
             cut.raise(receipt.lane, receipt.tip);
         }
-        (self.held_us, self.is_overloaded) = (None, false);
+        (self.held_us, self.is_overloaded, self.is_full) = (None, false, false);
         cut
+    }
+
+    /// What waits in the heavy lanes, up to this watermark.
+    fn heavy_bytes(&self, watermark: Height) -> u64 {
+        let lanes = self.lanes.iter().filter(|(id, _)| id.kind == LaneKind::Heavy);
+        let due = lanes.flat_map(|(_, lane)| &lane.waiting).filter(|(_, it)| it.watermark <= Some(watermark));
+        due.map(|(_, it)| u64::from(it.bytes)).sum()
     }
 
     fn set_limits(&mut self, now_us: Micros, view: &View, linked: &Linked, cut: &mut Cut) {
@@ -154,8 +180,12 @@ impl Overlap {
             while lane.waiting.pop_front_if(|(_, receipt)| receipt.tip.seq <= proposed.seq).is_some() {}
             cut.raise(id, lane.taken);
             // With this replica's worker behind or down, the others' receipts must do, though they skip the pacer.
+            // So that must wait while the pacer holds earlier batches, which would all go with them.
+            let is_held = id.kind == LaneKind::Heavy && !lane.waiting.is_empty();
             lane.behind_us = (certified.seq > lane.arrived).then(|| lane.behind_us.unwrap_or(now_us));
-            if lane.behind_us.is_some_and(|since_us| now_us >= since_us + view.timers.heartbeat_us) {
+            if !is_held
+                && lane.behind_us.is_some_and(|since_us| now_us >= since_us + view.timers.heartbeat_us)
+            {
                 cut.raise(id, certified);
             }
         }

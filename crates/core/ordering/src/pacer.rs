@@ -7,8 +7,8 @@
 //! Primaries say how long commits wait at their executors, and the leader takes the heavy lanes at a rate
 //! that keeps the fourth shortest wait under 20 ms. The rate never falls below one and a half times what it
 //! took in the last second or so, since steady load cannot be smoothed. The seal waits for them, and what a
-//! block cannot be sealed without goes unpaced once it is half way to its limit. In an overload neither
-//! holds: the rate is the executors' measured speed, and seals pass what is held.
+//! block cannot be sealed without goes unpaced once it is half way to its limit. Once the executors are full, the
+//! rate is their measured speed, and only a little goes unpaced. In an overload nothing does, and seals pass what is held.
 
 use tidewater_types::Micros;
 use tidewater_types::vertex::Pressure;
@@ -28,9 +28,13 @@ const USUAL_US: f64 = 1_000_000.0;
 /// The wait at the executors to aim for. News of it takes a round trip to act, so a shorter one is mostly noise,
 /// and leaves them idle while heavy cancels wait (`journal/pacing-heavy-cancels.md`).
 const TARGET_US: f64 = 20_000.0;
-/// In an overload, a longer wait is worked off over about this time, and with a shorter one the rate grows by a
-/// factor of e in it.
+/// In an overload, a longer wait is worked off over about this time.
 const OVERLOAD_US: f64 = 80_000.0;
+
+/// The executors' measured speed.
+pub fn bytes_per_us(pressure: Pressure) -> f64 {
+    (f64::from(pressure.bytes_per_10_us) / 10.0 * spare_factor(pressure)).max(LEAST_RATE)
+}
 
 pub struct Pacer {
     rate: f64,
@@ -47,7 +51,7 @@ impl Pacer {
     pub fn new(now_us: Micros, pace_us: Micros) -> Self {
         Self {
             rate: FIRST_RATE,
-            speed: FIRST_RATE,
+            speed: LEAST_RATE,
             usual_rate: 0.0,
             credit_bytes: 0.0,
             refilled_us: now_us,
@@ -71,8 +75,8 @@ impl Pacer {
     /// An overload may be many times what the executors run, and lasts. So the rate is their measured speed.
     pub fn refill_in_overload(&mut self, now_us: Micros, pressure: Pressure, holding: bool) {
         let (elapsed_us, excess_us) = (self.elapse(now_us), f64::from(pressure.executor_us) - TARGET_US);
-        let measured = (f64::from(pressure.bytes_per_10_us) / 10.0 * spare_factor(pressure)).max(LEAST_RATE);
-        let growth = if holding { 1.0 + elapsed_us / OVERLOAD_US } else { 1.0 };
+        let measured = bytes_per_us(pressure);
+        let growth = if holding { 1.0 + elapsed_us / ADAPT_US } else { 1.0 };
         self.speed =
             if excess_us > 0.0 { measured } else { (self.speed * growth).max(measured).min(MOST_RATE) };
         self.add_credit(self.speed * (1.0 - excess_us / OVERLOAD_US).clamp(0.25, 1.0), elapsed_us);

@@ -403,6 +403,7 @@ impl Primary {
                 reached: self.reached,
                 idle_us: self.waited_us(now_us),
                 round_trip_us: view.timers.round_trip_us,
+                lane_patience_us: view.chain.tip().constants.lane_patience_us,
                 leading: matches!(self.role, Role::Leading(_)),
                 capacity: view.chain.committed().seal.capacity,
                 active: view.standing == Standing::Active,

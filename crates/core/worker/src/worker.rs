@@ -312,7 +312,8 @@ impl Worker {
     }
 
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
-        self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us);
+        self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us)
+            .with_lane_patience(progress.lane_patience_us);
         self.health.record(now_us, &progress, &self.timers);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());

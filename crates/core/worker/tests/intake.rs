@@ -29,8 +29,12 @@ fn give(worker: &mut Worker, from: NodeId, message: ToWorker) -> Outbox {
     out
 }
 
-/// The first of the peer's batches is committed.
 fn progress(worker: &mut Worker, has_ended: bool) {
+    give(worker, NodeId::Primary(ME), ToWorker::Progress(first_committed(has_ended).into()));
+}
+
+/// The first of the peer's batches is committed.
+fn first_committed(has_ended: bool) -> Progress {
     let listed = |lane, seq, has_ended| LaneProgress {
         lane,
         floor: Tip::default(),
@@ -41,7 +45,7 @@ fn progress(worker: &mut Worker, has_ended: bool) {
     };
     let mut lanes = Vec::from(LaneKind::ALL.map(|kind| listed(lane(ME, kind), 0, false)));
     lanes.push(listed(lane(PEER, LaneKind::Cancels), 1, has_ended));
-    let progress = Progress {
+    Progress {
         base: 0,
         committed: 1,
         time: NOW.wall_ms,
@@ -49,13 +53,13 @@ fn progress(worker: &mut Worker, has_ended: bool) {
         reached: Default::default(),
         idle_us: 0,
         round_trip_us: 0,
+        lane_patience_us: 0,
         leading: false,
         capacity: None,
         active: true,
         cut_off: false,
         lanes,
-    };
-    give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+    }
 }
 
 /// The peer's next batch, whose one entry has its number.
@@ -220,4 +224,24 @@ fn a_batch_that_its_lane_ended_without_turns_no_retry_away() {
     progress(worker, true);
     receive(worker, stranded);
     assert_eq!([1, 2, 3].map(|number| is_duplicate(worker, number)), [true, false, false]);
+}
+
+#[test]
+fn a_worker_waits_for_a_trailing_gateway_nearly_as_long_as_the_leader_waits_for_workers() {
+    for (lane_patience_us, given_up) in [(0, 1.0), (500_000, 0.0)] {
+        let worker = &mut restarted_worker();
+        let progress = Progress { lane_patience_us, ..first_committed(false) };
+        give(worker, NodeId::Primary(ME), ToWorker::Progress(progress.into()));
+        for gateway in [0, 1] {
+            let watermark = Some(Height(gateway.into()));
+            let nothing = ToWorker::Submit { copies: Vec::new(), watermark, sent_us: 0 };
+            give(worker, NodeId::Gateway(GatewayId(gateway)), nothing);
+        }
+        for after_us in [0, 300_000] {
+            worker.poll(Now { mono_us: NOW.mono_us + after_us, ..NOW }, &mut Outbox::default()).unwrap();
+        }
+        let status = worker.status(Now { mono_us: NOW.mono_us + 300_000, ..NOW });
+        let late = status.metrics.iter().find(|it| it.name == "late_gateways").unwrap();
+        assert_eq!(late.value, given_up);
+    }
 }

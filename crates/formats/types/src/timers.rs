@@ -6,6 +6,9 @@
 use crate::Micros;
 use crate::venue::Layout;
 
+/// A worker gives a gateway up this much sooner than a seal would give that worker up.
+const GATEWAY_MARGIN_US: Micros = 20_000;
+
 #[derive(Clone, Copy, Debug)]
 pub struct Timers {
     /// The batch interval: the least time between two batches of a lane, or two anchors.
@@ -35,6 +38,9 @@ pub struct Timers {
 
     /// How long the seal waits for a worker whose watermark trails the others'.
     pub lane_patience_us: Micros,
+    /// The same while the machines are full. Healthy workers then trail each other by more, and giving one up would
+    /// make its messages late.
+    pub full_patience_us: Micros,
     /// How long a worker's watermark waits for a gateway that trails the others.
     pub gateway_patience_us: Micros,
     /// A gateway that has sent nothing for this long is taken to have had nothing to send until then.
@@ -77,6 +83,7 @@ impl Timers {
         let heartbeat_us = (2 * pace_us).max(8_000);
         let shortest_block_us = round_trip_us.max(2 * pace_us).max(10_000);
         let longest_block_us = (3 * round_trip_us).max(4 * pace_us).max(200_000);
+        let lane_patience_us = 90_000 + round_trip_us + 4 * pace_us;
         Self {
             pace_us,
             round_trip_us,
@@ -90,8 +97,9 @@ impl Timers {
             deaf_leader_us: 2_000_000 + 2 * round_trip_us,
             seventh_us: 500_000 + 2 * round_trip_us,
             pruning_grace_us: 200_000 + 8 * round_trip_us,
-            lane_patience_us: 90_000 + round_trip_us + 4 * pace_us,
-            gateway_patience_us: 70_000 + round_trip_us + 4 * pace_us,
+            lane_patience_us,
+            full_patience_us: lane_patience_us + 400_000,
+            gateway_patience_us: lane_patience_us - GATEWAY_MARGIN_US,
             quiet_gateway_us: 6_000 + 2 * pace_us,
             lagging_us: 60_000 + 2 * round_trip_us + 10 * pace_us,
             silent_worker_us: heartbeat_us + 32_000,
@@ -106,6 +114,12 @@ impl Timers {
             idle_block_us: shortest_block_us.max(100_000),
             longest_block_us,
         }
+    }
+
+    /// Where the leader waits this long for workers, a worker waits nearly as long for its gateways.
+    pub fn with_lane_patience(self, patience_us: Micros) -> Self {
+        let lane_patience_us = self.lane_patience_us.max(patience_us);
+        Self { lane_patience_us, gateway_patience_us: lane_patience_us - GATEWAY_MARGIN_US, ..self }
     }
 
     /// Where links take `slow_us` longer than they should. TCP then delivers in lumps, as seldom as once a round

@@ -1,6 +1,7 @@
 //! Machines that carry less than the operator allows.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
 use tidewater_admission::{CapacityFinder, Lateness};
 use tidewater_types::Class;
@@ -30,6 +31,7 @@ struct Venue {
     lateness: Lateness,
     queued: f64,
     done_per_s: f64,
+    busy_part: f64,
     figures: VecDeque<Option<u32>>,
 }
 
@@ -42,6 +44,7 @@ impl Venue {
             lateness: Lateness::new(PACE_US),
             queued: 0.0,
             done_per_s: 0.0,
+            busy_part: 0.0,
             figures: vec![None; (COMMIT_MS / STEP_MS) as usize].into(),
         }
     }
@@ -64,6 +67,7 @@ impl Venue {
             self.queued += work - served;
             let done_per_s = served / step_s * if work > 0.0 { admitted / work } else { 1.0 };
             self.done_per_s += (done_per_s - self.done_per_s) * step_s / 0.1;
+            self.busy_part += (served / (per_s * step_s) - self.busy_part) * step_s / 0.1;
 
             let (now_us, wait_us) = (self.cluster.now_ms * 1_000, (self.queued / per_s * 1e6) as u64);
             let backlog_us = match self.bottleneck {
@@ -78,8 +82,13 @@ impl Venue {
             };
             self.figures.pop_front();
             let is_throttling = self.cluster.workers.values().take(2).any(|worker| worker.is_limiting());
-            let load =
-                tidewater_admission::Load { backlog_us, done_per_s: self.done_per_s as u32, is_throttling };
+            let busy_part = match self.bottleneck {
+                Bottleneck::Executors => Some(self.busy_part.max(0.25)),
+                Bottleneck::Workers => (backlog_us == 0).then_some(0.25),
+                Bottleneck::Host(_) => Some(1.0),
+            };
+            let done_per_s = self.done_per_s as u32;
+            let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part, is_throttling };
             self.figures.push_back(self.finder.step(now_us, load));
             self.cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(self.figures[0]));
             longest_s = longest_s.max(self.queued / per_s);
@@ -92,7 +101,7 @@ impl Venue {
         let span_ms = self.cluster.now_ms as u32..end_ms as u32;
         let longest_s = self.run(per_s, end_ms);
         let used = self.cluster.record.venue_admitted_per_s(span_ms) / per_s;
-        assert!(longest_s < 0.04 && used > 0.95, "a backlog of {longest_s} s, with {used} of the speed used");
+        assert!(longest_s < 0.04 && used > 0.88, "a backlog of {longest_s} s, with {used} of the speed used");
     }
 }
 
@@ -156,4 +165,59 @@ fn a_very_slow_cluster_still_bounds_its_backlog() {
     venue.run(30_000.0, 4_000);
     let longest_s = venue.run(30_000.0, 6_000);
     assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
+}
+
+/// Steps a finder once a millisecond, and returns its last figure.
+fn step(finder: &mut CapacityFinder, span_ms: Range<u64>, load: tidewater_admission::Load) -> Option<u32> {
+    span_ms.map(|ms| finder.step(ms * 1_000, load)).last().unwrap()
+}
+
+const THROTTLING: tidewater_admission::Load = tidewater_admission::Load {
+    backlog_us: 0,
+    done_per_s: 500_000,
+    busy_part: Some(1.0),
+    is_throttling: true,
+};
+
+#[test]
+fn a_flood_beyond_the_ceiling_gets_a_figure_at_once_and_a_stall_during_one_does_not() {
+    let behind = tidewater_admission::Load { backlog_us: 150_000, ..THROTTLING };
+    for (flooded_ms, has_figure) in [(50, true), (2_000, false)] {
+        let finder = &mut CapacityFinder::new(0, PACE_US, None);
+        step(finder, 0..100, tidewater_admission::Load { is_throttling: false, ..THROTTLING });
+        step(finder, 100..100 + flooded_ms, THROTTLING);
+        assert_eq!(step(finder, 100 + flooded_ms..170 + flooded_ms, behind).is_some(), has_figure);
+    }
+}
+
+#[test]
+fn short_backlogs_at_executors_that_are_mostly_idle_do_not_wear_the_figure_down() {
+    let (finder, mut figure) = (&mut CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000);
+    for ms in (0..3_000).step_by(100) {
+        let backlog_us = if ms % 300 == 0 { 30_000 } else { 0 };
+        let done_per_s = figure.min(2_000_000);
+        let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part: Some(0.5), ..THROTTLING };
+        figure = step(finder, ms..ms + 100, load).unwrap();
+    }
+    assert!(figure > 2_000_000, "the figure is {figure}");
+}
+
+#[test]
+fn a_figure_is_given_up_when_it_is_the_ceiling_that_throttles() {
+    let finder = &mut CapacityFinder::new(0, PACE_US, Some(500_000));
+    let load = tidewater_admission::Load { busy_part: Some(0.5), ..THROTTLING };
+    assert!(step(finder, 0..1_000, load).is_some());
+    assert_eq!(step(finder, 1_000..2_000, load), None);
+}
+
+#[test]
+fn a_full_venue_leaves_its_executors_slack_and_holds_its_figure_steady() {
+    let makers = Load::new(MAKERS, 600_000.0, MAKING).skew(0.5);
+    let mut venue = Venue::new(Bottleneck::Executors, &with_bystanders([makers]));
+    venue.run(300_000.0, 2_500);
+    let steps = (2_550..6_000).step_by(50).map(|ms| (venue.run(300_000.0, ms), venue.committed().unwrap()));
+    let (backlogs_s, figures): (Vec<f64>, Vec<u32>) = steps.unzip();
+    let clear = backlogs_s.iter().filter(|&&backlog_s| backlog_s < 0.001).count();
+    assert!(2 * clear > backlogs_s.len(), "no work waited in {clear} of {} steps", backlogs_s.len());
+    assert!(figures.iter().all(|figure| (260_000..325_000).contains(figure)), "{figures:?}");
 }

@@ -31,6 +31,7 @@ fn progress(base: u64) -> Progress {
         reached: Default::default(),
         idle_us: 0,
         round_trip_us: 0,
+        lane_patience_us: 0,
         leading: false,
         capacity: None,
         active: true,

@@ -99,6 +99,8 @@ pub struct Progress {
     pub idle_us: Micros,
     /// The round trip to set timers by.
     pub round_trip_us: Micros,
+    /// How long the leader now waits for a worker that trails the others.
+    pub lane_patience_us: Micros,
     /// The primary leads, and wants to hear of cancel batches before they are synced.
     pub leading: bool,
     /// As the newest committed [seal](crate::seal::Seal::capacity) has it.
