@@ -8,13 +8,18 @@ clock had been set back, a copy of it ran.
 **Cause.** Any gap of over 12 s counted as a leap of the clocks, whose times were left usable. But gateways go on telling
 the time through an outage.
 
-**Fix.** A set-back spends each gap that begins after the time that it goes to, up to a week of it.
+**Fix.** A set-back spends each gap that begins after the time that it goes to, if the gap is under 5 minutes or a
+tenth of the clock's error. A first version spent up to a week of any gap. An independent test then showed that a venue
+which had leapt from one wrong clock to another jumped 3 days ahead again, for good.
 
 **Cost.** The clock skips more, and so runs slow for longer.
 
 **What remains.** If the clock goes back to a time inside an outage, the rest of that outage stays usable. That takes an
 outage longer than the clock's error, and a `set-clock` soon after it. Such a chain is the same as that of a venue that was
-right before the outage and restarted on clocks that were ahead. There, spending the rest would undo the command.
+right before the outage and restarted on clocks that were ahead. There, spending the rest would undo the command. A longer outage
+than those above looks like a leap in the same way, and stays usable too. In both cases a key runs only if a copy of it is
+sent again just as the clock reaches its time.
 
-**Tests.** `a_key_that_expired_in_an_outage_does_not_run_after_a_set_back`, which failed without the fix, and
-`known_issue_a_set_back_into_an_outage_revives_no_key`, in the engine's `set_back.rs`.
+**Tests.** `a_key_that_expired_in_an_outage_does_not_run_after_a_set_back` and
+`a_set_back_stands_though_the_clock_leapt_while_it_was_ahead`, which each failed without its fix, and two that begin
+`known_issue_a_set_back`, in the engine's `set_back.rs`.

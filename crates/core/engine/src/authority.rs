@@ -144,7 +144,6 @@ impl Engine {
         expires: Option<UnixMillis>,
         limits: Option<Limits>,
     ) -> Result<(), Rejection> {
-        self.check_lead(key)?;
         self.check_delegation(sender, account, agent)?;
         self.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;

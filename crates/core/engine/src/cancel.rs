@@ -16,7 +16,6 @@ use crate::fences::Scope;
 use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::operate::in_range;
 use crate::order::{Resting, order_id};
-use crate::set_back::KEY_LEAD_MS;
 
 impl Engine {
     /// Cancels `order`, which is not one of the sender's own that rests. Unless it is the sender's and queued, the key
@@ -72,14 +71,6 @@ impl Engine {
     fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
         let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created());
         in_range(order != key && (is_near || self.is_spent(order)))
-    }
-
-    /// For a message that overrules its sender's smaller keys, which it would go on doing until its key's time had come.
-    /// Only a gateway whose clock is wrong lets in a key that fails this.
-    #[inline]
-    pub(crate) fn check_lead(&self, key: Key) -> Result<(), Rejection> {
-        let is_far = key.created() > self.now.saturating_add(KEY_LEAD_MS) && self.rules >= Rules::V3;
-        if is_far { Err(Rejection::KeyInFuture) } else { Ok(()) }
     }
 
     /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
@@ -161,7 +152,6 @@ impl Engine {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
-        self.check_lead(key)?;
         let is_owner = account.map(|account| self.is_owner_of(sender, account)).transpose()? == Some(true);
         if !is_owner && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);

@@ -15,6 +15,7 @@ use crate::Engine;
 use crate::fences::Scope;
 use crate::limits::OPERATOR_HANDOVER_MS;
 use crate::registry::{Credential, Fact, Subject};
+use crate::set_back::KEY_LEAD_MS;
 
 impl Engine {
     /// `None` also for a key that was replaced or retired.
@@ -39,10 +40,13 @@ impl Engine {
         generation < self.generation(sender) || self.registry.is_retired(sender)
     }
 
-    /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, or the signature
-    /// has expired.
+    /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, the signature
+    /// has expired, or a gateway whose clock is wrong has let it in long before its time.
     #[inline(always)]
     pub(crate) fn why_void(&self, Routed { entry, signatory, .. }: &Routed) -> Option<Rejection> {
+        if entry.key.created() > self.now.saturating_add(KEY_LEAD_MS) && self.rules >= Rules::V3 {
+            return Some(Rejection::KeyInFuture);
+        }
         if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
             return None;
         }

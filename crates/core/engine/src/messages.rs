@@ -209,11 +209,6 @@ impl Engine {
                 early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
             },
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
-            Action::CancelLabelled(_) | Action::DeadMan { .. } | Action::Protect(_)
-                if let Err(rejection) = self.check_lead(key) =>
-            {
-                (None, Err(rejection))
-            }
             Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
             Action::AddAccount => {
                 let opened = self.add_account(sender);

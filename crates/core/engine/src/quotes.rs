@@ -25,7 +25,6 @@ impl Engine {
         ladder: &Ladder,
     ) -> Result<Effect, Rejection> {
         let (&Entry { sender, key, .. }, &Ladder { account, market, .. }) = (entry, ladder);
-        self.check_lead(key)?;
         in_range(!ladder.is_too_long())?;
         let list = self.authorise(sender, account, market, NONE)?;
         if self.ladders.stops(sender, account, market, key) {

@@ -20,8 +20,11 @@ use crate::Engine;
 const MOST_RUNS: usize = 16;
 /// A gateway's idea of the time may be a little ahead of the newest anchor's.
 pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
-/// A longer gap is mostly a leap of the clocks, through times that no gateway told.
-const LONGEST_OUTAGE_MS: u64 = 7 * 86_400_000;
+/// A gap between two runs is an outage, through which gateways told the time, or a leap from one wrong clock to another.
+/// Nothing in the chain says which, and a leap that is spent puts the clock that far ahead again. So a gap counts as an
+/// outage if it is this short, or if it is a small part of the clock's error, as a second error would hardly be.
+const SHORT_GAP_MS: u64 = 300_000;
+const GAPS_PER_ERROR: u64 = 10;
 /// After a skip, the clock may run slow for this many times its length.
 const EASE_TIMES: u64 = 25;
 
@@ -88,8 +91,8 @@ impl Times {
     fn widen_runs(&mut self, to: UnixMillis, early: impl Iterator<Item = Range<UnixMillis>>) {
         for next in 1..self.runs.len() {
             let (resumed, run) = (self.runs[next].start, &mut self.runs[next - 1]);
-            if run.end > to {
-                run.end = resumed.clamp(run.end, run.end + LONGEST_OUTAGE_MS);
+            if run.end > to && resumed <= run.end + SHORT_GAP_MS.max((run.end - to) / GAPS_PER_ERROR) {
+                run.end = run.end.max(resumed);
             }
         }
         // The clock eases for as long as one skip needs, so what it skips at one go must be one range.

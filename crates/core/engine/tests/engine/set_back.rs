@@ -228,6 +228,7 @@ fn a_key_from_far_ahead_has_no_second_outcome_after_a_set_back() {
         let key = Key::new(venue.now + lead, 0);
         let early = Entry { sender: owner, key, action: Action::Withdraw { account, amount: Money(DOLLAR) } };
         assert!(runs(&mut venue, &early));
+        assert_eq!(venue.effect(owner, key), Effect::Rejected(Rejection::KeyInFuture));
         correct(&mut venue);
         venue.wait(key.created() - venue.now);
         assert!(!runs(&mut venue, &early), "{lead} ms ahead, it had a second outcome");
@@ -253,6 +254,27 @@ fn a_key_that_expired_in_an_outage_does_not_run_after_a_set_back() {
     for (outage_ms, error_ms) in [(26_000, 36_000), (3_600_000, 86_400_000), (86_400_000, YEAR_MS)] {
         assert!(!revives_a_key_of_the_outage(outage_ms, error_ms), "{outage_ms} ms");
     }
+}
+
+#[test]
+fn a_set_back_stands_though_the_clock_leapt_while_it_was_ahead() {
+    for leap_ms in [3_600_000, 3 * 86_400_000, YEAR_MS] {
+        let (mut venue, _) = ahead();
+        let (left, to) = (venue.now, venue.now - 40_000);
+        venue.wait(leap_ms);
+        venue.seal();
+        set_back(&mut venue, to);
+        venue.wait(left - 1_000 - venue.now);
+        let Some(ClockOrder::SkipTo(time)) = venue.engine.take_clock_order() else { panic!("no skip") };
+        assert!(time < left + 5_000, "after a leap of {leap_ms} ms it skips {} ms", time - left);
+    }
+}
+
+/// The chain of this venue is that of the one above.
+#[test]
+#[should_panic(expected = "known issue: the key runs")]
+fn known_issue_a_set_back_over_a_long_outage_revives_no_key() {
+    assert!(!revives_a_key_of_the_outage(3_600_000, 3_640_000), "known issue: the key runs");
 }
 
 /// The chain of this venue is that of one whose clock was right until the outage, and leapt at its end.

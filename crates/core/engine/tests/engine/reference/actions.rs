@@ -93,9 +93,6 @@ impl Exchange {
 
     pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
         let (sender, key) = (entry.sender, entry.key);
-        if let Action::DeadMan { .. } | Action::Protect(_) = entry.action {
-            self.check_lead(key)?;
-        }
         if let Action::GrantWithin(grant) = &entry.action {
             let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();
             let is_negative = |value: Option<Money>| value.is_some_and(|value| value.0 < 0);
@@ -116,9 +113,6 @@ impl Exchange {
         | Action::Withdraw { account, .. } = entry.action
         {
             *concerned = Some(account);
-            if let Action::Grant { .. } = entry.action {
-                self.check_lead(key)?;
-            }
             ensure(self.owner(account)? == sender, NotAuthorised)?;
         }
         if let Action::Grant { agent, .. } | Action::Revoke { agent, .. } = entry.action {
@@ -128,7 +122,6 @@ impl Exchange {
         match entry.action.clone() {
             Action::CancelAll { account, market, agent } => {
                 *concerned = account.filter(|&account| self.may_read(sender, account));
-                self.check_lead(key)?;
                 let whose = match account {
                     Some(account) if self.owner(account)? == sender || sender.0 == 0 => agent,
                     _ if agent.unwrap_or(sender) == sender => Some(sender),

@@ -39,9 +39,6 @@ impl Reference {
     }
 
     pub fn cancel_labelled(&mut self, by @ OrderRef { sender, .. }: OrderRef, label: Label) -> Effect {
-        if let Err(rejection) = self.exchange.check_lead(by.key) {
-            return Effect::Rejected(rejection);
-        }
         self.label_cancels.push((by, label));
         let mut orders = 0;
         for (name, _) in self.labels.clone().into_iter().filter(|it| (it.0.sender, it.1) == (sender, label)) {

@@ -176,6 +176,9 @@ impl Reference {
                     self.exchange.records.push(Record::Duplicate { sender, key });
                     self.echoes.push((*gateway, name));
                 }
+                Fate::Unseen if let Err(rejection) = self.exchange.check_lead(key) => {
+                    self.conclude(entry, None, Effect::Rejected(rejection));
+                }
                 Fate::Unseen if step(&entry.action) == 0 => {
                     if let Action::Quote(_) = entry.action {
                         self.exchange.arrivals.note(routed, self.exchange.now);

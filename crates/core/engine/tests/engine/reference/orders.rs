@@ -158,7 +158,6 @@ impl Reference {
     pub fn quote(&mut self, routed: &Routed, ladder: &Ladder) -> Result<Effect, Rejection> {
         let (message @ OrderRef { sender, key }, &Ladder { account, market, .. }) =
             (name(&routed.entry), ladder);
-        self.exchange.check_lead(key)?;
         ensure(ladder.bids.len() <= 32 && ladder.asks.len() <= 32, OutOfRange)?;
         let blank = Order { market, ..crate::venue::post_only(account, Side::Buy, 0, 0) };
         self.exchange.check_trader(sender, &blank)?;
