@@ -1,16 +1,16 @@
 //! How much of an amendment's size the orders before it had filled. No record says, so it is added up along their chain.
 
-use std::collections::btree_map::{BTreeMap, Entry};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::OrderStatus;
-use tidewater_types::{AccountId, Key, MarketId, Rejection};
+use tidewater_types::{AccountId, Key, MarketId, Rejection, SenderId};
 
 use crate::Placed;
-use crate::changes::{Changes, period};
+use crate::changes::period;
 use crate::lists::{List, Lists, Spot};
 
 /// No message waits for this many blocks.
@@ -79,21 +79,33 @@ fn list(amendment: OrderRef) -> List {
     List::Amendments(amendment.sender, period(amendment.key))
 }
 
-pub fn inherited_by(lists: &Lists, changes: &mut Changes, mut name: OrderRef) -> io::Result<u32> {
-    let (mut total, mut read) = (0u32, BTreeMap::new());
-    loop {
-        let links = match read.entry(list(name).id()) {
-            Entry::Occupied(links) => links.into_mut(),
-            Entry::Vacant(place) => {
-                let mut links = BTreeMap::new();
-                lists.each(list(name), |(name, old): Link| _ = links.insert(name, old))?;
-                place.insert(links)
+/// An amendment, and the order that it removed.
+type Step = (OrderRef, Option<Removed>);
+
+/// Reads each list and follows each link at most once, however many orders of a chain are asked about.
+#[derive(Default)]
+pub struct Chains {
+    read: BTreeSet<(SenderId, u32)>,
+    links: BTreeMap<OrderRef, (OrderRef, Option<Removed>)>,
+    /// What each amendment inherited, once that has been added up.
+    pub totals: BTreeMap<OrderRef, u32>,
+}
+
+impl Chains {
+    /// The total of the nearest amendment that has one, and the steps from `name` back to there.
+    pub fn follow(&mut self, lists: &Lists, mut name: OrderRef) -> io::Result<(u32, Vec<Step>)> {
+        let mut steps = Vec::new();
+        loop {
+            if self.read.insert((name.sender, period(name.key))) {
+                lists.each(list(name), |(name, old): Link| _ = self.links.insert(name, old))?;
             }
-        };
-        // Each is followed once, since a sender may name its keys in a circle.
-        let Some((old, removed)) = links.remove(&name) else { return Ok(total) };
-        total = total.saturating_add(removed.map_or(Ok(0), |removed| changes.filled_of(removed))?);
-        name = old;
+            // Taking it also ends a circle, in which a sender may name its keys.
+            let Some((old, removed)) = self.links.remove(&name) else {
+                return Ok((self.totals.get(&name).copied().unwrap_or(0), steps));
+            };
+            steps.push((name, removed));
+            name = old;
+        }
     }
 }
 

@@ -11,7 +11,7 @@ use tidewater_types::{AccountId, Key, MarketId, Size, UnixMillis, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Placed;
-use crate::amendments::{Removed, inherited_by};
+use crate::amendments::{Chains, Removed};
 use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
 
 /// Changes are filed by when their order's key was made, in periods of 16 s.
@@ -109,18 +109,25 @@ pub struct Changes<'a> {
     account: AccountId,
     /// Each in order of name, and then of age.
     periods: BTreeMap<(AccountId, u32), Vec<Noted>>,
+    chains: Chains,
 }
 
 impl<'a> Changes<'a> {
     pub fn new(lists: &'a Lists, account: AccountId) -> Self {
-        Self { lists, account, periods: BTreeMap::new() }
+        Self { lists, account, periods: BTreeMap::new(), chains: Chains::default() }
     }
 
     /// The order, after all that has happened to it since it ran.
     pub fn state(&mut self, Row { cursor, time, item }: Row<Placed>) -> io::Result<Row<OrderState>> {
         let Placed { order: past @ PastOrder { name, order, filled, status }, resting, label, after } = item;
-        let mut state =
-            OrderState { order: past, label, unfilled: Size(order.size.0 - filled.0), changed: time, after };
+        let mut state = OrderState {
+            order: past,
+            label,
+            unfilled: Size(order.size.0 - filled.0),
+            changed: time,
+            after,
+            inherited: Size(0),
+        };
         match (status, item.amends()) {
             (OrderStatus::Open, _) => {
                 state.unfilled = resting;
@@ -132,7 +139,7 @@ impl<'a> Changes<'a> {
                 }
             }
             (OrderStatus::Lapsed, Some(_)) => {
-                let inherited = inherited_by(self.lists, self, name)?;
+                let inherited = self.inherited_by(name)?;
                 state.unfilled.0 = state.unfilled.0.saturating_sub(inherited);
                 if state.unfilled.0 == 0 {
                     state.order.status = OrderStatus::Filled;
@@ -141,6 +148,16 @@ impl<'a> Changes<'a> {
             _ => {}
         }
         Ok(Row { cursor, time, item: state })
+    }
+
+    /// How much of an amendment's size the orders before it had filled.
+    pub fn inherited_by(&mut self, name: OrderRef) -> io::Result<u32> {
+        let (mut total, steps) = self.chains.follow(self.lists, name)?;
+        for (name, removed) in steps.into_iter().rev() {
+            total = total.saturating_add(removed.map_or(Ok(0), |removed| self.filled_of(removed))?);
+            self.chains.totals.insert(name, total);
+        }
+        Ok(total)
     }
 
     fn period(&mut self, account: AccountId, key: Key) -> io::Result<&[Noted]> {
@@ -173,7 +190,7 @@ impl<'a> Changes<'a> {
     }
 
     /// What an order had filled or begun with, by the time that it was removed.
-    pub fn filled_of(&mut self, Removed { name, account, market, spot }: Removed) -> io::Result<u32> {
+    fn filled_of(&mut self, Removed { name, account, market, spot }: Removed) -> io::Result<u32> {
         let size = |&(.., change): &Noted| match change {
             Change::Filled(size) | Change::Began(size) => size.0,
             Change::Ended(_) | Change::Reduced(_) => 0,

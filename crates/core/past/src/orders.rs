@@ -4,9 +4,10 @@
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
+use tidewater_types::orders::Predecessor;
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{OrderState, OrderStatus, Page, Row, Which};
-use tidewater_types::{AccountId, Height, SenderId, codec};
+use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastOrder, Row, Which};
+use tidewater_types::{AccountId, Height, SenderId, Size, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::changes::Changes;
@@ -67,6 +68,26 @@ impl Index {
         };
         let incomplete = incomplete || page.incomplete || page.rows.iter().any(may_have_ended);
         Ok(Page { more, incomplete, ..page })
+    }
+
+    /// As [`Self::orders`], with what each inherited. That takes a walk along its chain.
+    pub(crate) fn order_states(
+        &self,
+        blocks: &dyn Blocks,
+        account: AccountId,
+        which: Which,
+        reach: &Reach,
+    ) -> Result<Page<OrderState>, Failure> {
+        let mut page = self.orders(blocks, account, which, reach)?;
+        let mut changes = Changes::new(&self.lists, account);
+        for Row { item, .. } in &mut page.rows {
+            let PastOrder { name, order, filled, .. } = item.order;
+            let is_amendment = matches!(item.after, Some(Predecessor::Amend(_)));
+            if is_amendment && order.reduce_only && filled.0 + item.unfilled.0 < order.size.0 {
+                item.inherited = Size(changes.inherited_by(name)?);
+            }
+        }
+        Ok(page)
     }
 
     pub(crate) fn order_changes(

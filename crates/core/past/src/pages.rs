@@ -55,7 +55,7 @@ impl Index {
                 Ok(PastAnswer::LabelledOrders(page.map(|it| (it.order, it.label))))
             }
             PastQuery::OrderStates { account, which, span } => index
-                .orders(blocks, account, which, &index.reach_of(blocks, account, span)?)
+                .order_states(blocks, account, which, &index.reach_of(blocks, account, span)?)
                 .map(PastAnswer::OrderStates),
             PastQuery::OrderChanges { account, span } => index
                 .order_changes(blocks, account, &index.reach_of(blocks, account, span)?)
@@ -93,7 +93,7 @@ impl Index {
         let numbers = height.map_or(0..0, |height| height.number()..height.number() + 1);
         self.serve(blocks, |index| {
             let reach = index.reach_of(blocks, account, span)?.within((numbers.start, 0)..(numbers.end, 0));
-            index.orders(blocks, account, which, &reach).map(PastAnswer::OrderStates)
+            index.order_states(blocks, account, which, &reach).map(PastAnswer::OrderStates)
         })
     }
 

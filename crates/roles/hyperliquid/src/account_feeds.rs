@@ -139,18 +139,26 @@ impl Follower {
         let coins = self.account.coins(traded.chain(known).max().into_iter()).await?;
         let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
         let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
-        let mut amended = HashMap::new();
+        let (mut amended, mut inherited) = (HashMap::new(), HashMap::new());
         for record in records {
-            // No record says what an amendment has inherited, and so whether one that did not rest is complete.
-            if let Record::Ran { entry, effect: Effect::Placed { resting: Size(0), .. }, .. } = record
+            // No record says what an amendment has inherited, and so whether one that did not rest is complete, or how
+            // much one that is reduce-only has lost.
+            if let Record::Ran { entry, effect: Effect::Placed { filled, resting, .. }, .. } = record
                 && let Some(Predecessor::Amend(_)) = entry.action.predecessor()
+                && let Some(order) = entry.action.order()
+                && (resting.0 == 0 || order.reduce_only && filled.0 + resting.0 < order.size.0)
+                && let name = (OrderRef { sender: entry.sender, key: entry.key })
+                && let Some(state) = self.account.order(name).await?
             {
-                let name = OrderRef { sender: entry.sender, key: entry.key };
-                amended.extend(self.account.order(name).await?.map(|state| (name, shown(state))));
+                if resting.0 == 0 {
+                    amended.insert(name, shown(state));
+                } else {
+                    inherited.insert(name, state.inherited);
+                }
             }
         }
         self.gap.told.extend(ended.iter().map(|(order, ..)| order.name));
-        let changes = self.open.apply(height, records).into_iter();
+        let changes = self.open.apply(height, records, &inherited).into_iter();
         let changes =
             changes.map(|(order, status)| amended.remove(&order.name).unwrap_or((order, status, time)));
         let updates: Vec<_> = ended
@@ -256,7 +264,12 @@ impl Open {
     }
 
     /// Each change that a block makes to an order.
-    fn apply(&mut self, height: Height, records: &[Record]) -> Vec<(Standing, OrderStatus)> {
+    fn apply(
+        &mut self,
+        height: Height,
+        records: &[Record],
+        inherited: &HashMap<OrderRef, Size>,
+    ) -> Vec<(Standing, OrderStatus)> {
         let (mut changes, mut labelled) = (Vec::new(), None);
         for record in records {
             changes.extend(match *record {
@@ -267,17 +280,20 @@ impl Open {
                 Record::Ran { ref entry, effect, .. } if let Some(order) = entry.action.order() => {
                     let name = OrderRef { sender: entry.sender, key: entry.key };
                     let label = labelled.filter(|(of, _)| *of == name).map(|(_, label)| label);
-                    Some(self.place(Standing::of(name, order, label), effect))
+                    Some(self.place(
+                        Standing::of(name, order, label),
+                        effect,
+                        inherited.get(&name).copied().unwrap_or_default(),
+                    ))
                 }
                 Record::Quoted(Quoted { name, ref order, rejection }) => {
                     let rested =
                         Effect::Placed { market: order.market, filled: Size(0), resting: order.size };
-                    Some(
-                        self.place(
-                            Standing::of(name, order, None),
-                            rejection.map_or(rested, Effect::Rejected),
-                        ),
-                    )
+                    Some(self.place(
+                        Standing::of(name, order, None),
+                        rejection.map_or(rested, Effect::Rejected),
+                        Size(0),
+                    ))
                 }
                 Record::Ran { ref entry, effect: Effect::Cancelled { .. }, .. }
                     if let Action::Cancel { order: key } = entry.action =>
@@ -299,10 +315,10 @@ impl Open {
         changes
     }
 
-    fn place(&mut self, mut order: Standing, effect: Effect) -> (Standing, OrderStatus) {
+    fn place(&mut self, mut order: Standing, effect: Effect, inherited: Size) -> (Standing, OrderStatus) {
         let status = match effect {
             Effect::Placed { filled, resting: resting @ Size(1..), .. } => {
-                order = order.with(filled, resting);
+                order = order.with(filled, resting, inherited);
                 self.0.insert(order.name, (order, Height(0)));
                 OrderStatus::Open
             }

@@ -303,7 +303,7 @@ impl Account {
 }
 
 pub fn shown(
-    OrderState { order: past, label, unfilled, changed, .. }: OrderState,
+    OrderState { order: past, label, unfilled, changed, inherited, .. }: OrderState,
 ) -> (Standing, OrderStatus, UnixMillis) {
-    (Standing::of(past.name, &past.order, label).with(past.filled, unfilled), past.status, changed)
+    (Standing::of(past.name, &past.order, label).with(past.filled, unfilled, inherited), past.status, changed)
 }

@@ -104,9 +104,10 @@ impl Standing {
     }
 
     /// Clients take the size less what is unfilled for what has filled, so a cut counts as neither. Only a reduce-only
-    /// order is cut. The size of any other includes what it has inherited, if it is an amendment.
-    pub fn with(self, filled: Size, unfilled: Size) -> Self {
-        let size = if self.reduce_only { Size(filled.0.saturating_add(unfilled.0)) } else { self.size };
+    /// order is cut. An amendment's size includes what it has inherited.
+    pub fn with(self, filled: Size, unfilled: Size, inherited: Size) -> Self {
+        let uncut = Size(filled.0.saturating_add(unfilled.0).saturating_add(inherited.0));
+        let size = if self.reduce_only { uncut.min(self.size) } else { self.size };
         Self { size, unfilled, ..self }
     }
 

@@ -266,7 +266,7 @@ fn order() -> Order {
 
 fn state(name: OrderRef, status: OrderStatus, after: Option<Predecessor>) -> OrderState {
     let order = PastOrder { name, order: order(), filled: Size(0), status };
-    OrderState { order, label: None, unfilled: Size(1), changed: START, after }
+    OrderState { order, label: None, unfilled: Size(1), changed: START, after, inherited: Size(0) }
 }
 
 fn cloid(number: u8) -> Cloid {
@@ -284,7 +284,7 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
     let [old, newer] = [0, 1].map(|at| OrderRef { sender: SenderId(2), key: Key::new(START + at, 0) });
     let state = move |name| {
         let order = PastOrder { name, order, filled: size, status: OrderStatus::Filled };
-        OrderState { order, label: None, unfilled: Size(0), changed: START, after: None }
+        OrderState { order, label: None, unfilled: Size(0), changed: START, after: None, inherited: Size(0) }
     };
     let [used, unused] = [1, 2].map(cloid);
     let bridge = answering(Arc::new((START + 3_600_000).into()), move |query| match query {

@@ -125,6 +125,8 @@ fn a_chain_of_reduce_only_amendments_inherits_its_fills_and_not_its_cuts() {
         trade(world, Side::Buy, 1_000, 1);
         let new = run(world, ALICE, amend(old, ask(1_000, size, LAPSES)));
         assert_eq!(state(world, new), expected);
+        let inherited = states(world, Which::All).into_iter().map(|row| row.item.inherited.0);
+        assert_eq!(Vec::from_iter(inherited), [0, 0, 1, 3]);
     }
 }
 

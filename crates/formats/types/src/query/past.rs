@@ -258,6 +258,9 @@ pub struct OrderState {
     pub changed: UnixMillis,
     /// The order that it was to replace or amend.
     pub after: Option<Predecessor>,
+    /// What the orders before a reduce-only amendment had filled, which tells that from what it lost. For any other
+    /// order this is 0.
+    pub inherited: Size,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -71,7 +71,8 @@ fn sizes(reduce_only: bool) -> [Size; 2] {
     let order = Order { size: Size(10), reduce_only, ..order() };
     let order = PastOrder { name: open.open.order, order, filled: Size(0), status: OrderStatus::Open };
     let after = Some(Predecessor::Amend(Key([1; 16])));
-    let state = OrderState { order, label: None, unfilled: Size(6), changed: START, after };
+    let state =
+        OrderState { order, label: None, unfilled: Size(6), changed: START, after, inherited: Size(4) };
     [Standing::of_open(open).size, shown(state).0.size]
 }
 
@@ -81,11 +82,6 @@ fn an_amendment_has_one_size() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: history leaves out what a reduce-only amendment inherited")]
-fn known_issue_a_reduce_only_amendment_has_one_size() {
-    assert_eq!(
-        sizes(true),
-        [Size(10); 2],
-        "known issue: history leaves out what a reduce-only amendment inherited"
-    );
+fn a_reduce_only_amendment_has_one_size() {
+    assert_eq!(sizes(true), [Size(10); 2]);
 }

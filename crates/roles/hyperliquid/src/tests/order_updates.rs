@@ -30,8 +30,14 @@ async fn heard(open: Vec<(u64, u32)>, at: u64, record: Record) -> Vec<String> {
             Query::Past(PastQuery::OrderStates { .. }) => {
                 let status = OrderStatus::Removed(Removal::CancelAll);
                 let order = PastOrder { name: NAME, order: order(), filled: Size(0), status };
-                let state =
-                    OrderState { order, label: None, unfilled: Size(10), changed: START, after: None };
+                let state = OrderState {
+                    order,
+                    label: None,
+                    unfilled: Size(10),
+                    changed: START,
+                    after: None,
+                    inherited: Size(0),
+                };
                 Answer::Past(PastAnswer::OrderStates(page(Some(state), false)))
             }
             query => without_past(None, false, query),
@@ -75,7 +81,7 @@ async fn the_orders_of_a_large_sweep_are_read_by_pages() {
     let state = |name| {
         let status = OrderStatus::Removed(Removal::CancelAll);
         let order = PastOrder { name, order: order(), filled: Size(0), status };
-        OrderState { order, label: None, unfilled: Size(1), changed: START, after: None }
+        OrderState { order, label: None, unfilled: Size(1), changed: START, after: None, inherited: Size(0) }
     };
     let count = asked.clone();
     let account = account(answering(Arc::new(START.into()), move |query| {
@@ -94,4 +100,24 @@ async fn the_orders_of_a_large_sweep_are_read_by_pages() {
     let names: Vec<_> = (0..500).map(name).collect();
     let states = account.orders_at(&names, Height(10)).await.unwrap();
     assert_eq!((states.iter().map(|it| it.order.name).collect::<Vec<_>>(), asked.load(Relaxed)), (names, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reduce_only_amendments_size_has_what_it_inherited_and_not_what_it_lost() {
+    let account = account(answering(Arc::new(START.into()), move |query| match query {
+        Query::Past(_) => {
+            let state = OrderState { inherited: Size(4), ..state(NAME, OrderStatus::Open, None) };
+            Answer::Past(PastAnswer::OrderStates(page(Some(state), false)))
+        }
+        query => without_past(None, false, query),
+    }))
+    .await;
+    let order = Order { size: Size(10), reduce_only: true, ..order() };
+    let action = Placement { order, after: Some(Predecessor::Amend(Key([0; 16]))), deadline: None }.into();
+    let entry = tidewater_types::Entry { sender: NAME.sender, key: NAME.key, action };
+    let effect = Effect::Placed { market: order.market, filled: Size(0), resting: Size(5) };
+    let records = [Record::Ran { entry, account: Some(order.account), effect }];
+    let mut follower = Private::Orders.start(account, Height(0)).await.unwrap();
+    let text = follower.orders(Height(5), &records).await.unwrap().unwrap();
+    assert_eq!(serde_json::from_str::<Value>(&text).unwrap()["data"][0]["order"]["origSz"], "9");
 }

@@ -22,7 +22,14 @@ async fn resent(is_modify: bool, has_run: bool) -> Value {
         Query::Fate { .. } => Answer::Fate(Fate::Unseen),
         Query::Past(PastQuery::OrderStates { which: Which::Named(name), .. }) => {
             let order = PastOrder { name, order: sent, filled: Size(0), status: OrderStatus::Open };
-            let state = OrderState { order, label: None, unfilled: sent.size, changed: START, after };
+            let state = OrderState {
+                order,
+                label: None,
+                unfilled: sent.size,
+                changed: START,
+                after,
+                inherited: Size(0),
+            };
             Answer::Past(PastAnswer::OrderStates(page(Some(state), false)))
         }
         query => {
