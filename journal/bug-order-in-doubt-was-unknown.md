@@ -14,6 +14,12 @@ A client that gives up sooner, and asks another gateway, can still hear `unknown
 rule that out, since the request may still be in the network, except by waiting 11 s, which is longer than ccxt does, or
 by letting an unsigned question stop orders.
 
+**The wait was tried, and taken out.** With no order found, the gateway waited for a block from 11 s later and looked again.
+That mended the known issue's case. But with its default timeout of 10 s, ccxt's `fetch_order` of a cloid that was never
+sent then raised `RequestTimeout`, where it had raised `OrderNotFound` in 0.1 s. A bot could never learn that its order
+was not placed. To the second gateway the two cases look the same, and a cloid has no time that would shorten the wait.
+Sending the same signed request again gets a final answer at any gateway.
+
 **Cost.** An order with a cloid that stays in doubt is answered up to 11 s after its nonce. `unknownOid` by cloid waits
 for one block.
 
