@@ -108,6 +108,8 @@ async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
         })
         .await;
     }
+    // Her gateway may be behind the one that answered. Her reads reflect her own outcomes, and so all before them.
+    alice.execute(Action::Cancel { order: fresh_key() }).await.unwrap();
     assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), rested.len());
     let (mut followed, mut last_price) = (Vec::new(), Value::Null);
     while last_price != "49001" {
