@@ -20,6 +20,10 @@ ahead, at about 1 µs. A third of clearing was each order's cell in the index. N
 ahead, and a cleared order's cell stays until its slot is needed again. That moves one cache miss to a later order.
 [Takes and second sweeps](bug-sweeps-cleared-at-once.md) no longer clear the dead at once.
 
+`costly` still exited 1 in three runs with these fixes, with 44,000 to 114,000 `late`, at load averages of 75 to 110. Its
+executors were about 70% busy there before any sweep, and clearing added about half as much again. It has not been run on
+an idle machine since.
+
 The contract bounds the time and not the number, so no limit for a block can hold: enough dead orders
 still outrun any machine.
 
