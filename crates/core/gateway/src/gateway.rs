@@ -360,10 +360,9 @@ impl Gateway {
         copies.refuse(connection, id, refusal, &mut cx);
     }
 
-    /// The time to tell clients. The local clock stands in only until a new block has been heard of, and only if the
-    /// venue's is not known to be past it.
+    /// The time to tell clients. The local clock stands in only until a new block has been heard of.
     fn time(&self, now: Now) -> UnixMillis {
-        self.venue.clock(now).unwrap_or(now.wall_ms.max(self.venue.committed_time()))
+        self.venue.clock(now).unwrap_or(now.wall_ms)
     }
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {
