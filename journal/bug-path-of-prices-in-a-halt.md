@@ -35,6 +35,11 @@ Comparing each path with one jump showed another. In a jump of several markets, 
 only the markets of its greatest losses. A one-lot account's deficit could so decide which markets shared a deficit of 6,650
 (seed 6,304). It now holds all in which it has lost, until liquidation has caught up.
 
+**Still open.** Two of 100,000 seeds still differ from one jump, and one of them is traced (97,037). A one-lot account that
+was closed sooner is bankrupt when the halt ends. That changes the order in which two others are deleveraged, and so which of
+a market's winners meets which: 3,700 moves between two of them. Each gives up only profit from that jump.
+`known_issue_one_lot_changes_no_other_account_s_ending` is expected to fail.
+
 **Cost.** A hedge in a frozen market does not keep the other leg from being sold on the book. In any halt, stop or
 reopening, both sides' initial margin holds back the move, even if nobody is bankrupt. A winner in an open market may wait
 for part of its profit until the halt ends. A debtor's deposit goes first to those who made up its deficit. An owner's
