@@ -7,3 +7,4 @@
 - **Fix:** A stopped replica with no archived block is refused unless its primary's log leads from the genesis to a block.
 - **Cost:** None.
 - **Test:** `a_replica_that_never_caught_up_makes_no_backup`, in `tests/operations/backups.rs`.
+  It failed without the fix.

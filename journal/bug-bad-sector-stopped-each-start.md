@@ -10,3 +10,4 @@
 - **Cost:** Three failed starts.
 - **Test:** `a_header_that_stays_unreadable_costs_only_time`, which was expected to fail before, and
   `failures_that_pass_do_not_add_up_to_damage`, of the store.
+  The second failed when marks alone condemned a file.

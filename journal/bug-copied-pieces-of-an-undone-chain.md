@@ -13,3 +13,4 @@
   apart two histories that have one epoch.
 - **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone` and
   `nor_do_they_once_no_node_has_the_blocks_around_the_fork`, in the executor's `epochs.rs`.
+  Both failed without the fix.

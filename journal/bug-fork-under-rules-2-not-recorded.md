@@ -16,3 +16,4 @@
   Serving an undone payout is worse than serving none, so the folder stays aside. `verify` and `export` still read it.
 - **Test:** `what_cannot_be_shown_to_be_true_stays_aside`, and
   `known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone`.
+  The first failed when a folder was taken back without proof.

@@ -9,3 +9,4 @@
   number moved.
 - **Cost:** None.
 - **Test:** `a_follower_that_moves_keeps_its_number_when_another_is_deleted`, in `crates/formats/config/tests/edits.rs`.
+  It failed without the fix.

@@ -7,3 +7,4 @@
 - **Fix:** A node also says from which block it has every one, and `status` holds that to `archive_from`.
 - **Cost:** Where replicas discard, an archive with the gaps that release 0.1.0 left needs `archive_from`.
 - **Test:** `an_archive_that_was_away_for_too_long_says_where_its_hole_ends`, in the executor's `epochs.rs`.
+  It failed without the fix.

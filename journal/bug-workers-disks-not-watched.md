@@ -7,4 +7,7 @@
 - **Fix:** A worker looks too, exports `disk_low` and `disk_free_bytes`, and tells its executor. A replica has room only if
   all its workers have. `reserve_mb` is meant for an archive, so it can only lower a worker's reserve.
 - **Cost:** One `statvfs` every 250 ms on a worker's thread, and one more message between nodes.
+- **Still so:** A worker that restarts with less room than a log segment exits, and names the cause. The warning now comes
+  before that.
 - **Test:** `a_replica_whose_workers_disk_is_nearly_full_has_no_room`, of the executor.
+  It failed without the fix.

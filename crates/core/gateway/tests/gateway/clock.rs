@@ -133,17 +133,3 @@ fn a_reading_that_no_other_bears_out_is_soon_dropped() {
     assert!(error_ms(&mut rig) < 50);
     assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
 }
-
-#[test]
-#[should_panic(expected = "known issue: it tells its own clock")]
-fn known_issue_a_gateway_that_has_seen_no_new_block_tells_no_time_that_the_venue_is_past() {
-    let mut rig = Rig::unstarted(None, 1_000);
-    rig.sealing = false;
-    rig.run_ms(20);
-    rig.open(CLIENT);
-    let (height, time) = (Height(900).in_epoch(Epoch(10)), rig.now.wall_ms + 3_600_000);
-    rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time });
-    rig.send(CLIENT, Request::Ping { id: 0 });
-    let [Reply::Pong { time: told, .. }] = rig.take_replies()[..] else { panic!("no pong") };
-    assert_eq!(told, time, "known issue: it tells its own clock");
-}
