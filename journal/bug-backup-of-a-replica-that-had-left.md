@@ -7,8 +7,10 @@ replica 1, and it and `verify` exited 0. After a restore, 302 of 400 answered ke
 
 **Cause.** It took the first node that had a certificate and a data folder.
 
-**Fix.** It takes one whose certificate is today's, and of those one that runs. A replaced one must be named.
+**Fix.** It takes one whose certificate is today's, and of those one that runs. A replaced one must be named. A second test showed the same
+mistake for the log of a worker that had moved away, which is now left out, with the usual warning.
 
 **Cost.** To copy a stopped node beside one that runs, give `--node`.
 
-**Test.** `a_host_that_is_used_again_backs_up_the_node_that_it_has_now`. It failed without the fix.
+**Tests.** `a_host_that_is_used_again_backs_up_the_node_that_it_has_now` and
+`a_backup_leaves_out_the_log_of_a_worker_that_has_been_replaced`. Each failed without the fix.

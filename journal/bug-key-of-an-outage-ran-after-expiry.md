@@ -10,7 +10,8 @@ the time through an outage.
 
 **Fix.** A set-back spends each gap that begins after the time that it goes to, if the gap is under 5 minutes or a
 tenth of the clock's error. A first version spent up to a week of any gap. An independent test then showed that a venue
-which had leapt from one wrong clock to another jumped 3 days ahead again, for good.
+which had leapt from one wrong clock to another jumped 3 days ahead again, for good. It also showed that a small set-back
+forgot the gaps before it, so those are now kept for the next.
 
 **Cost.** The clock skips more, and so runs slow for longer.
 

@@ -7,8 +7,9 @@
 
 **Cause.** A set-back joined all spent times that had passed into one range from the beginning of time.
 
-**Fix.** It keeps up to 16 of them apart, and beyond that joins the nearest.
+**Fix.** It keeps up to 16 of them apart, and beyond that joins the nearest. The same goes for the clock's runs between
+outages. There the oldest two were joined, even across a leap, so `set-clock` did nothing after 16 outages on wrong clocks.
 
 **Cost.** More ranges to compare each key with, in a venue whose clock has been set back several times.
 
-**Test.** `a_set_back_stands_after_any_number_of_small_ones`, in the engine's `set_back.rs`. It failed without the fix.
+**Tests.** `a_set_back_stands_after_any_number_of_small_ones` and `…of_outages`, in the engine's `set_back.rs`. Each failed without the fix.

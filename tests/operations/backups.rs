@@ -282,3 +282,15 @@ fn a_replica_that_never_caught_up_makes_no_backup() {
     assert!(!refused.status.success(), "{refused:?}");
     assert!(String::from_utf8_lossy(&refused.stderr).contains("holds no block"), "{refused:?}");
 }
+
+#[test]
+fn a_backup_leaves_out_the_log_of_a_worker_that_has_been_replaced() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    venue.stop_in_turn([WORKERS[0], WORKERS[1], PRIMARY]);
+    let host = venue.folder_of(PRIMARY);
+    let mut cluster = ClusterFile::load(&host.cluster_file()).unwrap();
+    cluster.generations.insert(tidewater_config::NodeName(WORKERS[0]), 1);
+    cluster.save(&host).unwrap();
+    let (_, said) = run(host.path(), &format!("backup {}", venue.dir.path().join("backup").display()));
+    assert!(said.contains("Its logs are left out"), "{said}");
+}

@@ -203,7 +203,7 @@ impl Engine {
 
     /// Moves the venue's clock on. It goes back only at the end of a block that begins an epoch.
     pub fn advance(&mut self, time: UnixMillis) {
-        self.totals.times.advance(self.now, time);
+        self.totals.times.advance(self.now, time, self.rules);
         (self.now, self.offered_time) = (self.now.max(time), time);
         self.totals.ticks.follow(self.now);
         self.senders.switches.advance(self.now);

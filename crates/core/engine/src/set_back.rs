@@ -16,7 +16,7 @@ use tidewater_types::{Key, UnixMillis};
 
 use crate::Engine;
 
-/// Beyond this many, the oldest two runs count as one, with the outage between them.
+/// Beyond this many, two runs count as one, with the gap between them.
 const MOST_RUNS: usize = 16;
 /// A gateway's idea of the time may be a little ahead of the newest anchor's.
 pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
@@ -46,16 +46,18 @@ impl Times {
     }
 
     #[inline]
-    pub fn advance(&mut self, before: UnixMillis, now: UnixMillis) {
+    pub fn advance(&mut self, before: UnixMillis, now: UnixMillis, rules: Rules) {
         if now > before + KEY_LIFETIME_MS + KEY_LEAD_MS {
-            self.leap(before, now);
+            self.leap(before, now, rules);
         }
     }
 
-    fn leap(&mut self, before: UnixMillis, now: UnixMillis) {
+    fn leap(&mut self, before: UnixMillis, now: UnixMillis, rules: Rules) {
         self.runs.push(self.since.saturating_sub(KEY_LIFETIME_MS)..before + KEY_LEAD_MS);
         self.since = now;
-        if self.runs.len() > MOST_RUNS {
+        if rules >= Rules::V3 {
+            self.runs = joined(mem::take(&mut self.runs));
+        } else if self.runs.len() > MOST_RUNS {
             let oldest = self.runs.remove(0);
             self.runs[0].start = oldest.start;
         }
@@ -69,11 +71,15 @@ impl Times {
         rules: Rules,
     ) {
         let lasted = from - self.since + KEY_LIFETIME_MS;
-        self.leap(from, to);
+        self.leap(from, to, rules);
+        let mut before = Vec::new();
         if rules >= Rules::V3 {
+            // Another set-back may go beyond the gaps between these.
+            before
+                .extend(self.runs.iter().filter(|run| run.start < to).map(|run| run.start..run.end.min(to)));
             self.widen_runs(to, remembered.filter(|times| times.end > from + KEY_LEAD_MS));
         }
-        self.spent.append(&mut self.runs);
+        self.spent.extend(mem::replace(&mut self.runs, before));
         let passed = self.spent.extract_if(.., |times| times.end <= to).collect();
         // Keys that were made from the wall clocks have expired meanwhile. Those clocks may still be ahead, so the times
         // before that are left for another set-back.
@@ -99,7 +105,7 @@ impl Times {
         for times in mem::take(&mut self.runs).into_iter().chain(early) {
             match self.runs.last_mut() {
                 Some(last) if last.end > to && times.start <= last.end + KEY_LEAD_MS => {
-                    last.end = last.end.max(times.end);
+                    *last = last.start.min(times.start)..last.end.max(times.end);
                 }
                 _ => self.runs.push(times),
             }

@@ -235,24 +235,41 @@ fn a_key_from_far_ahead_has_no_second_outcome_after_a_set_back() {
     }
 }
 
-/// Whether a withdrawal that expired in an outage of `outage_ms` runs once the clock has gone back by `error_ms`.
-fn revives_a_key_of_the_outage(outage_ms: u64, error_ms: u64) -> bool {
+/// Whether a withdrawal that expired in an outage of `outage_ms` runs once the clock has gone back by each of these.
+fn revives_a_key_of_the_outage(outage_ms: u64, errors_ms: &[u64]) -> bool {
     let (mut venue, (owner, account)) = ahead();
-    let key = Key::new(venue.now + outage_ms - 12_000, 0);
-    let lost = Entry { sender: owner, key, action: Action::Withdraw { account, amount: Money(DOLLAR) } };
+    let keys = [4_000, outage_ms - 12_000].map(|ms| Key::new(venue.now + ms, 0));
+    let lost =
+        |key| Entry { sender: owner, key, action: Action::Withdraw { account, amount: Money(DOLLAR) } };
     venue.wait(outage_ms);
-    assert!(!runs(&mut venue, &lost));
-    assert_eq!(venue.engine.fate(owner, key), Fate::NeverRan);
-    let to = venue.now - error_ms;
-    set_back(&mut venue, to);
-    venue.wait(key.created() - venue.now);
-    runs(&mut venue, &lost)
+    for key in keys {
+        assert_eq!(venue.engine.fate(owner, key), Fate::NeverRan);
+    }
+    assert!(keys.into_iter().all(|key| !runs(&mut venue, &lost(key))));
+    for error_ms in errors_ms {
+        let to = venue.now - error_ms;
+        set_back(&mut venue, to);
+    }
+    keys.into_iter().any(|key| {
+        venue.wait(key.created().saturating_sub(venue.now));
+        runs(&mut venue, &lost(key))
+    })
+}
+
+#[test]
+fn a_set_back_stands_after_any_number_of_outages() {
+    let (mut venue, _) = ahead();
+    (0..40).for_each(|_| venue.wait(20_000));
+    correct(&mut venue);
+    assert_eq!(venue.engine.take_clock_order(), None);
 }
 
 #[test]
 fn a_key_that_expired_in_an_outage_does_not_run_after_a_set_back() {
     for (outage_ms, error_ms) in [(26_000, 36_000), (3_600_000, 86_400_000), (86_400_000, YEAR_MS)] {
-        assert!(!revives_a_key_of_the_outage(outage_ms, error_ms), "{outage_ms} ms");
+        for steps in [&[error_ms][..], &[3_000, error_ms], &[2_000, 2_000, error_ms]] {
+            assert!(!revives_a_key_of_the_outage(outage_ms, steps), "{outage_ms} ms, and back by {steps:?}");
+        }
     }
 }
 
@@ -274,12 +291,12 @@ fn a_set_back_stands_though_the_clock_leapt_while_it_was_ahead() {
 #[test]
 #[should_panic(expected = "known issue: the key runs")]
 fn known_issue_a_set_back_over_a_long_outage_revives_no_key() {
-    assert!(!revives_a_key_of_the_outage(3_600_000, 3_640_000), "known issue: the key runs");
+    assert!(!revives_a_key_of_the_outage(3_600_000, &[3_640_000]), "known issue: the key runs");
 }
 
 /// The chain of this venue is that of one whose clock was right until the outage, and leapt at its end.
 #[test]
 #[should_panic(expected = "known issue: the key runs")]
 fn known_issue_a_set_back_into_an_outage_revives_no_key() {
-    assert!(!revives_a_key_of_the_outage(60_000, 20_000), "known issue: the key runs");
+    assert!(!revives_a_key_of_the_outage(60_000, &[20_000]), "known issue: the key runs");
 }

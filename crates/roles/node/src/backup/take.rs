@@ -58,8 +58,10 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     let folder = cluster.folder.data(node);
     let epoch = data::lineage(&folder)?.epoch;
     let keepers = node.replica().map(|replica| source::log_keepers(cluster, replica)).unwrap_or_default();
-    let lock =
-        |&node: &NodeId| cluster.folder.data(node).exists().then(|| Data::lock(cluster, node).ok()).flatten();
+    // A worker that has moved away has left an old log. That fits only a replica that moved with it.
+    let is_current = |node| tls::is_current(cluster, node).unwrap_or(false);
+    let is_here = |it| cluster.folder.data(it).exists() && is_current(it) == is_current(node);
+    let lock = |&node: &NodeId| is_here(node).then(|| Data::lock(cluster, node).ok()).flatten();
     let stopped: Vec<Data> = keepers.iter().map(lock).collect::<Option<_>>().unwrap_or_default();
 
     let mut names = Vec::new();
