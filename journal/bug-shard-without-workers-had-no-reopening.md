@@ -10,8 +10,8 @@ shard took its quote. Blocks went on, so there was no outage to reopen after.
 **Fix.** A primary counts as starting again once any shard has lacked them for a long block's time, and the leader seals
 nothing while all that it hears do. Its own view is not enough: it may be cut off from workers that a successor would reach.
 
-That also stopped the other shards' cancels, the oracle and the operator, and the open block grew without bound. So a
-leader that has seen the venue run now seals about every 3 s. Each gap is an outage, and so renews the reopening.
+That also stopped the other shards' cancels, the oracle and the operator, and the open block grew without bound. So, but
+in a cold start, the leader now seals about every 3 s. Each gap is an outage, and so renews the reopening.
 
 **Cost.** The other shards are served slowly. The reopening after such a fault lasts 2 to 3 s, however long the fault was.
 

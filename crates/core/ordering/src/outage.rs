@@ -10,7 +10,9 @@
 //! | After a cold start with a clock that may lead the wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
 //! | After an outage, for one long block at most | A seal that was written as it began has made the gap too short |
 
-use tidewater_types::dag::{Standing, Start};
+use std::sync::Arc;
+
+use tidewater_types::dag::{Anchor, Standing, Start};
 use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
 
 use crate::primary::Primary;
@@ -23,8 +25,6 @@ pub struct Outage {
     /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
     /// It starts again if a shard lacks them for a long block's time.
     pub is_starting: bool,
-    /// It has been past that once.
-    has_started: bool,
     /// Since when some shard has had fewer than four workers in reach.
     short_since_us: Option<Micros>,
     /// The venue's clock may have been ahead of the wall clocks when it stopped.
@@ -41,7 +41,6 @@ impl Default for Outage {
     fn default() -> Self {
         Self {
             is_starting: true,
-            has_started: false,
             short_since_us: None,
             is_unmeasured: false,
             executed: Height(0),
@@ -75,7 +74,6 @@ impl Primary {
         let height = known.min(view.chain.committed().height);
         let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
         outage.is_starting = is_starting;
-        outage.has_started |= !is_starting;
         outage.short_since_us = outage.short_since_us.or(Some(now_us)).filter(|_| !has_workers);
         if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
             && now_us - at_us > limit_us
@@ -101,7 +99,18 @@ pub fn is_starting(now_us: Micros, view: &View) -> bool {
 /// A reopening is as long as its gap. So if the shard comes back too soon after a block for another outage, the last
 /// one's reopening still has its shortest length to run.
 pub fn awaits_start(now_us: Micros, age_us: Micros, view: &View) -> bool {
-    is_starting(now_us, view) && !(view.outage.has_started && age_us > limit_us(view) + REOPENING_US)
+    is_starting(now_us, view) && (age_us <= limit_us(view) + REOPENING_US || has_a_cold_start(view))
+}
+
+/// The open block's anchors, newest first, back to the last seal.
+fn open_block(view: &View) -> impl Iterator<Item = &Arc<Anchor>> {
+    let tip = view.chain.tip();
+    let anchors = (0..=tip.id.index).rev().map_while(|index| view.chain.get(index));
+    anchors.take_while(|anchor| anchor.height == tip.height)
+}
+
+fn has_a_cold_start(view: &View) -> bool {
+    open_block(view).any(|it| it.start != Start::Warm)
 }
 
 /// Whether a seal at `time` would make an outage look shorter than it is.
@@ -112,16 +121,9 @@ pub fn would_be_hidden(now_us: Micros, time: UnixMillis, view: &View) -> bool {
         return true;
     }
     let (tip, is_waiting) = (chain.tip(), chain.tip().height != made);
-    let open_block = || {
-        let anchors = (0..=tip.id.index).rev().map_while(|index| chain.get(index));
-        anchors.take_while(|anchor| anchor.height == tip.height)
-    };
-    let last_seal = || open_block().last().unwrap_or(tip);
+    let last_seal = || open_block(view).last().unwrap_or(tip);
     let shown_us = || 1_000 * time.saturating_sub(last_seal().time);
-    if view.outage.is_unmeasured
-        && open_block().any(|it| it.start != Start::Warm)
-        && shown_us() <= limit_us(view)
-    {
+    if view.outage.is_unmeasured && has_a_cold_start(view) && shown_us() <= limit_us(view) {
         return true;
     }
     let is_stuck = view.commits.waited_us(now_us, 0, timers) > timers.absence_us + 2 * timers.round_trip_us;

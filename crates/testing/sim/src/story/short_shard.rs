@@ -3,7 +3,7 @@
 use rand::SeedableRng;
 use tidewater_config::Topology;
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Action, Effect, Entry, MarketId, NodeId, Price, QUORUM, SenderId, Shard};
+use tidewater_types::{Action, Effect, Entry, MarketId, NodeId, Price, QUORUM, ReplicaId, SenderId, Shard};
 
 use super::Story;
 use crate::scenario::{Profile, Scenario};
@@ -24,7 +24,17 @@ fn a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_ha
         let back_us = world.now_us() + (16_000 + 400 * seed) * MS;
         let workers = world.nodes.iter_mut().filter(|node| matches!(node.id, NodeId::Worker(_, Shard(0))));
         workers.take(QUORUM).for_each(|node| node.paused_until_us = back_us);
-        world.run_for(5_000 * MS).unwrap();
+        // In half the seeds every primary restarts meanwhile, so no leader has seen the venue whole.
+        for replica in ReplicaId::all() {
+            for node in
+                [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().filter(|_| seed % 2 == 1)
+            {
+                let index = world.index(node);
+                world.stop(index, false);
+                world.start_at(world.now_us() + 10 * MS, index);
+            }
+            world.run_for(700 * MS).unwrap();
+        }
 
         let (key, action) =
             (world.clients.key(world.now_us(), 0), Action::Prices(vec![(MarketId(0), Price(1_000))]));
