@@ -23,8 +23,9 @@ The first four came from the trace. The last two came from reading the code to e
 128 bytes for each holder, where it kept 64. If the executors fall 20 ms behind in a signal, its cancels come at their
 measured speed.
 
-**What is left.** In three of nine runs of `overrun` on warm machines, 21 to 128 messages were still late in the first half
-second, all at one gateway. I did not find why that replica trails. Where the host was slow to provide fresh memory, the
+**What is left.** On drafts of this fix, about one run of `overrun` in three had 21 to 153 messages late in the first two
+seconds, mostly at one gateway. I did not find why that replica trails. The last version had none in two runs, but one of
+three seeds of `saturated` had 11, which I did not trace. Where the host was slow to provide fresh memory, the
 executors ran at half speed, the leader was replaced, and thousands were late as before.
 
 **The tests.** `admission/tests/venue/heavy.rs` and `ordering/src/overlap/tests.rs`. Each was seen to fail with its rule
