@@ -23,6 +23,10 @@ The first four came from the trace. The last two came from reading the code to e
 128 bytes for each holder, where it kept 64. If the executors fall 20 ms behind in a signal, its cancels come at their
 measured speed.
 
+**A bug in the first fix.** Another model's run of `costly` had its busiest maker late by up to 15 blocks. The share of
+250,000 made it heavy, behind a flood of takes. That rule now leaves a class alone that keeps to its guarantee while others
+are throttled. `a_class_within_its_guarantee` shows it; I did not run `costly` again.
+
 **What is left.** On drafts of this fix, about one run of `overrun` in three had 21 to 153 messages late in the first two
 seconds, mostly at one gateway. I did not find why that replica trails. The last version had none in two runs, but one of
 three seeds of `saturated` had 11, which I did not trace. Where the host was slow to provide fresh memory, the

@@ -168,11 +168,13 @@ impl Admission {
     fn is_heavy(&mut self, now_us: Micros, Offer { holder, class, cost, .. }: Offer) -> bool {
         let modest_per_s =
             self.ledger.share_per_s(holder, class) * self.controller.light_parts[class as usize];
+        // Seals pass heavy lanes in an overload, which must not hold up a class that keeps to its guarantee.
+        let is_borrowing = self.controller.limits().classes[class as usize].enforced;
         let light_per_s = match self.heavy.throttled(now_us, holder, class) {
             _ if !self.is_limiting() => modest_per_s.min(heavy::LIGHT_PER_S),
             Recency::Now => return true,
             Recency::Lately => 0.0,
-            Recency::Never if self.controller.is_untried() => modest_per_s,
+            Recency::Never if is_borrowing && self.controller.is_untried() => modest_per_s,
             Recency::Never => return false,
         };
         let (cost, floor_per_s) =

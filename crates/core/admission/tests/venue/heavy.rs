@@ -50,3 +50,12 @@ fn a_flood_that_comes_in_bunches_stays_heavy_between_its_throttles() {
     cluster.run_until(2_300);
     assert_eq!(send(&mut cluster, 60, 300, 1), [300, 0]);
 }
+
+#[test]
+fn a_class_within_its_guarantee_does_not_wait_behind_another_that_floods() {
+    let loads = [Load::new(MAKERS, 3_000_000.0, TAKES), Load::new(CROWD, 400_000.0, CANCELS)];
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &with_bystanders(loads));
+    cluster.run_until(900);
+    assert!(cluster.record.throttled() > 0);
+    assert_eq!(send(&mut cluster, 60, 3, 100), [300, 0]);
+}
