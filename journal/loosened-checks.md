@@ -119,3 +119,23 @@ one market after it failed, and the expected failure for several would have hidd
 Those pledges are [gone](bug-path-of-prices-in-a-halt.md). `check_pledges` again allows only a block's own move, and bounds
 a pledge by its deficit. `check_relief` excuses no gains, and counts only pledges that are bounded in that way. All halted
 markets swing again, in an ordinary test that compares every account with one jump.
+
+## The finder's use of the executors
+
+`assert_settled` asked for over 95% of the executors' speed, and now asks for over 88%. The capacity is
+[held a tenth below that speed](bug-full-machines-had-no-slack.md) on purpose. The contract's floor is 80%.
+
+## Margins after an upgrade
+
+The upgrade tests compare an account with what the release said. They already took out an hour's funding from its balance,
+and now take out exactly what a frozen market holds back for that funding from its initial margin.
+
+## Still too loose
+
+A later independent review, by reading, found these. They are not put right yet.
+
+- The money search's `check_giving_back` is met by any fall of what is owed, and should demand the whole spare amount.
+- Its comparison of a path with one jump allows each account a tick on all open lots, where only its own lots justify that.
+  Any account's pledge unlocks that allowance, and not only the leaning one's.
+- The audit lets a level's size lie anywhere between its living orders and those plus its dead. That meets the contract, but
+  it would not see a dead order's size come back, and no planted fault aims at it.

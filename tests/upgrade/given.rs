@@ -8,7 +8,7 @@ use futures_util::{StreamExt, stream};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{BlockHeader, Record};
 use tidewater_types::client::{Reply, Request, Update, Verdict};
-use tidewater_types::query::{Answer, MarketView, Query};
+use tidewater_types::query::{AccountView, Answer, MarketView, Query};
 use tidewater_types::{AccountId, Digest, Entry, Fate, Height, MarketId, Outcome, SenderId, Side};
 
 use crate::venue::{Venue, eventually};
@@ -132,6 +132,7 @@ impl Given {
                 }
                 (Answer::Account(mut today), Answer::Account(given)) => {
                     (today.balance.0, today.equity.0) = (today.balance.0 - funding, today.equity.0 - funding);
+                    today.initial_margin.0 -= funding_held_back(venue, &today, records).await;
                     today.height = given.height;
                     assert_eq!(&today, given);
                 }
@@ -139,6 +140,29 @@ impl Given {
             }
         }
     }
+}
+
+/// No price comes after the upgrade, so the markets stay frozen. Initial margin then holds back the funding of an hour that
+/// has ended, on each lot that the account has or its orders could give it.
+async fn funding_held_back(venue: &Venue, account: &AccountView, records: &[Record]) -> i128 {
+    let operator = venue.sender(SenderId::OPERATOR);
+    let (markets, orders) =
+        (operator.markets().await.unwrap(), operator.open_orders(account.id).await.unwrap());
+    let held_back = |market: &MarketView| {
+        let owed = records.iter().map(|record| match *record {
+            Record::FundingRate { market: it, rate_ppb, price } if it == market.id => {
+                i128::from(price.0) * market.spec.tick_value().unwrap().0 * i128::from(rate_ppb)
+            }
+            _ => 0,
+        });
+        let position = account.positions.iter().find(|it| it.market == market.id).map_or(0, |it| it.size);
+        let lots = [Side::Buy, Side::Sell].map(|side| {
+            let open = orders.iter().filter(|it| (it.market, it.side) == (market.id, side));
+            (position + side.sign() * open.map(|it| i64::from(it.remaining.0)).sum::<i64>()).abs()
+        });
+        owed.sum::<i128>().unsigned_abs().div_ceil(1_000_000_000) as i128 * i128::from(lots[0].max(lots[1]))
+    };
+    markets.iter().map(held_back).sum()
 }
 
 /// Every position is the sum of its fills, and the books of the load are what their records add up to.

@@ -97,7 +97,7 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
         assert_eq!((venue.lots(winner, A), venue.lots(winner, B)), (100, 0));
         let withdraw =
             |trader: Trader, dollars| Action::Withdraw { account: trader.1, amount: Money(dollars * DOLLAR) };
-        assert_eq!(venue.run(friend.0, withdraw(friend, 5_301)), Effect::Rejected(Rejection::Margin));
+        assert_eq!(venue.run(friend.0, withdraw(friend, 4_201)), Effect::Rejected(Rejection::Margin));
         assert_eq!(venue.account(winner).initial_margin.0 / DOLLAR, 2_000 + 10_000 + 4_910);
 
         if is_bankrupt_real {

@@ -6,7 +6,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{QUORUM, ReplicaId};
 
 /// It is over once the votes of four replicas count, and one has run again all that was committed before it started.
-/// Whatever else they wait for, such as a leader or workers, is the venue's own time.
+/// Whatever else they wait for, such as workers or a new leader, is the venue's own time.
 #[derive(Default)]
 pub struct CatchingUp {
     voters: BTreeSet<ReplicaId>,

@@ -133,6 +133,17 @@ fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outside
 
 #[test]
 fn a_deficit_from_funding_comes_out_of_that_funding_to_the_last_unit() {
+    assert_eq!(fund_a_deficit(&[(A, Price(9_800)), (B, Price(10_000))]), 0);
+}
+
+/// The winner then also gets what the debtor had left, but for one unit. The stale market's funding waits for its price.
+#[test]
+fn so_it_does_while_the_debtor_s_other_market_is_stale() {
+    assert_eq!(fund_a_deficit(&[(A, Price(9_800))]), 2 * DOLLAR - 1);
+}
+
+/// Returns what the winner gains.
+fn fund_a_deficit(prices: &[(MarketId, Price)]) -> i128 {
     let (mut venue, [ann, wes, bystander]) = set_up(Rules::CURRENT, 2, [20_002, 20_000, 2]);
     venue.trade(A, ann, wes, LOTS - 1);
     venue.trade(B, ann, bystander, 1);
@@ -143,14 +154,18 @@ fn a_deficit_from_funding_comes_out_of_that_funding_to_the_last_unit() {
     let mut records = Vec::new();
     for _ in 0..720 {
         venue.wait(5_000);
-        venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_800)), (B, Price(10_000))]));
+        venue.send(SenderId::ORACLE, Action::Prices(prices.to_vec()));
         records.extend(venue.seal());
     }
     let fill = fills(&records)[0];
     assert!((fill.price, fill.size.0) == (Price(9_800), LOTS - 1) && fill.maker.fee.0 > 12 * DOLLAR);
-    assert_eq!(venue.account(wes).equity, before[1]);
-    assert!(venue.account(bystander).equity >= before[2] && venue.account(ann).equity.0 >= 0);
+    let gain = venue.account(wes).equity.0 - before[1].0;
+    let is_stale = prices.len() == 1;
+    assert!(venue.account(bystander).equity >= before[2] && (is_stale || venue.account(ann).equity.0 >= 0));
+    venue.move_marks(&[(A, 9_800), (B, 10_000)]);
     assert_eq!(fund_pays(&mut venue), 0);
+    assert!(venue.account(bystander).equity >= before[2] && venue.account(ann).equity.0 >= 0);
+    gain
 }
 
 #[test]

@@ -77,6 +77,7 @@ impl Search {
     fn take_a_path(&mut self, is_direct: bool) -> Result<Ending, &'static str> {
         (self.halvings, self.is_quoting, self.is_exposed) = (0, false, true);
         self.venue.engine.halve_budgets(0);
+        self.watch.longest_delay = 1;
         self.cover_main()?;
         self.lean_on_main()?;
         self.entangle()?;

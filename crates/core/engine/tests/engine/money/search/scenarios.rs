@@ -150,6 +150,7 @@ impl Search {
     pub(super) fn run_drift_in_a_halt(&mut self) -> Verdict {
         (self.halvings, self.is_quoting) = (0, false);
         self.venue.engine.halve_budgets(0);
+        self.watch.longest_delay = 1;
         self.cover_main()?;
         self.hedge(2)?;
         let lots = self.gang.iter().map(|it| i128::from(self.watch.lots(it.1, MAIN).abs())).max().unwrap();
