@@ -14,3 +14,5 @@
 - **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone` and
   `nor_do_they_once_no_node_has_the_blocks_around_the_fork`, in the executor's `epochs.rs`.
   Both failed without the fix.
+  `known_issue_copied_files_bring_back_nothing_long_after_a_fork_under_rules_2` shows the first of the open cases.
+  The second has no test of its own. It needs an epoch's number to be used twice, which `known_issue_old_copies_of_both` shows.

@@ -4,7 +4,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_store::format::{VERSION, append_record};
 use tidewater_store::{Condition, FakeDisk, Log, Position, RealDisk, file_name, segment_headers};
-use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
+use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
 type Record = (u64, Vec<u8>);
 
@@ -242,4 +242,78 @@ fn a_log_of_version_4_opens_whole() {
         assert_eq!((condition, &found), (Condition::Whole, &written));
         disk.settle();
     }
+}
+
+/// A queue that fails once it is asked for a file that is larger than the free space. Small writes still fit.
+struct NearlyFull {
+    disk: Box<dyn Disk>,
+    has_failed: bool,
+}
+
+impl Disk for NearlyFull {
+    fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
+        self.disk.write(name, offset, bytes)
+    }
+
+    fn prepare(&mut self, name: &str, length: u64) -> Ticket {
+        self.has_failed |= length > self.space().unwrap().free_bytes;
+        self.disk.prepare(name, length)
+    }
+
+    fn put(&mut self, name: &str, producer: Producer) -> Ticket {
+        self.disk.put(name, producer)
+    }
+
+    fn remove(&mut self, name: &str) -> Ticket {
+        self.disk.remove(name)
+    }
+
+    fn run(&mut self, task: Task) -> Ticket {
+        self.disk.run(task)
+    }
+
+    fn completed(&mut self) -> std::io::Result<Ticket> {
+        if self.has_failed { Err(std::io::ErrorKind::StorageFull.into()) } else { self.disk.completed() }
+    }
+
+    fn files(&self) -> Arc<dyn Files> {
+        self.disk.files()
+    }
+
+    fn space(&self) -> std::io::Result<Space> {
+        self.disk.space()
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        self.disk.segment_bytes()
+    }
+
+    fn second_queue(&self) -> Box<dyn Disk> {
+        Box::new(Self { disk: self.disk.second_queue(), has_failed: false })
+    }
+}
+
+/// Restarts a log with this many half segments free, and says whether a small record then becomes durable.
+fn restarts_with_room(halves: u64) -> bool {
+    let disk = FakeDisk::default();
+    let append = |handle, number| {
+        let (mut log, ..) = open(handle);
+        let position = log.append(&record(number));
+        log.sync();
+        (0..10).try_fold(false, |_, _| {
+            disk.settle();
+            log.poll().map(|durable| durable >= position)
+        })
+    };
+    assert!(append(disk.handle(), 0).unwrap());
+    disk.crash(0);
+    disk.set_free_bytes(halves * disk.handle().segment_bytes() / 2);
+    append(Box::new(NearlyFull { disk: disk.handle(), has_failed: false }), 1).unwrap_or(false)
+}
+
+#[test]
+#[should_panic(expected = "known issue: a log stops if it cannot make a spare file")]
+fn known_issue_a_log_restarts_with_less_room_than_a_segment() {
+    assert!(restarts_with_room(20));
+    assert!(restarts_with_room(1), "known issue: a log stops if it cannot make a spare file");
 }

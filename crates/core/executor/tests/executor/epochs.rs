@@ -246,6 +246,30 @@ fn a_second_drill_in_the_store_is_not_taken_for_the_venue_either() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a restored venue is taken for a drill")]
+fn known_issue_the_store_is_read_at_once_after_undoing_blocks_that_were_dated_ahead() {
+    let folder = |epoch: u16, ms| -> (Epoch, Arc<dyn Files>) {
+        let mut world = World::with_venue(1, frequent());
+        world.trade_ms(2_000, 1);
+        if epoch > 0 {
+            let backup = back_up(&mut world);
+            restore(&mut world, frequent(), backup);
+        }
+        world.trade_ms(ms, 1);
+        (Epoch(epoch), Arc::new(world.kill(NODE)))
+    };
+    let folders = [folder(10, 2_000), folder(0, 7_000)];
+    let [now, undone] = folders
+        .clone()
+        .map(|(_, files)| Archive::open(files).unwrap().newest_header().unwrap().unwrap().time);
+    assert!(undone > now + 1_000);
+    assert_all_verifies(join_epochs(&folders, true, now).unwrap(), 10);
+    let joined =
+        join_epochs(&folders, false, now).expect("known issue: a restored venue is taken for a drill");
+    assert_all_verifies(joined, 10);
+}
+
+#[test]
 fn a_limit_that_is_not_reached_changes_nothing_for_a_new_replica() {
     let roomy = Retention { discard_beyond_mb: Some(1_000), ..frequent() };
     let mut world = World::with_venue(1, roomy);
@@ -339,6 +363,17 @@ fn nor_do_they_once_no_node_has_the_blocks_around_the_fork() {
     assert_eq!(taken.numbers().first(), Some(&(1..fork)));
     assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
     assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
+}
+
+#[test]
+#[should_panic(expected = "known issue: undone blocks are served")]
+fn known_issue_copied_files_bring_back_nothing_long_after_a_fork_under_rules_2() {
+    let Forked { mut world, former, fork, .. } = forked(Rules::V2, 40_000);
+    assert!(oldest_input(&world, NODE) > fork + 1_500);
+    copy_into_a_new_archive(&mut world, &former);
+    world.run_ms(3_000);
+    let served = served_epochs(&mut world, (fork..fork + 1_300).step_by(50));
+    assert!(!served.contains(&Epoch(0)), "known issue: undone blocks are served");
 }
 
 /// An archive that stayed away after a restore under rules 2, until no node had the blocks around the fork.

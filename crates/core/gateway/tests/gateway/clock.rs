@@ -133,3 +133,21 @@ fn a_reading_that_no_other_bears_out_is_soon_dropped() {
     assert!(error_ms(&mut rig) < 50);
     assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
 }
+
+#[test]
+#[should_panic(expected = "known issue: it tells its own clock")]
+fn known_issue_a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past() {
+    let mut rig = Rig::unstarted(None, 1_000);
+    (rig.sealing, rig.steered_us) = (false, 3_600_000_000);
+    let header = block::BlockHeader { time: rig.venue_ms(), ..Default::default() };
+    rig.blocks.push(block::Block { header, body: Default::default() });
+    rig.run_ms(100);
+    rig.open(CLIENT);
+    rig.send(CLIENT, Request::Ping { id: 0 });
+    // It may hold its answer until blocks flow.
+    rig.sealing = true;
+    rig.run_ms(250);
+    let [Reply::Pong { time, .. }] = rig.take_replies()[..] else { panic!("no pong") };
+    assert!(error_ms(&mut rig) < 50);
+    assert!(time >= header.time, "known issue: it tells its own clock");
+}
