@@ -9,10 +9,12 @@
 //! difference.
 
 use tidewater_types::followed_clock::STEER_ONE_IN;
-use tidewater_types::machine::WRONG_CLOCKS;
+use tidewater_types::machine::{Now, WRONG_CLOCKS};
 use tidewater_types::peer::ClockOrder;
 use tidewater_types::planted::Bug;
 use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
+
+use crate::view::View;
 
 /// Clocks this close agree. A key may be as far in the future.
 const AGREE_MS: u64 = 1_000;
@@ -27,8 +29,8 @@ pub struct Clock {
     last: (u64, Micros),
     /// This replica has been caught up, so the anchors that it has seen are of the present.
     running: bool,
-    /// The time of the newest anchor at that reading.
-    reached: UnixMillis,
+    /// The epoch and the time of the newest anchor.
+    tip: (Epoch, UnixMillis),
     commanded_until_us: Micros,
     easing_until_us: Micros,
     skip_to: UnixMillis,
@@ -57,18 +59,29 @@ impl Clock {
         self.set_back_to
     }
 
+    pub fn read_in(&mut self, now: Now, view: &View) -> UnixMillis {
+        let tip = view.chain.tip();
+        self.follow(tip.height.epoch(), tip.time);
+        self.read(now.mono_us, view.peers.clocks(now, &view.layout), tip.time)
+    }
+
+    /// The newest anchor's time also falls when a new leader drops anchors that were never
+    /// committed, but only one that begins an epoch sets the clock back.
+    fn follow(&mut self, epoch: Epoch, time: UnixMillis) {
+        let before = std::mem::replace(&mut self.tip, (epoch, time));
+        if epoch != before.0 && time + AGREE_MS < before.1 {
+            (self.last.0, self.commanded_until_us, self.skip_to) = (0, 0, 0);
+        }
+    }
+
     /// `clocks` are those of the replicas in reach, and `reached` is the time of the newest anchor.
-    pub fn read(&mut self, now_us: Micros, mut clocks: Vec<UnixMillis>, reached: UnixMillis) -> UnixMillis {
+    fn read(&mut self, now_us: Micros, mut clocks: Vec<UnixMillis>, reached: UnixMillis) -> UnixMillis {
         clocks.sort_unstable();
         // With three wrong at most, the true time lies between these. With all seven in reach, both are the median.
         let wrong = if Bug::TrustTheClocksInReach.is_planted() { clocks.len() / 2 } else { QUORUM - 1 };
         let earliest = clocks.iter().rev().nth(wrong).copied().unwrap_or(0);
         let latest = clocks.get(QUORUM - 1).copied().unwrap_or(UnixMillis::MAX);
 
-        if reached + AGREE_MS < std::mem::replace(&mut self.reached, reached) {
-            // An anchor has set the clock back.
-            (self.last.0, self.commanded_until_us, self.skip_to) = (0, 0, 0);
-        }
         let elapsed_us = now_us - self.last.1;
         // A new clock has no reading to run on from.
         let run_on_us = if self.last.0 == 0 { 0 } else { self.last.0 + elapsed_us };

@@ -371,8 +371,7 @@ impl Primary {
     /// A follower keeps the venue's clock too, against the day that it leads.
     fn keep_time(&mut self, now: Now) {
         let (now_us, view) = (now.mono_us, &self.view);
-        let time_us =
-            1_000 * self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
+        let time_us = 1_000 * self.clock.read_in(now, view);
         self.view.outage.is_unmeasured = self.clock.may_lead(now_us);
         if !matches!(self.role, Role::Leading(_)) {
             return;

@@ -73,8 +73,7 @@ impl Primary {
         let anchor = match &mut self.role {
             Role::Leading(leader) if may_anchor => {
                 let view = &self.view;
-                let time =
-                    self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
+                let time = self.clock.read_in(now, view);
                 leader.propose(&mut vertex, self.clock.set_back_to().unwrap_or(time), view)
             }
             _ => None,

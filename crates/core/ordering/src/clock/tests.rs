@@ -105,6 +105,8 @@ fn the_operators_command_sets_it_back_only_in_its_own_epoch_and_once() {
         assert_eq!(clock.read(0, vec![START_MS; 7], ahead), ahead);
         assert_eq!(clock.set_back_to(), back);
     }
+    clock.follow(Epoch(1), ahead);
+    clock.follow(Epoch(2), START_MS);
     assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 0);
     assert_eq!((clock.set_back_to(), clock.complaint()), (None, None));
 }
@@ -118,4 +120,13 @@ fn after_a_skip_it_runs_slow_until_the_wall_clocks_catch_up() {
         clock.obey(seconds * 1_000_000, ClockOrder::Ease, Epoch(0));
         assert_eq!(error_ms(&mut clock, seconds, &[0; 7]), 20_000 - 50 * seconds as i64);
     }
+}
+
+#[test]
+fn anchors_that_a_new_leader_drops_take_no_time_with_them() {
+    let mut clock = running(0);
+    clock.follow(Epoch(0), START_MS + 3_000);
+    clock.read(3_000_000, vec![START_MS + 3_000; 7], START_MS + 3_000);
+    clock.follow(Epoch(0), START_MS);
+    assert_eq!(error_ms(&mut clock, 4, &[0; 7]), 0);
 }
