@@ -26,12 +26,14 @@ pub struct Pledge {
     /// `None` is the market's cover.
     pub backer: Option<AccountId>,
     pub is_paid: bool,
+    /// Each later loss of a spared debtor lies on top of the earlier ones. A paid pledge has 0.
+    pub layer: u32,
 }
 
 impl Pledge {
     /// Sorts before all of the debtor's.
     fn first(debtor: AccountId) -> Self {
-        Self { debtor, market: MarketId(0), backer: None, is_paid: false }
+        Self { debtor, market: MarketId(0), backer: None, is_paid: false, layer: 0 }
     }
 }
 
@@ -162,7 +164,7 @@ impl Engine {
         paid: i128,
     ) {
         if paid > 0 && self.may_recover(debtor) {
-            self.pledge(Pledge { debtor, market, backer, is_paid: true }, paid);
+            self.pledge(Pledge { debtor, market, backer, is_paid: true, layer: 0 }, paid);
         }
     }
 }

@@ -13,8 +13,11 @@ use crate::account::{Position, Standing};
 use crate::distress::BANKRUPT;
 use crate::limits::{MAX_OWN_ACCOUNTS, MAX_PLEDGES, QUICK_SETTLING_STEPS};
 use crate::liquidation::part_of;
-use crate::market::div_up;
+use crate::market::{MILLION, div_up};
 use crate::settling_budget::Steps;
+
+/// Shares that differ by no more than this differ only by rounding.
+const SHARE_ROUNDING_PPM: i128 = 10;
 
 #[derive(Default)]
 struct Attempt {
@@ -29,6 +32,7 @@ struct Attempt {
 struct Share {
     position: Position,
     wanted: i128,
+    layer: u32,
 }
 
 impl Engine {
@@ -124,6 +128,7 @@ impl Engine {
     /// Splits the deficit as deleveraging would. That would also have closed the positions, so a cover helps only at first.
     fn back(&mut self, debtor: AccountId, attempt: &mut Attempt, steps: &mut Steps) -> Option<()> {
         let is_first = self.ledger.promises(debtor).pledged_to == 0;
+        let layer = self.pledges.to(debtor).map(|(it, _)| it.layer + 1).max().unwrap_or(0);
         let positions = self.ledger.open_positions(debtor);
         let losses =
             Vec::from_iter(positions.map(|(_, it)| (*it, it.unsettled_loss(&self.markets[it.market]))));
@@ -132,13 +137,13 @@ impl Engine {
         for (position, loss) in losses.into_iter().filter(|it| it.1 > 0) {
             let (market, wanted) = (position.market, part_of(deficit, loss, all).clamp(0, loss));
             (deficit, all) = (deficit - wanted, all - loss);
-            let mut share = Share { position, wanted };
+            let mut share = Share { position, wanted, layer };
             let owner = self.ledger.owner(debtor).expect("it has a position");
             for own in Vec::from_iter(self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS)) {
                 self.ask(own, &mut share, attempt, steps)?;
             }
             let covered = if is_first { self.cover(market).min(share.wanted) } else { 0 };
-            self.attempt(Pledge { debtor, market, backer: None, is_paid: false }, covered, attempt);
+            self.attempt(Pledge { debtor, market, backer: None, is_paid: false, layer }, covered, attempt);
             share.wanted -= covered;
             while share.wanted > 0 {
                 let (listed, passed) = attempt.winners.entry(market).or_default();
@@ -150,7 +155,26 @@ impl Engine {
                 attempt.winners.get_mut(&market)?.1 += usize::from(share.wanted > 0);
             }
         }
+        self.join_layer(debtor, layer, attempt);
         (self.pledges.each.len() <= self.budget(MAX_PLEDGES)).then_some(())
+    }
+
+    /// A layer joins the one below if the same backers have the same shares in both, so that a slow fall needs only one.
+    fn join_layer(&mut self, debtor: AccountId, layer: u32, attempt: &mut Attempt) {
+        let Some(below) = layer.checked_sub(1) else { return };
+        let [old, new] =
+            [below, layer].map(|at| Vec::from_iter(self.pledges.to(debtor).filter(|it| it.0.layer == at)));
+        let [all_old, all_new] = [&old, &new].map(|pledges| pledges.iter().map(|it| it.1).sum::<i128>());
+        let is_alike = |(old, new): (&(Pledge, i128), &(Pledge, i128))| {
+            Pledge { layer, ..old.0 } == new.0
+                && (old.1 * MILLION / all_old - new.1 * MILLION / all_new).abs() <= SHARE_ROUNDING_PPM
+        };
+        if old.len() == new.len() && old.iter().zip(&new).all(is_alike) {
+            for (pledge, amount) in new {
+                self.attempt(pledge, -amount, attempt);
+                self.attempt(Pledge { layer: below, ..pledge }, amount, attempt);
+            }
+        }
     }
 
     /// An opposite position takes its part, lot for lot. Its account must stay sound.
@@ -172,7 +196,11 @@ impl Engine {
         (*matched, share.position.lots, share.wanted) =
             (*matched + taken, lots - lots.signum() * taken, share.wanted - amount);
         steps.take(self.ledger.open_positions(backer).count())?;
-        self.attempt(Pledge { debtor, market, backer: Some(backer), is_paid: false }, amount, attempt);
+        self.attempt(
+            Pledge { debtor, market, backer: Some(backer), is_paid: false, layer: share.layer },
+            amount,
+            attempt,
+        );
         (self.worst_standing(backer).slack() >= self.unbooked_funding(backer)).then_some(())
     }
 

@@ -1,5 +1,6 @@
 //! How a pledge ends: it is given back as its debtor recovers, or becomes final once that can no longer happen.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_types::AccountId;
@@ -12,6 +13,9 @@ use crate::liquidation::part_of;
 impl Engine {
     /// How up to `amount` is given back, of the pledges that `counts` picks. It is the reverse of the order in which they
     /// are taken: other winners, the covers, and the owner's accounts. Equals share in proportion.
+    ///
+    /// While the debtor may still be spared, its top layer goes first. Otherwise every dip and rebound would move some of an
+    /// old pledge to those who back the new ones.
     pub(super) fn shares_back(
         &self,
         debtor: AccountId,
@@ -22,7 +26,10 @@ impl Engine {
             return Vec::new();
         }
         let is_own = |backer| self.ledger.owner(backer) == self.ledger.owner(debtor);
-        let rank = |(it, _): &(Pledge, i128)| (it.backer.is_some_and(is_own), it.backer.is_none());
+        let is_layered = self.holds_frozen(debtor);
+        let rank = |(it, _): &(Pledge, i128)| {
+            (Reverse(is_layered.then_some(it.layer)), it.backer.is_some_and(is_own), it.backer.is_none())
+        };
         let (mut shares, mut left) =
             (Vec::from_iter(self.pledges.to(debtor).filter(|it| counts(&it.0))), amount);
         shares.sort_by_key(rank);

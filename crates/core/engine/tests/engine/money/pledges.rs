@@ -151,3 +151,25 @@ fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
     (0..500).for_each(|_| drop(venue.seal()));
     assert!(!holds_back(&venue, B), "a halt with too many deficits holds back an open market");
 }
+
+/// Wes has pledged for Tom's first loss, and left. The newcomer is on the other side of whatever follows.
+#[test]
+fn jitter_moves_no_pledge_to_a_later_winner() {
+    for (step, wes_keeps) in [(30, 0), (30, 1), (1_500, 0)] {
+        let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 1_000, 5_000]);
+        venue.trade(A, ann, tom, 100);
+        venue.trade(B, tom, wes, 99);
+        venue.trade(B, tom, newcomer, 1);
+        venue.operate(Operation::Halt { market: A });
+        venue.move_marks(&[(A, 6_000), (B, 8_000)]);
+        place(&mut venue, newcomer, B, Sell, 99 - wes_keeps, 8_000);
+        place(&mut venue, wes, B, Buy, 99 - wes_keeps, 8_000);
+        let before = Vec::from_iter(venue.engine.pledges());
+        for cents in [8_000 - step / 2, 8_000 - step, 8_000].repeat(10) {
+            venue.move_marks(&[(A, 6_000), (B, cents)]);
+            venue.engine = restored(&venue.engine.snapshot());
+        }
+        assert_eq!((venue.lots(tom, B), venue.lots(wes, B)), (100, -i64::from(wes_keeps)));
+        assert_eq!(Vec::from_iter(venue.engine.pledges()), before);
+    }
+}

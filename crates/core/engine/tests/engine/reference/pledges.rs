@@ -9,8 +9,8 @@ use tidewater_types::*;
 use super::Exchange;
 use super::risk::{BILLION, ceil, split};
 
-/// The debtor, the market, the backer unless that is the cover, and whether it has been paid.
-pub type Pledge = (AccountId, MarketId, Option<AccountId>, bool);
+/// The debtor, the market, the backer unless that is the cover, whether it has been paid, and its layer.
+pub type Pledge = (AccountId, MarketId, Option<AccountId>, bool, u32);
 pub type Pledges = BTreeMap<Pledge, i128>;
 
 impl Exchange {
@@ -65,11 +65,11 @@ impl Exchange {
     }
 
     pub fn pledged_to(&self, account: AccountId) -> i128 {
-        self.pledged(|(debtor, .., is_paid)| debtor == account && !is_paid)
+        self.pledged(|(debtor, .., is_paid, _)| debtor == account && !is_paid)
     }
 
     pub fn pledged_by(&self, account: AccountId) -> i128 {
-        self.pledged(|(.., backer, is_paid)| backer == Some(account) && !is_paid)
+        self.pledged(|(.., backer, is_paid, _)| backer == Some(account) && !is_paid)
     }
 
     pub fn net_pledged(&self, account: AccountId) -> i128 {
@@ -95,7 +95,7 @@ impl Exchange {
 
     pub fn note_paid(&mut self, debtor: AccountId, market: MarketId, backer: Option<AccountId>, paid: i128) {
         if self.is_backer(debtor) || !self.frozen_gains(debtor).is_empty() {
-            self.add((debtor, market, backer, true), paid.max(0));
+            self.add((debtor, market, backer, true, 0), paid.max(0));
         }
     }
 
@@ -138,7 +138,7 @@ impl Exchange {
         }
         let held = trial.markets_to_hold();
         let can_pay = |account| trial.equity_holding(account, &held) >= 0;
-        let stands = |&((debtor, market, backer, _), amount): &(Pledge, i128)| {
+        let stands = |&((debtor, market, backer, ..), amount): &(Pledge, i128)| {
             (amount < 0 || !held.contains(&market)) && can_pay(debtor) && backer.is_none_or(can_pay)
         };
         if !changes.is_empty() && changes.iter().all(stands) {
@@ -155,6 +155,7 @@ impl Exchange {
         matched: &mut BTreeMap<(AccountId, MarketId), i128>,
     ) -> bool {
         let (is_first, mut deficit) = (self.pledged_to(debtor) == 0, -self.frozen_equity(debtor));
+        let layer = self.pledges.keys().filter(|it| it.0 == debtor).map(|it| it.4 + 1).max().unwrap_or(0);
         let losses = Vec::from_iter(self.market_ids().into_iter().map(|id| (id, self.loss(debtor, id))));
         for (at, &(market, loss)) in losses.iter().enumerate() {
             let mut wanted = split(deficit, loss, losses[at..].iter().map(|it| it.1).sum());
@@ -175,8 +176,8 @@ impl Exchange {
                 };
                 if amount > 0 {
                     wanted -= amount;
-                    self.add((debtor, market, backer, false), amount);
-                    changes.push(((debtor, market, backer, false), amount));
+                    self.add((debtor, market, backer, false, layer), amount);
+                    changes.push(((debtor, market, backer, false, layer), amount));
                     if backer.is_some_and(|it| self.worst_equity(it) < self.maintenance(it)) {
                         return false;
                     }
@@ -186,13 +187,28 @@ impl Exchange {
                 return false;
             }
         }
+        let shares = |at: u32| {
+            let all = self.pledged(|it| it.0 == debtor && it.4 == at);
+            let its = self.pledges.iter().filter(|(it, _)| it.0 == debtor && it.4 == at);
+            Vec::from_iter(its.map(|(it, &amount)| ((it.1, it.2, it.3), amount * 1_000_000 / all, amount)))
+        };
+        let (old, new) = (shares(layer.wrapping_sub(1)), shares(layer));
+        if old.len() == new.len() && old.iter().zip(&new).all(|(a, b)| a.0 == b.0 && (a.1 - b.1).abs() <= 10)
+        {
+            for ((market, backer, _), _, amount) in new {
+                self.add((debtor, market, backer, false, layer), -amount);
+                self.add((debtor, market, backer, false, layer - 1), amount);
+            }
+        }
         true
     }
 
     fn shares_back(&self, debtor: AccountId, mut amount: i128, paid_too: bool) -> Vec<(Pledge, i128)> {
         let mut pledges = Vec::from_iter(self.pledges.clone());
         pledges.retain(|(it, _)| it.0 == debtor && (paid_too || !it.3));
-        let rank = |it: Pledge| it.2.map_or(1, |by| if self.owner(by) == self.owner(debtor) { 2 } else { 0 });
+        let kind = |it: Pledge| it.2.map_or(1, |by| if self.owner(by) == self.owner(debtor) { 2 } else { 0 });
+        let is_frozen = !self.frozen_gains(debtor).is_empty();
+        let rank = |it: Pledge| (if is_frozen { -i64::from(it.4) } else { 0 }, kind(it));
         pledges.sort_by_key(|it| rank(it.0));
         for at in 0..pledges.len() {
             let all =
@@ -210,7 +226,7 @@ impl Exchange {
         self.credit(account, amount, Cause::Insurance);
     }
 
-    fn give_back(&mut self, pledge @ (debtor, market, backer, is_paid): Pledge, amount: i128) {
+    fn give_back(&mut self, pledge @ (debtor, market, backer, is_paid, _): Pledge, amount: i128) {
         self.add(pledge, -amount);
         if is_paid {
             self.book(debtor, -amount);
@@ -242,7 +258,7 @@ impl Exchange {
                 continue;
             }
             for (pledge, amount) in self.pledges.clone().into_iter().filter(|(it, _)| it.0 == debtor) {
-                if let (_, market, backer, false) = pledge {
+                if let (_, market, backer, false, _) = pledge {
                     match backer {
                         Some(backer) => self.book(backer, -amount),
                         None => self.cut_cover(market, amount),

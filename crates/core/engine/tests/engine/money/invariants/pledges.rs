@@ -63,7 +63,7 @@ impl Watch {
         let is_insurance = |it: &Record| matches!(it, Record::Balance(it) if it.cause == Cause::Insurance);
         let holds_frozen = |account| self.frozen.iter().any(|&id| self.lots(account, id) != 0);
         let grown = self.pledges.iter().filter(|(it, amount)| earlier.get(it) < Some(amount));
-        for (&pledge @ Pledge { market, debtor, backer, is_paid }, _) in grown {
+        for (&pledge @ Pledge { market, debtor, backer, is_paid, .. }, _) in grown {
             if is_paid {
                 let is_its = |it: &Record| match (it, backer) {
                     (Record::Fill(fill), Some(backer)) => {
