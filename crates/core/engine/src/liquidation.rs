@@ -82,7 +82,14 @@ impl Engine {
             later.sort_unstable();
             let mut unfinished = self.close_and_settle(found, budget);
             if !later.is_empty() {
-                self.carry(&later, deficits);
+                if !self.carry(&later, deficits) {
+                    // Those whom a rebound only seems to ruin get another try, once the others are out of the way.
+                    let due = self.saved_by_rebounds(&later);
+                    later.retain(|&it| !due.contains(&it) && !self.is_carried(it, deficits));
+                    unfinished.extend(self.close_and_settle(later, budget));
+                    later = Vec::from_iter(due);
+                    self.carry(&later, deficits);
+                }
                 later.retain(|&account| !self.is_carried(account, deficits));
                 unfinished.extend(self.close_and_settle(later, budget));
             }
@@ -129,10 +136,15 @@ impl Engine {
         self.ledger.standing(&self.markets, account)
     }
 
-    /// See [`Ledger::at_worst`](crate::ledger::Ledger::at_worst).
+    /// See [`Ledger::at_worst`](crate::ledger::Ledger::at_worst). A frozen loss that would end a pledge counts only once.
     pub(crate) fn worst_standing(&mut self, account: AccountId) -> Standing {
-        let standing = self.standing(account);
-        self.ledger.at_worst(account, standing, self.ledger.swing(&self.markets, account))
+        let (standing, swing) = (self.standing(account), self.ledger.swing(&self.markets, account));
+        let worst = self.ledger.at_worst(account, standing, swing);
+        let relief = if swing.losses > 0 { self.frozen_rebounds(account) } else { 0 };
+        Standing {
+            equity: (worst.equity + relief).min(standing.equity + swing.losses - swing.gains),
+            ..worst
+        }
     }
 
     /// That, without any other profit that is in doubt.

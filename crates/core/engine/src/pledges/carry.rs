@@ -76,8 +76,8 @@ impl Engine {
     }
 
     /// Gives these accounts back what their debtors have regained, and finds backers for those that may be spared. That
-    /// rests on unsettled moves, so it stands only if they can be settled with it.
-    pub(crate) fn carry(&mut self, accounts: &[AccountId], deficits: i128) {
+    /// rests on unsettled moves, so it stands only if they can be settled with it. Says whether it does.
+    pub(crate) fn carry(&mut self, accounts: &[AccountId], deficits: i128) -> bool {
         let mut attempt = Attempt::default();
         let is_backed = self.with_settling_steps(|engine, steps| {
             engine.follow_rebounds(accounts, &mut attempt, steps)?;
@@ -92,11 +92,42 @@ impl Engine {
             if changes.iter().all(|(it, amount)| *amount < 0 || !held.contains(&it.market))
                 && parties(&changes).into_iter().all(can_pay)
             {
-                return self.settle_all_but(&held);
+                self.settle_all_but(&held);
+                return true;
             }
         }
-        changes.iter().rev().for_each(|&(pledge, amount)| self.pledge(pledge, -amount));
+        self.undo(&changes);
         self.guard_parties(&changes);
+        false
+    }
+
+    fn undo(&mut self, changes: &[(Pledge, i128)]) {
+        changes.iter().rev().for_each(|&(pledge, amount)| self.pledge(pledge, -amount));
+    }
+
+    /// Those of these backers that are due something back, and would be solvent with it.
+    pub(crate) fn saved_by_rebounds(&mut self, backers: &[AccountId]) -> BTreeSet<AccountId> {
+        let mut attempt = Attempt::default();
+        self.with_settling_steps(|engine, steps| engine.follow_rebounds(backers, &mut attempt, steps));
+        let due = BTreeSet::from_iter(attempt.changes.iter().filter_map(|(it, _)| it.backer));
+        let saved =
+            backers.iter().copied().filter(|&it| due.contains(&it) && self.frozen_equity(it) >= 0).collect();
+        self.undo(&attempt.changes);
+        saved
+    }
+
+    /// The backer's loss in each frozen market, up to what it has pledged there for debtors that gain by it.
+    pub(crate) fn frozen_rebounds(&self, backer: AccountId) -> i128 {
+        let gain = |account, market| {
+            let held = self.ledger.positions.by_id((account, market));
+            held.and_then(|it| Some(i128::from(it.lots.abs()) * self.markets[market].frozen_gain(it.side()?)))
+                .unwrap_or(0)
+        };
+        let mut pledged = BTreeMap::<MarketId, i128>::new();
+        for pledge in self.pledges.by(backer).filter(|it| !it.is_paid && gain(it.debtor, it.market) > 0) {
+            *pledged.entry(pledge.market).or_default() += self.pledges.each[&pledge];
+        }
+        pledged.into_iter().map(|(market, amount)| (-gain(backer, market)).clamp(0, amount)).sum()
     }
 
     fn follow_rebounds(

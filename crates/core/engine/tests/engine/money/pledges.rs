@@ -173,3 +173,31 @@ fn jitter_moves_no_pledge_to_a_later_winner() {
         assert_eq!(Vec::from_iter(venue.engine.pledges()), before);
     }
 }
+
+/// Wes and Tim have pledged for Tom in `B`. Wes also holds a market that never moves.
+fn two_backers(tim_has: i128) -> (Venue, Trader) {
+    let (mut venue, [ann, tom, wes, tim]) = set_up(Rules::CURRENT, 3, [9_000, 420, 1_500, tim_has]);
+    venue.trade(A, ann, tom, 100);
+    venue.trade(B, tom, wes, 99);
+    venue.trade(B, tom, tim, 1);
+    venue.trade(MarketId(2), wes, ann, 100);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 8_000), (B, 8_000)]);
+    assert_eq!(pledged(&venue), [0, 1_580]);
+    (venue, wes)
+}
+
+#[test]
+fn a_rebound_that_bankrupts_one_backer_closes_no_other() {
+    let (mut venue, wes) = two_backers(3);
+    venue.move_marks(&[(A, 8_000), (B, 10_350)]);
+    assert_eq!((venue.lots(wes, B), venue.lots(wes, MarketId(2)), pledged(&venue)), (-99, 100, [0, 0]));
+}
+
+#[test]
+fn a_rebound_in_a_halt_counts_only_once_against_a_backer() {
+    let (mut venue, wes) = two_backers(100);
+    venue.operate(Operation::Halt { market: B });
+    venue.move_marks(&[(A, 8_000), (B, 10_000)]);
+    assert_eq!(venue.lots(wes, MarketId(2)), 100);
+}

@@ -46,14 +46,25 @@ impl Exchange {
         self.equity(account) - self.frozen_gains(account).iter().sum::<i128>()
     }
 
+    /// A backer's frozen loss counts only once where its debtor would give the pledge back.
     pub fn worst_equity(&self, account: AccountId) -> i128 {
+        let relief = self.market_ids().into_iter().map(|id| {
+            let is_due = |it: Pledge| {
+                (it.1, it.2, it.3) == (id, Some(account), false) && self.frozen_gain(it.0, id) > 0
+            };
+            (-self.frozen_gain(account, id)).clamp(0, self.pledged(is_due))
+        });
+        self.frozen_equity(account).min(self.sure_equity(account, 0) + relief.sum::<i128>())
+    }
+
+    pub fn least_equity(&self, account: AccountId) -> i128 {
         self.frozen_equity(account).min(self.sure_equity(account, 0))
     }
 
     /// One that can pay its losses in the open markets is only closed there.
     pub fn is_bankrupt(&self, account: AccountId) -> bool {
         let is_all_frozen = self.frozen_gains(account).len() == self.account(account).positions.len();
-        self.frozen_equity(account) < 0 || is_all_frozen && self.worst_equity(account) < 0
+        self.frozen_equity(account) < 0 || is_all_frozen && self.least_equity(account) < 0
     }
 
     fn sure_equity(&self, account: AccountId, deficits: i128) -> i128 {
@@ -119,7 +130,13 @@ impl Exchange {
             && self.sure_equity(account, deficits) >= self.maintenance(account)
     }
 
-    pub fn carry(&mut self, accounts: &[AccountId], deficits: i128) {
+    pub fn saved_by_rebounds(&self, accounts: &[AccountId]) -> Vec<AccountId> {
+        let (trial, changes) = self.after_rebounds(accounts);
+        let is_due = |account| changes.iter().any(|(it, _)| it.2 == Some(account));
+        accounts.iter().copied().filter(|&it| is_due(it) && trial.frozen_equity(it) >= 0).collect()
+    }
+
+    fn after_rebounds(&self, accounts: &[AccountId]) -> (Self, Vec<(Pledge, i128)>) {
         let (mut trial, mut changes) = (self.clone(), vec![]);
         for debtor in self.account_ids() {
             if self.pledged(|it| it.0 == debtor && !it.3 && it.2.is_some_and(|by| accounts.contains(&by))) > 0
@@ -130,10 +147,15 @@ impl Exchange {
                 }
             }
         }
+        (trial, changes)
+    }
+
+    pub fn carry(&mut self, accounts: &[AccountId], deficits: i128) -> bool {
+        let (mut trial, mut changes) = self.after_rebounds(accounts);
         let mut matched = BTreeMap::new();
         for &debtor in Vec::from_iter(accounts.iter().filter(|&&it| trial.may_be_spared(it, deficits))) {
             if !trial.back(debtor, &mut changes, &mut matched) {
-                return;
+                return false;
             }
         }
         let held = trial.markets_to_hold();
@@ -144,7 +166,9 @@ impl Exchange {
         if !changes.is_empty() && changes.iter().all(stands) {
             *self = trial;
             self.settle_markets();
+            return true;
         }
+        false
     }
 
     /// `matched` counts each winner's lots that have taken their part. Says whether all backers stay sound.

@@ -264,13 +264,19 @@ impl Exchange {
     pub fn liquidate(&mut self) {
         self.settle_markets();
         let (mut accounts, mut unfinished) = (self.account_ids(), BTreeSet::new());
-        let firm = |it| self.worst_equity(it).min(self.equity(it) - self.frozen_profit(it));
+        let firm = |it| self.least_equity(it).min(self.equity(it) - self.frozen_profit(it));
         accounts.retain(|&it| self.is_liquidating() && firm(it) < self.maintenance(it));
         let deficits = self.frozen_deficits();
         let (mut later, first): (Vec<_>, _) =
             accounts.into_iter().partition(|&it| self.pledged_by(it) > 0 || self.may_be_spared(it, deficits));
         self.take_turns(first, &mut unfinished);
-        self.carry(&later, deficits);
+        if !self.carry(&later, deficits) {
+            let due = self.saved_by_rebounds(&later);
+            later.retain(|&it| !due.contains(&it) && !self.is_carried(it, deficits));
+            self.take_turns(later, &mut unfinished);
+            later = due;
+            self.carry(&later, deficits);
+        }
         later.retain(|&it| !self.is_carried(it, deficits));
         self.take_turns(later, &mut unfinished);
         for account in unfinished {
