@@ -120,6 +120,14 @@ impl Ledger {
         self.holdings[account.0].promises
     }
 
+    /// `standing` without what the account has to give back, which no closing may lose. That makes no equity negative.
+    pub fn without_debts(&self, account: AccountId, standing: Standing) -> Standing {
+        Standing {
+            equity: standing.equity - standing.equity.clamp(0, self.promises(account).owed),
+            ..standing
+        }
+    }
+
     /// The initial margin of the account's positions, without its orders.
     pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
         let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);

@@ -206,7 +206,7 @@ impl Engine {
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
         if before.slack() < 0 && (is_v2 || firm.equity >= 0 && !self.is_in_doubt(slot)) {
             let maintenance = i128::from(self.markets[market].maintenance);
-            let share = firm.share_of_equity(maintenance);
+            let share = self.ledger.without_debts(turn.account, firm).share_of_equity(maintenance);
             let closed = self.close_on_book(turn, Part::all(slot), share);
             let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
             self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));

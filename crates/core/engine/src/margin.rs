@@ -100,7 +100,9 @@ impl Maker {
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
         covers(first.initial)
             || lots <= closable(self.lots, order.side)
-                && firm(before).may_lose(loss, before.maintenance - after.maintenance)
+                && ledger
+                    .without_debts(order.account, firm(before))
+                    .may_lose(loss, before.maintenance - after.maintenance)
             || covers(position_margin + grown(lots_after, market.initial))
     }
 }
@@ -142,6 +144,7 @@ impl Engine {
         };
         let released = i128::from(lots) * i128::from(market.maintenance);
         let firm = self.ledger.without_doubt(&self.markets, order.account, standing, |it| it != order.market);
+        let firm = self.ledger.without_debts(order.account, firm);
         // Each fill's fee is rounded up, and here no margin may be left to pay for that.
         let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
         let fills = if pays_fee && self.rules >= Rules::V3 { lots.min(MAX_MATCHES as i64) } else { 1 };

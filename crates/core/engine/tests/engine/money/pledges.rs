@@ -201,3 +201,19 @@ fn a_rebound_in_a_halt_counts_only_once_against_a_backer() {
     venue.move_marks(&[(A, 8_000), (B, 10_000)]);
     assert_eq!(venue.lots(wes, MarketId(2)), 100);
 }
+
+/// Tim's one lot keeps the resumed market unsettled for a moment, so Tom still has what he owes to Wes.
+#[test]
+fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
+    let (mut venue, [friend, tom, wes, tim]) = set_up(Rules::CURRENT, 2, [9_000, 420, 5_000, 3]);
+    venue.trade(A, friend, tom, 100);
+    venue.trade(B, tom, wes, 100);
+    venue.trade(A, tim, wes, 1);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 8_800), (B, 7_000)]);
+    venue.operate(Operation::Resume { market: A });
+    place(&mut venue, friend, A, Sell, 100, 8_890);
+    place(&mut venue, tom, A, Buy, 100, 8_890);
+    fund_pays(&mut venue);
+    assert!(dollars(&venue, [friend])[0] <= 9_000 - 1_200, "the friend has what Wes was owed");
+}

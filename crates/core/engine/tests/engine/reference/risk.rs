@@ -228,6 +228,7 @@ impl Exchange {
     }
 
     fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
+        let equity = if equity > 0 { (equity - self.owed(account)).max(0) } else { equity };
         let ratio = Some(self.ratio(account, equity).min(2_000_000)).filter(|&ratio| ratio >= 0)?;
         Some(size * self.market(market).maintenance() * ratio / 1_000_000)
     }
