@@ -1,28 +1,20 @@
-# A holder that paused, and then burst at every replica, got over its share
+# A holder that pauses, and then bursts at every replica, gets over its share
 
 **Who found it.** The model that wrote admission listed it as a limit. Another measured it against `unfair`.
 
-**How it showed.** After a pause of 1 s, a burst sent to all seven replicas at once gave its holder 138% of its part in
-the next 2 s. A burst every 0.9 s got 1.75 times what each of three others did, for as long as it went on.
+**How it shows.** After a pause of 1 s, a burst sent to all seven replicas at once gives its holder 138% of its part in
+the next 2 s. A burst every 0.9 s gets 1.75 times what each of three others does, for as long as it goes on.
 
 **Cause.** Each replica admits what the holder has saved, before it hears of the others. Only half a second of the
-debt was kept.
+debt is kept.
 
-**Fix.** The rest is kept too, as an overdraft, and a bunch in it costs a quarter more. An overdrawn holder may lead its
-floor by 110 ms, where others have 150. What a worker admitted while it limited nothing, or after a fault had kept the
-copies waiting, makes no overdraft: a flooder would otherwise starve for seconds after each such fault.
+**A fix that was undone.** Keeping 2.5 s more of the debt, with less room for bunching meanwhile, held such a holder to
+its share. But it [left holders without cancels](bug-debt-outlived-its-level.md) for up to 27 s. And with less room, a
+stall of 50 ms on a holder's own link throttled cancels that were sent within its share. Both are worse than this bug.
 
-**Cost.** One byte for each sender in a report of usage. In the 2 s that begin just after such a burst, its holder gets
-about half its part, where it got 80%.
+**Still open.** Keeping all of the debt leaves the holder about half its part in the 2 s that begin just after the
+burst, where it now gets 89%. To keep both of `unfair`'s bounds, the burst must be at most 0.4 s of a share. But each
+replica must admit 100 ms at the floor at once, and where the floor is the share that makes 0.7 s. A fix would have a
+burst wait for word from the other replicas, which puts a network delay in a quiet holder's cancels.
 
-**Still open.** That is under the 90% that `unfair` promises. To keep both bounds, the burst must be at most 0.4 s of a
-share. But each replica must admit 100 ms at the floor at once, since it cannot tell whose copies were sent first. Where
-the floor is the share, that makes 0.7 s.
-
-A spread holder may also lead its floor by the delay between replicas, at each of them. Between continents, and with the
-floor near the share, repeated bursts still get 1.5 shares that way. Without that lead, cancels within their share
-would be throttled.
-
-**Tests.** In admission's `cheats.rs`. `a_burst_at_every_replica_after_a_pause_gets_one_share` and
-`repeated_bursts_at_every_replica_gain_nothing` were seen to fail without the fix, and
-`what_a_sick_worker_admitted_is_not_paid_back` without its exception. The two `known_issue_` tests show what is open.
+**Tests.** The four `known_issue_` tests about bursts, in admission's `cheats.rs`.

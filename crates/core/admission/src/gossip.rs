@@ -72,8 +72,6 @@ pub struct Used {
     /// The cost of the largest that was admitted, and the longest that one [waited](Offer::waited_us).
     pub largest: u32,
     pub waited_us: u32,
-    /// They were judged by their holder's share, as they came. Any excess is then the holder's doing, and no fault's.
-    pub may_overdraw: bool,
 }
 
 /// One copy that is admitted.
@@ -91,7 +89,6 @@ impl From<Offer> for Used {
             pulls,
             largest: cost,
             waited_us,
-            may_overdraw: false,
         }
     }
 }

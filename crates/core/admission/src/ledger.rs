@@ -31,8 +31,6 @@ const SLOW_HALF_US: Micros = 400_000;
 const FLOOR_LEAD_S: f64 = 0.15;
 /// How far back a single copy counts against the floor: the promised second, less the same room.
 const FLOOR_MEMORY_S: f64 = 0.88;
-/// A copy that has waited longer was held up by a fault.
-const PROMPT_US: u32 = 50_000;
 
 /// One holder in one class.
 #[derive(Default)]
@@ -77,6 +75,8 @@ struct Sender {
 struct Slot {
     holder: Holder,
     owner: Sender,
+    /// The most that the holder was charged for one message since it was last out of debt.
+    largest: u32,
 }
 
 struct ClassLedger {
@@ -229,7 +229,7 @@ impl Ledger {
     pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<u32, Throttle> {
         let used = Used::from(offer);
         if self.classes[used.class as usize].refill.enforced {
-            return self.judge_limited(now_us, Used { may_overdraw: used.waited_us < PROMPT_US, ..used });
+            return self.judge_limited(now_us, used);
         }
         self.count_judged(used);
         Ok(0)
@@ -333,7 +333,7 @@ impl ClassLedger {
         shards: u32,
         weights: &[(HolderId, u32)],
     ) -> Account<'_> {
-        let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
+        let Slot { holder, owner, largest } = self.holders.entry((used.holder.0 / shards) as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
             holder.catch_up(&mut self.fast, &mut self.slow, self.floor_s, || weight_of(weights, used.holder));
         }
@@ -361,18 +361,8 @@ impl ClassLedger {
             lead_s = holder.count_against_floor(seconds(now_us), used, each_s);
         }
         let (refill, fast, slow) = (&self.refill, &self.fast, &self.slow);
-        Account {
-            holder,
-            sender,
-            is_owner,
-            floor_per_s: 1.0 / each_s,
-            lead_s,
-            waited_s,
-            may_overdraw: used.may_overdraw,
-            refill,
-            fast,
-            slow,
-        }
+        let floor_per_s = 1.0 / each_s;
+        Account { holder, sender, largest, is_owner, floor_per_s, lead_s, waited_s, refill, fast, slow }
     }
 }
 

@@ -21,9 +21,6 @@ const LEAST_RATIONED_PER_S: f64 = 300.0;
 /// minted keys can have between them. Together they are no more than the share, so neither adds to it.
 const RESERVED_PART: f64 = 0.5;
 
-/// What an overdrawn holder loses of its lead over the floor.
-const BUNCHING_S: f64 = 0.04;
-
 /// On what grounds a copy was admitted.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Grant {
@@ -36,6 +33,8 @@ pub enum Grant {
 pub struct Account<'a> {
     pub holder: &'a mut Holder,
     pub sender: &'a mut Sender,
+    /// The largest message in the holder's debt.
+    pub largest: &'a mut u32,
     /// The sender is the key that the operator onboarded, not one that it minted.
     pub is_owner: bool,
     /// The holder's floor, and how far ahead of it the holder is.
@@ -43,7 +42,6 @@ pub struct Account<'a> {
     pub lead_s: f64,
     /// How long the venue kept the copies waiting.
     pub waited_s: f64,
-    pub may_overdraw: bool,
     pub refill: &'a Refill,
     pub fast: &'a Windows,
     pub slow: &'a Windows,
@@ -78,8 +76,9 @@ impl Account<'_> {
         awaits_bills: bool,
         dice: &mut impl Rng,
     ) -> Result<(Grant, u32), Throttle> {
-        let holder = &*self.holder;
         let share = self.share(now_us);
+        self.limit_debt(share);
+        let holder = &*self.holder;
         let hot = share.allows(self.fast.age_s(now_us)) < f64::from(holder.fast.old);
         let held = if hot { share.since_onset() } else { share };
 
@@ -107,9 +106,7 @@ impl Account<'_> {
 
         // The floor counts list prices until the bills come.
         let is_overdrawing = awaits_bills && local.is_some_and(|local| local.credit(holder.local) < 1.0);
-        // Seven replicas' room for bunching adds up, so one that has used it so gets little more than the promise.
-        let lead_s = self.lead_s + if share.is_overdrawn(holder.deficit) { BUNCHING_S } else { 0.0 };
-        let grant = if (lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
+        let grant = if (self.lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
             self.rescue(share)
@@ -130,10 +127,24 @@ impl Account<'_> {
             local.spend(&mut self.holder.local, f64::from(cost) * markup);
         }
         let prepaid = self.prepayment(now_us, cost, markup);
-        held.with_overdraft(self.may_overdraw)
-            .spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
+        held.spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
+        self.note_size(cost.saturating_add(prepaid));
         self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 }, cost);
         Ok((grant, prepaid))
+    }
+
+    /// A debt is kept in messages, so a fall in the level would multiply the time that it takes to pay.
+    #[inline]
+    fn limit_debt(&mut self, share: Share) {
+        share.limit_debt(&mut self.holder.deficit, *self.largest);
+        if share.credit(self.holder.deficit) >= 0.0 {
+            *self.largest = 0;
+        }
+    }
+
+    #[inline]
+    fn note_size(&mut self, cost: u32) {
+        *self.largest = cost.max(*self.largest);
     }
 
     /// Whether it has offered more than its share in the long window.
@@ -153,11 +164,10 @@ impl Account<'_> {
         let share = self.share(now_us);
         let [prepaid, most] = [used.admitted, used.largest].map(|it| self.prepayment(now_us, it, markup));
         let cost = f64::from(used.admitted) + f64::from(prepaid);
-        share.with_overdraft(self.may_overdraw).charge(
-            &mut self.holder.deficit,
-            cost,
-            used.largest.saturating_add(most),
-        );
+        let largest = used.largest.saturating_add(most);
+        self.limit_debt(share);
+        share.charge(&mut self.holder.deficit, cost, largest);
+        self.note_size(largest);
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.
@@ -171,6 +181,7 @@ impl Account<'_> {
     pub fn pay(&mut self, now_us: Micros, extra: u32, unpaid: u32) -> u32 {
         let share = self.share(now_us);
         let paid = share.charge_bill(&mut self.holder.deficit, unpaid, extra);
+        self.note_size(extra);
         self.charge_sender(share, extra, 0, extra);
         paid as u32
     }

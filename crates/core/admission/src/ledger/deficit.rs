@@ -16,20 +16,14 @@ const SAVED_S: f64 = 0.15;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
 const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 0.5;
-/// A holder's own deficit can owe this much more time, since seven replicas can each admit its savings before they hear
-/// of each other, and the level then falls.
-const OVERDRAFT_S: f64 = 2.5;
-/// What is charged for each message of an overdraft. A bunch of over [`BUNCH_S`] of the share costs its holder the savings
-/// too. All else gets a discount, so that no overdraft grows out of small differences between replicas' levels.
-const BUNCH_PRICE: f64 = 1.25;
-const STEADY_PRICE: f64 = 0.97;
-const BUNCH_S: f64 = 0.02;
 /// How long replicas take to agree on the level, once an overload begins.
 const SETTLING_S: f64 = 0.5;
 /// How long an overload lasts before even shares are promised.
 const ONSET_S: f64 = 2.0;
 
+/// Packed, so that a holder and its own key fit in 128 bytes.
 #[derive(Clone, Copy, Default)]
+#[repr(C, packed(4))]
 pub struct Deficit {
     spent: f64,
 }
@@ -73,7 +67,6 @@ impl Refill {
             granted: self.granted_at(now_us),
             saved_s: SAVED_S,
             waited_s,
-            overdraft_s: 0.0,
             limited_s: seconds(now_us.saturating_sub(self.onset_us)),
         }
     }
@@ -93,7 +86,6 @@ pub struct Share {
     saved_s: f64,
     /// What was granted while the venue kept a copy waiting is still there for it.
     waited_s: f64,
-    overdraft_s: f64,
     limited_s: f64,
 }
 
@@ -115,17 +107,6 @@ impl Share {
         Self { saved_s: self.saved_s.min(self.limited_s), ..self }
     }
 
-    /// For a holder's own deficit, which pays back what it got by sending to several replicas at once.
-    #[inline]
-    pub fn with_overdraft(self, may_overdraw: bool) -> Self {
-        Self { overdraft_s: if may_overdraw { OVERDRAFT_S } else { 0.0 }, ..self }
-    }
-
-    #[inline]
-    pub fn is_overdrawn(self, deficit: Deficit) -> bool {
-        self.credit(deficit) < -self.most_owed(1)
-    }
-
     /// The messages that this share is good for in `span_s`.
     #[inline]
     pub fn allows(self, span_s: f64) -> f64 {
@@ -140,6 +121,12 @@ impl Share {
     #[inline]
     pub fn forgive(self, deficit: &mut Deficit) {
         deficit.spent = deficit.spent.min(self.granted);
+    }
+
+    /// Drops the debt that could not have been run up at this rate. It may date from a far higher one.
+    #[inline]
+    pub fn limit_debt(self, deficit: &mut Deficit, largest: u32) {
+        deficit.spent = deficit.spent.min(self.granted + self.most_owed(largest) / self.units);
     }
 
     /// The messages that `deficit` can pay for. Negative is debt.
@@ -168,14 +155,11 @@ impl Share {
         OWED + OWED_S * self.rate_per_s + REPLICAS as f64 * f64::from(largest.saturating_sub(1))
     }
 
-    /// Adds no debt beyond `most_owed` and the overdraft, if there is one. Returns what it charged.
+    /// Adds no debt beyond `most_owed`. Returns what it charged.
     #[inline]
     fn charge_within(self, deficit: &mut Deficit, cost: f64, most_owed: f64) -> f64 {
         let credit = self.credit(*deficit);
-        let beyond = (credit.min(-most_owed) - (credit - cost)).max(0.0);
-        let price = if cost > self.allows(BUNCH_S) { BUNCH_PRICE } else { STEADY_PRICE };
-        let least = credit.min(-most_owed - self.overdraft_s * self.rate_per_s);
-        let left = (credit - cost - (price - 1.0) * beyond).max(least);
+        let left = (credit - cost).max(credit.min(-most_owed));
         deficit.spent = self.granted - left / self.units;
         credit - left
     }

@@ -29,7 +29,6 @@ impl Tally {
                 entry.pulls += used.pulls;
                 entry.largest = entry.largest.max(used.largest);
                 entry.waited_us = entry.waited_us.max(used.waited_us);
-                entry.may_overdraw &= used.may_overdraw;
             }
             _ => {
                 *place = self.entries.len() as u32;
