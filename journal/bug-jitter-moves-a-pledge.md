@@ -11,7 +11,10 @@ The account that had taken over the position lost 133,913 of its deposit, though
 below only if the same backers have the same shares in both. Giving a rebound to its own market's holders was set aside: two
 markets that wobble in turn would still move a pledge.
 
-**Cost.** A fall whose backers keep changing takes more pledges, and sparing ends at their limit. As in any deleveraging, an
-account that loses by a rise and then wins by a fall may give up profit from that fall.
+**Cost.** A fall whose backers keep changing takes more pledges, and sparing ends at their limit.
+
+**Still open.** A rise that comes first is given back to the earlier winner, and the later one then pledges the fall. It loses
+up to the height of the highest rise, however often the price swings. Keeping the rise with the debtor would let a pledge outlive
+its loss, which the money search forbids. `known_issue_a_rise_and_a_fall_move_no_pledge_to_a_later_winner` is expected to fail.
 
 **Test.** `money::pledges::jitter_moves_no_pledge_to_a_later_winner`, which was seen to fail without the fix.

@@ -11,8 +11,10 @@ anything stood in its way, and in a frozen market it waits for the end of the ha
 **Fix.** If giving back fails, the backers that would be solvent with it wait until the others have had their turns, and it is
 tried again. In a frozen market, only the greater of a backer's loss and its pledge there counts towards liquidation.
 
-**Cost.** One more search in a block in which sparing fails. If the second try fails too, as it does while liquidation is
-behind in that market, backers are still judged with their pledges.
+**Cost.** One more search in a block in which sparing fails.
+
+**Still open.** If the rebound bankrupts more accounts than a block can close, the second try fails too, and a backer whose turn
+comes in that block is still judged with its pledge. `known_issue_no_backlog_gets_a_sound_backer_closed` is expected to fail.
 
 **Test.** `a_rebound_that_bankrupts_one_backer_closes_no_other` and `a_rebound_in_a_halt_counts_only_once_against_a_backer`,
 in `money::pledges`. Both were seen to fail without the fix.

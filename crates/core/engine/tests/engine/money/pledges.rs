@@ -217,3 +217,44 @@ fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
     fund_pays(&mut venue);
     assert!(dollars(&venue, [friend])[0] <= 9_000 - 1_200, "the friend has what Wes was owed");
 }
+
+/// The rise goes to Wes, who has left, so Tom cannot pay for the fall.
+#[test]
+#[should_panic(expected = "known issue: a rise and a fall move a pledge")]
+fn known_issue_a_rise_and_a_fall_move_no_pledge_to_a_later_winner() {
+    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 1_000, 5_000]);
+    venue.trade(A, ann, tom, 100);
+    venue.trade(B, tom, wes, 100);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 8_000), (B, 8_000)]);
+    place(&mut venue, newcomer, B, Sell, 100, 8_000);
+    place(&mut venue, wes, B, Buy, 100, 8_000);
+    for marks in [[8_000, 9_000], [8_000, 8_000], [10_000, 8_000]] {
+        venue.move_marks(&[(A, marks[0]), (B, marks[1])]);
+    }
+    venue.operate(Operation::Resume { market: A });
+    fund_pays(&mut venue);
+    let left = dollars(&venue, [newcomer]);
+    assert_eq!(left, [5_000], "known issue: a rise and a fall move a pledge");
+}
+
+/// A block has time for only a few of the accounts that the rebound bankrupts.
+#[test]
+#[should_panic(expected = "known issue: a sound backer is closed")]
+fn known_issue_no_backlog_gets_a_sound_backer_closed() {
+    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 3, [9_000, 420, 1_500]);
+    venue.trade(A, ann, tom, 100);
+    venue.trade(B, tom, wes, 100);
+    venue.trade(MarketId(2), wes, ann, 100);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 8_000), (B, 8_000)]);
+    for _ in 0..400 {
+        let short = venue.open(23 * DOLLAR);
+        place(&mut venue, short, B, Sell, 1, 8_000);
+        place(&mut venue, ann, B, Buy, 1, 8_000);
+    }
+    venue.engine.halve_budgets(5);
+    venue.move_marks(&[(A, 8_000), (B, 10_350)]);
+    (0..50).for_each(|_| drop(venue.seal()));
+    assert_eq!(venue.lots(wes, MarketId(2)), 100, "known issue: a sound backer is closed");
+}
