@@ -27,7 +27,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](bug-browser-example-placed-twice.md) |
 | The browser example said "Not placed" of an order that rested | [browser-example-said-not-placed](bug-browser-example-said-not-placed.md) |
 | A builder's fee was accepted, and never charged | [builders-fee-was-never-charged](bug-builders-fee-was-never-charged.md) |
-| A holder that paused, and then burst at every replica, got over its share | [burst-at-every-replica](bug-burst-at-every-replica.md) |
+| A holder that pauses, and then bursts at every replica, gets over its share | [burst-at-every-replica](bug-burst-at-every-replica.md) |
 | Cancel-alls that found nothing stopped the venue for 3 s | [cancel-all-scans](bug-cancel-all-scans.md) |
 | A cancel-all stopped orders that were sent after its outcome | [cancel-all-trusted-stamps](bug-cancel-all-trusted-stamps.md) |
 | After a cold start on slow clocks, cancel-alls are rejected while orders run | [cancel-alls-rejected-after-a-cold-start](bug-cancel-alls-rejected-after-a-cold-start.md) |
@@ -57,6 +57,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](bug-dead-orders-set-funding.md) |
 | Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](bug-dead-queries-blocked-reads.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](bug-deadlines-followed-the-local-clock.md) |
+| A debt run up at a high level left its holder without cancels at a low one | [debt-outlived-its-level](bug-debt-outlived-its-level.md) |
+| A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](bug-debtor-loses-its-debt-to-a-friend.md) |
 | When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](bug-delayed-deleveraging.md) |
 | Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](bug-deleveraging-past-the-move.md) |
 | ccxt showed a delisted market as active | [delisted-market-was-active](bug-delisted-market-was-active.md) |
@@ -68,6 +70,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](bug-doubt-stops-at-the-fourth-market.md) |
 | Profit in doubt was counted as nothing when money moved for good, so sound accounts were paid by outsiders | [doubt-taken-for-a-deficit](bug-doubt-taken-for-a-deficit.md) |
 | A deficit in a halted market is paid by a market that never jumped | [drift-in-a-halt-drains-cover](bug-drift-in-a-halt-drains-cover.md) |
+| After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](bug-dropped-anchors-set-the-clock-back.md) |
 | A client that sent a mint and hung up halved the rate of blocks | [dropped-mint-slowed-takes](bug-dropped-mint-slowed-takes.md) |
 | A key that ran before its time ran again after `set-clock` | [early-key-ran-twice](bug-early-key-ran-twice.md) |
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](bug-ended-keys-still-ran.md) |
@@ -118,6 +121,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A cancel expired at a gateway that could not reach the workers, while two others were well | [in-doubt-went-to-the-same-gateway](bug-in-doubt-went-to-the-same-gateway.md) |
 | `/info` ignored `dex` and `aggregateByTime` | [info-options-ignored](bug-info-options-ignored.md) |
 | An interrupted `backup` verified, and `restore` dropped its logs in silence | [interrupted-backup](bug-interrupted-backup.md) |
+| Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](bug-jitter-moves-a-pledge.md) |
 | A key file named by a number sent `open-account`'s money to another customer | [key-file-named-by-number](bug-key-file-named-by-number.md) |
 | A key that was made during an outage was called expired, and ran after `set-clock` | [key-of-an-outage-ran-after-expiry](bug-key-of-an-outage-ran-after-expiry.md) |
 | The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](bug-ladder-waited-behind-a-throttle.md) |
@@ -188,6 +192,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A query lacked an outcome that a look-up had just given | [query-missed-a-looked-up-outcome](bug-query-missed-a-looked-up-outcome.md) |
 | A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](bug-read-only-backup.md) |
 | A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](bug-rebound-blames-the-wrong-market.md) |
+| A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](bug-rebound-closes-a-sound-backer.md) |
 | The thief of a removed gateway's key can pose as a gateway to clients | [removed-gateway-poses-to-clients](bug-removed-gateway-poses-to-clients.md) |
 | A removed gateway went on reading through a follower | [removed-gateway-reads-follower](bug-removed-gateway-reads-follower.md) |
 | After a reordering, new addresses gave replicas other numbers | [reordered-list-renumbered](bug-reordered-list-renumbered.md) |
