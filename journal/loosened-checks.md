@@ -130,6 +130,12 @@ markets swing again, in an ordinary test that compares every account with one ju
 The upgrade tests compare an account with what the release said. They already took out an hour's funding from its balance,
 and now take out exactly what a frozen market holds back for that funding from its initial margin.
 
+## The browser's retry
+
+Its test waited for `"duplicate":true`, and failed once on a loaded machine with the first copy's outcome and `false`. That flag
+says only that a copy used no share, and one that reaches another worker does use some. The test now demands that the page
+sent one and the same message again after each fault, and still counts the open orders.
+
 ## Still too loose
 
 A later independent review, by reading, found these. They are not put right yet.

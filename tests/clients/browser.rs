@@ -57,17 +57,20 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
     for (placed, faults) in [(1, "['lost']"), (2, "['refused', 'lost']")] {
         browser.run(&format!(
             "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.001';
-             it.price.value = '49999'; const real = fetch, faults = {faults};
-             document.querySelector('#outcome').textContent = '';
+             it.price.value = '49999'; const real = fetch, faults = window.newest = {faults};
+             document.querySelector('#outcome').textContent = ''; window.sent = [];
              window.fetch = async (url, how) => {{
                  const response = await real(url, how), fault = url.pathname === '/v1/actions' && faults.shift();
+                 if (url.pathname === '/v1/actions' && faults === window.newest) sent.push(how.body);
                  if (fault === 'lost') throw new TypeError('Failed to fetch');
                  if (!fault) return response;
                  return Response.json({{ error: {{ code: 'unavailable', message: 'not here' }} }}, {{ status: 503 }});
              }};
              document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"
         ));
-        browser.await_text("#outcome", r#""duplicate":true"#);
+        browser.await_text("#outcome", r#""type":"placed""#);
+        let is_repeated = format!("return sent.length > {placed} && sent.every(it => it === sent[0])");
+        assert_eq!(browser.run(&is_repeated), true, "the outcome is not that of one message, sent again");
         assert_eq!(alice.open_orders(crate::support::ALICE).await.unwrap().len(), placed);
     }
 
