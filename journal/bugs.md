@@ -57,6 +57,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](bug-dead-orders-set-funding.md) |
 | Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](bug-dead-queries-blocked-reads.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](bug-deadlines-followed-the-local-clock.md) |
+| A debt run up by batches leaves its holder without cancels | [debt-of-batches-outlives-its-level](bug-debt-of-batches-outlives-its-level.md) |
 | A debt run up at a high level left its holder without cancels at a low one | [debt-outlived-its-level](bug-debt-outlived-its-level.md) |
 | A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](bug-debtor-loses-its-debt-to-a-friend.md) |
 | When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](bug-delayed-deleveraging.md) |
@@ -193,6 +194,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](bug-read-only-backup.md) |
 | A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](bug-rebound-blames-the-wrong-market.md) |
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](bug-rebound-closes-a-sound-backer.md) |
+| A rebound in one market repays another market's backer | [rebound-repays-another-market](bug-rebound-repays-another-market.md) |
 | The thief of a removed gateway's key can pose as a gateway to clients | [removed-gateway-poses-to-clients](bug-removed-gateway-poses-to-clients.md) |
 | A removed gateway went on reading through a follower | [removed-gateway-reads-follower](bug-removed-gateway-reads-follower.md) |
 | After a reordering, new addresses gave replicas other numbers | [reordered-list-renumbered](bug-reordered-list-renumbered.md) |

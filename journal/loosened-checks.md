@@ -136,6 +136,11 @@ Its test waited for `"duplicate":true`, and failed once on a loaded machine with
 says only that a copy used no share, and one that reaches another worker does use some. The test now demands that the page
 sent one and the same message again after each fault, and still counts the open orders.
 
+## A planted amendment
+
+The audit once missed the violation that it plants in an amendment. The plant took a sender's last resting order, and did not
+ask whether the order that it was made to amend had traded by then. It now does. No check changed.
+
 ## Still too loose
 
 A later independent review, by reading, found these. They are not put right yet.

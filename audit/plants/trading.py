@@ -132,17 +132,20 @@ def a_cancel_of_many_misses_one(history: History) -> None:
 
 @breaks(replay.matching)
 def an_amendment_forgets_what_was_filled(history: History) -> None:
-    filled = {
-        name_of(r.value.maker.order) for _, r in history.records("Fill") if r.value.maker.order
-    }
-    _, (sender, key) = min((history.ran[n][0], n) for n in filled if n in history.ran)
+    # The order that it amends must have traded before it.
+    first_fills: dict[int, tuple[int, bytes]] = {}
+    for height, fill in history.records("Fill"):
+        if fill.value.maker.order:
+            sender, key = name_of(fill.value.maker.order)
+            first_fills.setdefault(sender, (height, key))
     record = next(
         record
-        for _, record in reversed(list(history.records("Ran")))
-        if record.entry.sender == sender
+        for height, record in reversed(list(history.records("Ran")))
+        if first_fills.get(record.entry.sender, (height,))[0] < height
         and record.entry.action.kind == "Place"
         and vars(record.effect).get("resting") == record.entry.action.value.size
     )
+    _, key = first_fills[record.entry.sender]
     placement = Value(order=record.entry.action.value, after=variant("Amend", key), deadline=None)
     record.entry.action = variant("PlaceWith", placement)
 

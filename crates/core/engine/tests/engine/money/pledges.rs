@@ -258,3 +258,20 @@ fn known_issue_no_backlog_gets_a_sound_backer_closed() {
     (0..50).for_each(|_| drop(venue.seal()));
     assert_eq!(venue.lots(wes, MarketId(2)), 100, "known issue: a sound backer is closed");
 }
+
+#[test]
+#[should_panic(expected = "known issue: a rebound repays another market")]
+fn known_issue_a_rebound_repays_its_own_market_s_backer_first() {
+    let (mut venue, [ann, tom, wes, cat]) = set_up(Rules::CURRENT, 3, [20_000, 1_300, 5_000, 5_000]);
+    let other = MarketId(2);
+    venue.trade(A, ann, tom, 400);
+    venue.trade(B, tom, wes, 100);
+    venue.trade(other, tom, cat, 100);
+    venue.operate(Operation::Halt { market: A });
+    for marks in [[8_000, 8_000, 10_000], [8_000; 3], [8_000, 10_000, 8_000], [10_000, 10_000, 8_000]] {
+        venue.move_marks(&[(A, marks[0]), (B, marks[1]), (other, marks[2])]);
+    }
+    venue.operate(Operation::Resume { market: A });
+    fund_pays(&mut venue);
+    assert_eq!(dollars(&venue, [wes]), [5_000], "known issue: a rebound repays another market");
+}
