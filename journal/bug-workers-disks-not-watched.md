@@ -7,9 +7,5 @@
 - **Fix:** A worker looks too, exports `disk_low` and `disk_free_bytes`, and tells its executor. A replica has room only if
   all its workers have. `reserve_mb` is meant for an archive, so it can only lower a worker's reserve.
 - **Cost:** One `statvfs` every 250 ms on a worker's thread, and one more message between nodes.
-- **Still open:** A worker that restarts with less room than a log segment exits, and names the cause. The warning now comes
-  before that. The log makes spare files ahead, and stops if it cannot. Going on without them would change how every
-  log handles a full disk, which was not tried.
 - **Test:** `a_replica_whose_workers_disk_is_nearly_full_has_no_room`, of the executor.
   It failed without the fix.
-  `known_issue_a_log_restarts_with_less_room_than_a_segment`, of the store, shows what is open.

@@ -139,6 +139,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After the clock was set back, a link's requests were called expired | [link-clock-after-set-back](bug-link-clock-after-set-back.md) |
 | Hyperliquid's clients saw no liquidation, no penalty and no liquidation price | [liquidation-looked-like-a-trade](bug-liquidation-looked-like-a-trade.md) |
 | `operator log` named the new key for deposits that the old one had made under rules 2 | [log-named-the-wrong-key](bug-log-named-the-wrong-key.md) |
+| A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](bug-log-needed-room-for-spares.md) |
 | After the upgrade, `operator log` left out all that the operator had done under 0.1.0 | [log-omitted-the-release](bug-log-omitted-the-release.md) |
 | 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](bug-many-gaps-hid-older-history.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](bug-many-positions-freeze-every-market.md) |

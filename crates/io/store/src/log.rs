@@ -15,6 +15,8 @@ use crate::sync_time::SyncTime;
 
 /// Files kept ready, so that a burst never waits for one to be made.
 const MIN_SPARE_FILES: usize = 3;
+/// No file is made ahead with fewer segments free. What is left is for records, of this log and of others on the disk.
+const MIN_FREE_SEGMENTS: u64 = 8;
 /// Groups this large are a burst, which has better uses for the disk than making files ahead of need.
 const BUSY_GROUP_BYTES: usize = 24 << 10;
 /// The most room that a group starts with. It is sized by the last, so that it is rarely moved.
@@ -97,7 +99,14 @@ impl Log {
             sync_time: SyncTime::default(),
             durable: last,
         };
-        for file in found.unreadable_files {
+        // On a nearly full disk, room that it gave up might never come back.
+        let wanted = if log.has_room_for_spares() { 0 } else { MIN_SPARE_FILES };
+        let kept = &found.former_spares[..wanted.min(found.former_spares.len())];
+        for &(file, length) in kept {
+            log.disk.write(&file_name(file), 0, vec![0; length as usize]);
+            log.add_blank_spare(file);
+        }
+        for file in found.unreadable_files.into_iter().filter(|file| !log.blank_files.contains(file)) {
             log.chores.remove(&file_name(file));
         }
         // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
@@ -239,6 +248,15 @@ impl Log {
         self.next_file - 1
     }
 
+    fn add_blank_spare(&mut self, file: u64) {
+        self.spare_files.push_front(file);
+        self.blank_files.insert(file);
+    }
+
+    fn has_room_for_spares(&self) -> bool {
+        self.disk.space().map_or(true, |it| it.free_bytes >= MIN_FREE_SEGMENTS * self.disk.segment_bytes())
+    }
+
     fn tend_spares(&mut self) -> io::Result<()> {
         let completed = self.chores.completed()?;
         while let Some((file, _)) = self.trimmed_files.pop_front_if(|(_, by)| *by <= self.durable.segment) {
@@ -249,8 +267,7 @@ impl Log {
             }
         }
         if let Some((_, file)) = self.preparing.take_if(|(ticket, _)| *ticket <= completed) {
-            self.spare_files.push_front(file);
-            self.blank_files.insert(file);
+            self.add_blank_spare(file);
         }
         // After an open, spares may be what shows damage, until the new segment is on the disk.
         if self.preparing.is_none()
@@ -260,7 +277,7 @@ impl Log {
             self.preparing = Some((self.chores.write(&file_name(file), 0, vec![0; SECTOR_BYTES]), file));
         }
         let wanted = if self.typical_group_bytes > BUSY_GROUP_BYTES { 1 } else { MIN_SPARE_FILES };
-        if self.preparing.is_none() && self.spare_files.len() < wanted {
+        if self.preparing.is_none() && self.spare_files.len() < wanted && self.has_room_for_spares() {
             let file = self.new_file();
             self.preparing = Some((self.chores.prepare(&file_name(file), self.disk.segment_bytes()), file));
         }

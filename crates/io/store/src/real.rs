@@ -44,6 +44,7 @@ type Job = (String, Request);
 
 enum Request {
     Write { offset: u64, bytes: Vec<u8> },
+    Prepare { length: u64 },
     Put(Producer),
     Remove,
     Run(Task),
@@ -131,7 +132,7 @@ impl Disk for RealDisk {
     }
 
     fn prepare(&mut self, name: &str, length: u64) -> Ticket {
-        self.put(name, Box::new(move |file| io::copy(&mut io::repeat(0).take(length), file).map(drop)))
+        self.request(name, Request::Prepare { length })
     }
 
     fn put(&mut self, name: &str, producer: Producer) -> Ticket {
@@ -202,7 +203,7 @@ impl Writer {
     fn run(mut self, requests: &Receiver<Job>, progress: &Progress, wake: &dyn Fn()) {
         for (name, request) in requests {
             let path = self.folder.join(name);
-            if matches!(request, Request::Write { .. } | Request::Put(_)) {
+            if matches!(request, Request::Write { .. } | Request::Prepare { .. } | Request::Put(_)) {
                 thread::sleep(Duration::from_micros(ADDED_DELAY_US.load(Ordering::Relaxed)));
             }
             // After a failed sync the kernel may drop the data and report the next sync as a success,
@@ -238,17 +239,19 @@ impl Writer {
                 self.open = Some((path, file));
                 Ok(())
             }
-            Request::Put(producer) => {
-                let partial = partial(path);
-                let mut file = BufWriter::with_capacity(
-                    WRITE_BYTES,
-                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests, progress },
-                );
-                producer(&mut file)?;
-                file.into_inner()?.file.sync_all()?;
-                fs::rename(partial, path)?;
-                File::open(&self.folder)?.sync_all()
+            Request::Prepare { length } => {
+                let zeros =
+                    move |file: &mut dyn Write| io::copy(&mut io::repeat(0).take(length), file).map(drop);
+                match self.put(path, Box::new(zeros), rests, progress) {
+                    // Another process may have taken the room since the caller looked. No data is lost with the zeros.
+                    Err(error) if error.kind() == io::ErrorKind::StorageFull => {
+                        _ = fs::remove_file(partial(path));
+                        self.put(path, Box::new(|_| Ok(())), rests, progress)
+                    }
+                    result => result,
+                }
             }
+            Request::Put(producer) => self.put(path, producer, rests, progress),
             Request::Run(task) => {
                 task();
                 Ok(())
@@ -258,6 +261,18 @@ impl Writer {
                 result => result,
             },
         }
+    }
+
+    fn put(&self, path: &Path, producer: Producer, rests: bool, progress: &Progress) -> io::Result<()> {
+        let partial = partial(path);
+        let mut file = BufWriter::with_capacity(
+            WRITE_BYTES,
+            SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests, progress },
+        );
+        producer(&mut file)?;
+        file.into_inner()?.file.sync_all()?;
+        fs::rename(partial, path)?;
+        File::open(&self.folder)?.sync_all()
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {

@@ -28,6 +28,8 @@ pub struct Recovered {
     pub spare_files: Vec<u64>,
     /// Files with no header. They may hold records of a segment whose number is used again.
     pub unreadable_files: Vec<u64>,
+    /// Those of them that look like spares, with their lengths.
+    pub former_spares: Vec<(u64, u64)>,
     pub next_number: u64,
     pub next_file: u64,
 }
@@ -87,11 +89,15 @@ fn read_back(
     }
 
     let mut has_lost_a_segment = oldest > 0 && number >= oldest;
+    let mut former_spares = Vec::new();
     for &file in &unreadable_files {
         // A spare's header is zeros, and a header is too short to be torn. This may have been the newest segment.
         let name = file_name(file);
-        has_lost_a_segment |=
-            is_given_up(disk, &name) || read(disk, &name, FRAME_BYTES)?.iter().any(|&byte| byte != 0);
+        if is_given_up(disk, &name) || read(disk, &name, FRAME_BYTES)?.iter().any(|&byte| byte != 0) {
+            has_lost_a_segment = true;
+        } else {
+            former_spares.extend(lengths.get(&name).map(|&length| (file, length)));
+        }
     }
 
     let (mut segments, mut end, mut condition) = (BTreeMap::new(), 0, Condition::Empty);
@@ -116,6 +122,7 @@ fn read_back(
         end,
         spare_files,
         unreadable_files,
+        former_spares,
         next_number: newest + 1,
         next_file,
     })

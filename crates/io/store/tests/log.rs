@@ -26,11 +26,22 @@ fn open(disk: Box<dyn Disk>) -> (Log, Condition, Vec<(u64, Position)>) {
 
 #[test]
 fn power_cuts_lose_no_durable_record_and_disk_use_stays_flat() {
+    cut_the_power(|_| {});
+}
+
+#[test]
+fn nor_do_they_on_a_disk_that_is_often_nearly_full() {
+    let mut random = Xoshiro256PlusPlus::seed_from_u64(0);
+    cut_the_power(|disk| disk.set_free_bytes(if random.random() { 0 } else { u64::MAX }));
+}
+
+fn cut_the_power(mut before_a_start: impl FnMut(&FakeDisk)) {
     for seed in 0..200 {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let disk = FakeDisk::default();
         let (mut oldest, mut durable) = (1, 0);
         for _ in 0..8 {
+            before_a_start(&disk);
             let (mut log, condition, mut records) = open(disk.handle());
             assert_ne!(condition, Condition::Damaged, "seed {seed}");
             let next = records.last().map_or(1, |last| last.0 + 1);
@@ -312,8 +323,40 @@ fn restarts_with_room(halves: u64) -> bool {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a log stops if it cannot make a spare file")]
-fn known_issue_a_log_restarts_with_less_room_than_a_segment() {
+fn a_log_restarts_with_less_room_than_a_segment() {
     assert!(restarts_with_room(20));
-    assert!(restarts_with_room(1), "known issue: a log stops if it cannot make a spare file");
+    assert!(restarts_with_room(1));
+}
+
+#[test]
+fn a_log_with_no_room_for_spares_lives_on_its_own_files() {
+    let disk = FakeDisk::default();
+    disk.set_free_bytes(0);
+    let (mut log, ..) = open(Box::new(NearlyFull { disk: disk.handle(), has_failed: false }));
+    for number in 1..2000 {
+        let position = log.append(&record(number));
+        log.sync();
+        disk.settle();
+        assert_eq!(log.poll().unwrap(), position);
+        log.trim(position);
+    }
+    assert!(disk.used_bytes() < 1 << 20, "{}", disk.used_bytes());
+    let (_, condition, found) = open(disk.handle());
+    assert_eq!((condition, found.last().unwrap().0), (Condition::Whole, 1999));
+}
+
+#[test]
+fn a_restart_on_a_full_disk_neither_takes_room_nor_gives_any_up() {
+    let (disk, _) = trimmed_log();
+    let (before, mut next) = (disk.list().unwrap(), 200);
+    disk.set_free_bytes(0);
+    for _ in 0..2 {
+        let (mut log, condition, found) = open(disk.handle());
+        assert_eq!((condition, found.last().unwrap().0), (Condition::Whole, next - 1));
+        log.append(&record(next));
+        log.sync();
+        disk.settle();
+        assert_eq!(disk.list().unwrap(), before);
+        next += 1;
+    }
 }

@@ -52,3 +52,16 @@ fn removing_one_name_of_a_large_file_leaves_the_other_whole() {
     RealDisk::open(folder.path(), Arc::new(|| {})).unwrap().remove("removed");
     assert_eq!((removed.exists(), kept.metadata().unwrap().len()), (false, 9 << 20));
 }
+
+#[test]
+fn a_file_whose_zeros_do_not_fit_can_still_be_written() {
+    let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
+    std::os::unix::fs::symlink("/dev/full", folder.path().join("log.partial")).unwrap();
+    disk.prepare("log", 1 << 20);
+    let ticket = disk.write("log", 0, b"record".to_vec());
+    while disk.completed().unwrap() < ticket {
+        wakes.recv().unwrap();
+    }
+    assert_eq!(disk.list().unwrap(), [("log".into(), 6)]);
+}
