@@ -151,12 +151,18 @@ impl Engine {
 
     pub(crate) fn settle_markets(&mut self) {
         let held = self.markets_to_hold();
-        self.settle_all_but(&held);
+        for id in self.markets.ids() {
+            let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
+            let basis = if is_unsettled { market.basis } else { Basis::at(market.worth()) };
+            if !market.is_frozen() && (market.basis, market.is_unsettled) != (basis, is_unsettled) {
+                self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
+            }
+        }
     }
 
     /// A frozen market can't be settled, nor one that may hold a bankrupt loser. Nor can one whose losers need profit from
     /// such a market, and so on. If that search runs out of steps, none can.
-    pub(crate) fn markets_to_hold(&mut self) -> BTreeSet<MarketId> {
+    fn markets_to_hold(&mut self) -> BTreeSet<MarketId> {
         let (markets, index) = (&self.markets, &mut self.ledger.risk_index);
         let mut held = BTreeSet::from_iter(markets.ids().filter(|&id| markets[id].is_frozen()));
         index.catch_up(usize::MAX);
@@ -174,16 +180,6 @@ impl Engine {
             }
         });
         held
-    }
-
-    pub(crate) fn settle_all_but(&mut self, held: &BTreeSet<MarketId>) {
-        for id in self.markets.ids() {
-            let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
-            let basis = if is_unsettled { market.basis } else { Basis::at(market.worth()) };
-            if !market.is_frozen() && (market.basis, market.is_unsettled) != (basis, is_unsettled) {
-                self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
-            }
-        }
     }
 
     /// The other markets in which accounts have lost that need profit from those in `held` to pay all their losses. That is

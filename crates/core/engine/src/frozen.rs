@@ -44,6 +44,14 @@ pub struct Swing {
     pub losses: i128,
 }
 
+impl Swing {
+    /// The `standing` by which its account is liquidated. Its equity is the lesser of two: that at the marks, and that with
+    /// frozen markets at their settled values.
+    pub fn at_worst(self, standing: Standing) -> Standing {
+        Standing { equity: standing.equity - (self.gains - self.losses).max(0), ..standing }
+    }
+}
+
 impl Ledger {
     pub fn swing(&self, markets: &Markets, account: AccountId) -> Swing {
         let mut swing = Swing::default();
@@ -55,13 +63,6 @@ impl Ledger {
             }
         }
         swing
-    }
-
-    /// The `standing` by which the account is liquidated. Its equity is the lesser of two: that at the marks, and that with
-    /// frozen markets at their settled values. Pledges to it count only towards the second.
-    pub fn at_worst(&self, account: AccountId, standing: Standing, swing: Swing) -> Standing {
-        let unproven = (swing.gains - swing.losses).max(self.promises(account).pledged_to);
-        Standing { equity: standing.equity - unproven, ..standing }
     }
 }
 

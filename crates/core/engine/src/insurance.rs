@@ -47,17 +47,9 @@ impl Engine {
         self.totals.cover.reserve += amount / FUND_PARTS;
     }
 
-    fn unpledged_fund(&self) -> i128 {
-        self.totals.insurance - self.pledges.by_fund()
-    }
-
-    /// The most that the fund would pay or pledge now towards the market's deficits.
+    /// The most that the fund would pay now towards the market's deficits.
     pub(crate) fn cover(&self, market: MarketId) -> i128 {
-        (self.cover_with_pledges(market) - self.pledges.by_cover(market)).max(0)
-    }
-
-    fn cover_with_pledges(&self, market: MarketId) -> i128 {
-        self.totals.cover[market].min((self.unpledged_fund() + self.pledges.by_cover(market)) / FUND_PARTS)
+        self.totals.cover[market].min(self.totals.insurance / FUND_PARTS).max(0)
     }
 
     pub(crate) fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
@@ -70,17 +62,13 @@ impl Engine {
     pub(crate) fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.min(self.cover(market));
         if paid > 0 {
-            self.pay_from_cover(account, market, paid);
+            // Cut to what was available, or else each payment would find a new part of the fund.
+            self.totals.cover[market] = self.cover(market) - paid;
+            self.totals.insurance -= paid;
+            self.book_insurance(account, paid, Cause::Insurance);
             self.note_paid(account, market, None, paid);
         }
         paid
-    }
-
-    pub(crate) fn pay_from_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
-        // Cut to what was available, or else each payment would find a new part of the fund.
-        self.totals.cover[market] = (self.cover_with_pledges(market) - amount).max(0);
-        self.totals.insurance -= amount;
-        self.book_insurance(account, amount, Cause::Insurance);
     }
 
     pub(crate) fn refund_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
@@ -89,14 +77,14 @@ impl Engine {
         self.book_insurance(account, -amount, Cause::Insurance);
     }
 
-    /// One account pays a pledge or gives one back, which leaves the fund as it was.
+    /// One account gives a pledge back to another, which leaves the fund as it was.
     pub(crate) fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
         self.book_insurance(from, -amount, Cause::Insurance);
         self.book_insurance(to, amount, Cause::Insurance);
     }
 
     pub(crate) fn draw_reserve(&mut self, account: AccountId, deficit: i128) {
-        let paid = deficit.min(self.totals.cover.reserve).min(self.unpledged_fund());
+        let paid = deficit.min(self.totals.cover.reserve).min(self.totals.insurance);
         self.totals.cover.reserve -= paid;
         self.totals.insurance -= paid;
         self.book_insurance(account, paid, Cause::Insurance);

@@ -14,7 +14,6 @@ use crate::distress::Rank;
 use crate::doubt::Basis;
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
-use crate::pledges::Promises;
 use crate::risk_index::RiskIndex;
 use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 
@@ -22,8 +21,8 @@ use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 struct Holdings {
     /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
     slack_at_triggers: i128,
-    /// Unpaid pledges count towards its equity. It can spend none of what it has to give back, so that is initial margin.
-    promises: Promises,
+    /// The pledges that it has to give back. It can spend none of that, so it is initial margin.
+    owed: i128,
     /// In order of market. Some may be blank.
     positions: Vec<(MarketId, Slot)>,
 }
@@ -34,7 +33,7 @@ pub struct Ledger {
     pub positions: Table<Position>,
     pub risk_index: RiskIndex,
     pub distressed: BTreeSet<Rank>,
-    /// How many accounts have negative equity [at worst](Self::at_worst), but for those that only wait to be closed at the marks.
+    /// How many accounts have negative equity [at worst](crate::frozen::Swing::at_worst), but for those that only wait to be closed at the marks.
     pub bankrupt: u32,
     /// Not state: for [`crate::Engine::liquidations`].
     pub liquidations: u64,
@@ -116,14 +115,10 @@ impl Ledger {
         self.accounts[account.0].balance
     }
 
-    pub fn promises(&self, account: AccountId) -> Promises {
-        self.holdings[account.0].promises
-    }
-
     /// `standing` without what the account has to give back, which no closing may lose. That makes no equity negative.
     pub fn without_debts(&self, account: AccountId, standing: Standing) -> Standing {
         Standing {
-            equity: standing.equity - standing.equity.clamp(0, self.promises(account).owed),
+            equity: standing.equity - standing.equity.clamp(0, self.holdings[account.0].owed),
             ..standing
         }
     }
@@ -132,7 +127,7 @@ impl Ledger {
     pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
         let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
         self.open_positions(account).map(|(_, position)| margin(position)).sum::<i128>()
-            + self.promises(account).owed
+            + self.holdings[account.0].owed
     }
 
     /// Costs a pass over the account's positions only on the first call after a price has changed.
@@ -157,21 +152,15 @@ impl Ledger {
         self.margins[account.0].standing(markets).unwrap_or_else(|| self.add_up(markets, account).0)
     }
 
-    /// Its standing as its owner is shown it: pledges are no part of equity, and those by it add to its margins.
-    pub fn appraise_openly(&self, markets: &Markets, account: AccountId) -> Standing {
-        let (Standing { equity, initial, maintenance }, promises) =
-            (self.appraise(markets, account), self.promises(account));
-        let (equity, initial) = (equity - promises.net(), initial - promises.net());
-        Standing { equity, initial, maintenance: maintenance + promises.pledged_by }
-    }
-
     /// The account's standing, and its least free margin within the markets' bounds.
     fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
-        let (balance, promises) = (self.balance(account), self.promises(account));
-        let mut standing =
-            Standing { equity: balance + promises.net(), initial: promises.owed, maintenance: 0 };
+        let mut standing = Standing {
+            equity: self.balance(account),
+            initial: self.holdings[account.0].owed,
+            maintenance: 0,
+        };
         let mut least_free = standing.free();
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
@@ -192,24 +181,15 @@ impl Ledger {
     /// Pays `amount` to the account, or takes it if negative.
     pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         self.accounts.update(account.0, |account| account.balance += amount);
-        self.add_to_equity(markets, account, amount);
+        self.margins[account.0].credit(markets, amount);
+        self.holdings[account.0].slack_at_triggers += amount;
         self.keep_guarded(markets, account);
     }
 
-    /// Follows a change in the account's pledges. If that changes its equity, call [`Self::review`] after the last.
-    pub fn promise(&mut self, markets: &Markets, account: AccountId, more: Promises) {
-        let promises = &mut self.holdings[account.0].promises;
-        promises.pledged_to += more.pledged_to;
-        promises.pledged_by += more.pledged_by;
-        promises.owed += more.owed;
-        self.margins[account.0].hold_back(markets, more.owed);
-        self.add_to_equity(markets, account, more.net());
-    }
-
-    #[inline(always)]
-    fn add_to_equity(&mut self, markets: &Markets, account: AccountId, amount: i128) {
-        self.margins[account.0].credit(markets, amount);
-        self.holdings[account.0].slack_at_triggers += amount;
+    /// Follows a change in what the account has to give back.
+    pub fn owe(&mut self, markets: &Markets, account: AccountId, more: i128) {
+        self.holdings[account.0].owed += more;
+        self.margins[account.0].hold_back(markets, more);
     }
 
     /// Reviews the account if its triggers no longer vouch for it, or it is no longer bankrupt.
@@ -257,8 +237,8 @@ impl Ledger {
         // Triggers can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
         // distressed. Its turn will find it sound.
         let swing = self.swing(markets, account);
-        let worst = self.at_worst(account, standing, swing);
-        let firm = Standing { equity: worst.equity.min(standing.equity - swing.gains), ..standing };
+        let worst = swing.at_worst(standing);
+        let firm = Standing { equity: standing.equity - swing.gains, ..standing };
         // A bankrupt account keeps its markets unsettled, which one that can pay all its losses there must not.
         let can_pay = standing.equity - swing.gains + swing.losses >= 0;
         let is_open = || self.open_positions(account).any(|(_, it)| !markets[it.market].is_frozen());

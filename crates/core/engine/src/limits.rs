@@ -66,12 +66,10 @@ pub const LIQUIDATION_OVERRUN: usize = 2;
 pub const SHORT_TURN_FILLS: usize = sized(256, 1);
 /// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
-/// Positions that one search reads to find out which markets can be settled, or who backs a hedged account. Only
-/// quick searches follow a longer one, until the blocks since have made up for it.
+/// Positions that one search reads to find out which markets can be settled. Only quick searches follow a longer one,
+/// until the blocks since have made up for it.
 pub const SETTLING_STEPS: usize = sized(262_144, 48);
 pub const QUICK_SETTLING_STEPS: usize = sized(4096, 12);
-/// One search can read them all.
-pub const MAX_PLEDGES: usize = SETTLING_STEPS / 2;
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
 /// Orders removed and positions closed in delisted markets, in one block.

@@ -74,25 +74,10 @@ impl Engine {
 
     fn liquidate_and_settle(&mut self, budget: usize) {
         self.renew_settling_budget();
-        let mut found = Vec::from_iter(self.find_distressed(budget).into_iter().map(|rank| rank.1));
+        let found = Vec::from_iter(self.find_distressed(budget).into_iter().map(|rank| rank.1));
         self.settle_markets();
         if self.is_liquidating() && !found.is_empty() {
-            let deficits = if self.markets.any_frozen() { self.frozen_deficits() } else { 0 };
-            let mut later = Vec::from_iter(found.extract_if(.., |it| self.awaits_pledges(*it, deficits)));
-            later.sort_unstable();
-            let mut unfinished = self.close_and_settle(found, budget);
-            if !later.is_empty() {
-                if !self.carry(&later, deficits) {
-                    // Those whom a rebound only seems to ruin get another try, once the others are out of the way.
-                    let due = self.saved_by_rebounds(&later);
-                    later.retain(|&it| !due.contains(&it) && !self.is_carried(it, deficits));
-                    unfinished.extend(self.close_and_settle(later, budget));
-                    later = Vec::from_iter(due);
-                    self.carry(&later, deficits);
-                }
-                later.retain(|&account| !self.is_carried(account, deficits));
-                unfinished.extend(self.close_and_settle(later, budget));
-            }
+            let unfinished = self.close_and_settle(found, budget);
             self.finish_closing(unfinished, budget);
         }
         self.tend_pledges();
@@ -100,9 +85,6 @@ impl Engine {
 
     /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
     fn close_and_settle(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
-        if accounts.is_empty() {
-            return BTreeSet::new();
-        }
         accounts.sort_by_cached_key(|&account| {
             let ratio = self.worst_standing(account).ratio_ppm();
             (ratio >= 0, ratio < 0 && self.has_doubt(account), ratio, account)
@@ -136,15 +118,9 @@ impl Engine {
         self.ledger.standing(&self.markets, account)
     }
 
-    /// See [`Ledger::at_worst`](crate::ledger::Ledger::at_worst). A frozen loss that would end a pledge counts only once.
-    pub(crate) fn worst_standing(&mut self, account: AccountId) -> Standing {
-        let (standing, swing) = (self.standing(account), self.ledger.swing(&self.markets, account));
-        let worst = self.ledger.at_worst(account, standing, swing);
-        let relief = if swing.losses > 0 { self.frozen_rebounds(account) } else { 0 };
-        Standing {
-            equity: (worst.equity + relief).min(standing.equity + swing.losses - swing.gains),
-            ..worst
-        }
+    /// See [`Swing::at_worst`](crate::frozen::Swing::at_worst).
+    fn worst_standing(&mut self, account: AccountId) -> Standing {
+        self.ledger.swing(&self.markets, account).at_worst(self.standing(account))
     }
 
     /// That, without any other profit that is in doubt.

@@ -39,7 +39,7 @@ impl Engine {
         let summary = |id| AccountSummary {
             id,
             balance: Money(self.ledger.balance(id)),
-            equity: Money(self.ledger.appraise_openly(&self.markets, id).equity),
+            equity: Money(self.ledger.appraise(&self.markets, id).equity),
         };
         let mut rest = self.registry.accounts(owner).skip_while(|&account| Some(account) <= after);
         let accounts = rest.by_ref().take(PAGE).map(summary).collect();

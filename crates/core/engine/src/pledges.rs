@@ -1,13 +1,12 @@
 //! Who has made up a deficit that a frozen market may yet pay.
 //!
-//! An open market never waits for a frozen one. So when an account lacks money with frozen markets at their settled
-//! values, the open markets in which it has lost make that up at once. They do so by a *pledge*, which the debtor gives
-//! back as soon as it can spare it. What is left when its markets have all been settled is final.
+//! An open market never waits for a frozen one. So an account that lacks money with frozen markets at their settled values
+//! is deleveraged in the open ones at once, like any bankrupt account. What it is given is a *pledge*, which it gives back
+//! as soon as it can spare it. What is left when its markets have all been settled is final.
 //!
-//! Deleveraging *pays* its pledges as it closes positions. The others, from `carry`, close nothing and change no balance
-//! until they are final, but margin and liquidation count them as paid.
+//! A pledge is paid as it is made, and its debtor's position is closed with it. So it is only ever a claim: no later price
+//! can add to what a backer has given up, or move that to somebody else.
 
-mod carry;
 mod release;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,32 +24,12 @@ pub struct Pledge {
     pub market: MarketId,
     /// `None` is the market's cover.
     pub backer: Option<AccountId>,
-    pub is_paid: bool,
-    /// Each later loss of a spared debtor lies on top of the earlier ones. A paid pledge has 0.
-    pub layer: u32,
 }
 
 impl Pledge {
     /// Sorts before all of the debtor's.
     fn first(debtor: AccountId) -> Self {
-        Self { debtor, market: MarketId(0), backer: None, is_paid: false, layer: 0 }
-    }
-}
-
-/// The sums of one account's pledges.
-#[derive(Clone, Copy, Default)]
-pub struct Promises {
-    /// Of the unpaid ones.
-    pub pledged_to: i128,
-    pub pledged_by: i128,
-    /// Of all that it has to give back.
-    pub owed: i128,
-}
-
-impl Promises {
-    /// What they add to its equity.
-    pub fn net(self) -> i128 {
-        self.pledged_to - self.pledged_by
+        Self { debtor, market: MarketId(0), backer: None }
     }
 }
 
@@ -64,9 +43,6 @@ pub struct Pledges {
     sum: Sum,
     #[borsh(skip)]
     by_backer: BTreeSet<(AccountId, Pledge)>,
-    /// What each cover has yet to pay.
-    #[borsh(skip)]
-    covers: BTreeMap<MarketId, i128>,
     /// The debtor with which the next block goes on.
     next: AccountId,
 }
@@ -81,22 +57,14 @@ impl Pledges {
         std::mem::take(&mut self.each).into_iter().for_each(|(pledge, amount)| self.add(pledge, amount));
     }
 
-    pub fn by_fund(&self) -> i128 {
-        self.covers.values().sum()
-    }
-
-    pub fn by_cover(&self, market: MarketId) -> i128 {
-        self.covers.get(&market).copied().unwrap_or(0)
-    }
-
     fn to(&self, debtor: AccountId) -> impl Iterator<Item = (Pledge, i128)> {
         let rest = self.each.range(Pledge::first(debtor)..).map(|(&pledge, &amount)| (pledge, amount));
         rest.take_while(move |(it, _)| it.debtor == debtor)
     }
 
-    fn by(&self, backer: AccountId) -> impl Iterator<Item = Pledge> {
-        let rest = self.by_backer.range((backer, Pledge::first(AccountId(0)))..);
-        rest.take_while(move |it| it.0 == backer).map(|it| it.1)
+    fn is_backer(&self, account: AccountId) -> bool {
+        let next = self.by_backer.range((account, Pledge::first(AccountId(0)))..).next();
+        next.is_some_and(|it| it.0 == account)
     }
 
     fn add(&mut self, pledge: Pledge, amount: i128) {
@@ -109,8 +77,7 @@ impl Pledges {
         match pledge.backer {
             Some(backer) if after == 0 => _ = self.by_backer.remove(&(backer, pledge)),
             Some(backer) => _ = self.by_backer.insert((backer, pledge)),
-            None if pledge.is_paid => {}
-            None => *self.covers.entry(pledge.market).or_default() += amount,
+            None => {}
         }
     }
 }
@@ -122,37 +89,19 @@ impl Engine {
     }
 
     pub(crate) fn restore_pledges(&mut self, saved: Pledges) {
-        saved.each.iter().for_each(|(&pledge, &amount)| self.count_pledge(pledge, amount));
+        saved.each.iter().for_each(|(it, &amount)| self.ledger.owe(&self.markets, it.debtor, amount));
         self.pledges = saved;
     }
 
-    /// Takes away if `amount` is negative. Call [`Self::guard_parties`] after the last.
+    /// Takes away if `amount` is negative.
     fn pledge(&mut self, pledge: Pledge, amount: i128) {
         self.pledges.add(pledge, amount);
-        self.count_pledge(pledge, amount);
-    }
-
-    fn count_pledge(&mut self, pledge: Pledge, amount: i128) {
-        let unpaid = if pledge.is_paid { 0 } else { amount };
-        let to_debtor = Promises { pledged_to: unpaid, pledged_by: 0, owed: amount };
-        self.ledger.promise(&self.markets, pledge.debtor, to_debtor);
-        if let Some(backer) = pledge.backer {
-            self.ledger.promise(
-                &self.markets,
-                backer,
-                Promises { pledged_by: unpaid, ..Promises::default() },
-            );
-        }
-    }
-
-    /// One account may be party to thousands, so each is reviewed once. Returns the work done, in positions.
-    fn guard_parties(&mut self, changes: &[(Pledge, i128)]) -> usize {
-        parties(changes).into_iter().map(|account| self.ledger.review(&self.markets, account)).sum()
+        self.ledger.owe(&self.markets, pledge.debtor, amount);
     }
 
     /// Whether the account may yet get money from a frozen market, itself or through those whom it backs.
     fn may_recover(&self, account: AccountId) -> bool {
-        self.pledges.by(account).next().is_some() || self.holds_frozen(account)
+        self.pledges.is_backer(account) || self.holds_frozen(account)
     }
 
     /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
@@ -164,11 +113,7 @@ impl Engine {
         paid: i128,
     ) {
         if paid > 0 && self.may_recover(debtor) {
-            self.pledge(Pledge { debtor, market, backer, is_paid: true, layer: 0 }, paid);
+            self.pledge(Pledge { debtor, market, backer }, paid);
         }
     }
-}
-
-fn parties(changes: &[(Pledge, i128)]) -> BTreeSet<AccountId> {
-    changes.iter().flat_map(|(it, _)| it.backer.into_iter().chain([it.debtor])).collect()
 }

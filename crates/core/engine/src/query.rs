@@ -124,7 +124,7 @@ impl Engine {
         if grants.last().is_some_and(|last| last.agent < asker) {
             grants.extend(self.grants.view(account, asker));
         }
-        let standing = self.ledger.appraise_openly(&self.markets, account);
+        let standing = self.ledger.appraise(&self.markets, account);
         AccountView {
             id: account,
             owner: self.ledger.accounts[account.0].owner,

@@ -179,12 +179,6 @@ impl RiskIndex {
         self.holders(market, side).by_entry.least().map(|(_, account)| account)
     }
 
-    /// The first `most` holders on `side` in that order.
-    pub fn by_entry(&mut self, market: MarketId, side: Side, most: usize) -> Vec<AccountId> {
-        self.catch_up(usize::MAX);
-        self.holders(market, side).by_entry.ascending().take(most).map(|(_, account)| account).collect()
-    }
-
     fn holders(&self, market: MarketId, side: Side) -> &Holders {
         &self.markets[usize::from(market.0)][side as usize]
     }

@@ -8,14 +8,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Engine;
 use crate::limits::{QUICK_SETTLING_STEPS, SETTLING_STEPS};
 
-/// What a search has left. A step reads a position or a pledge.
+/// What a search has left. A step reads a position.
 pub struct Steps(usize);
 
 impl Steps {
-    pub fn new(most: usize) -> Self {
-        Self(most)
-    }
-
     /// `None` if they have run out.
     pub fn take(&mut self, steps: usize) -> Option<()> {
         let left = self.0.checked_sub(steps);

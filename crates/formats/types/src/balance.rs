@@ -37,7 +37,7 @@ pub enum Cause {
     },
     /// A liquidation's charge, paid to the insurance fund.
     Penalty,
-    /// The insurance fund paid towards a deficit. If negative, it collected a pledge, for another account or for itself.
+    /// The insurance fund paid towards a deficit, or passed on a pledge that was given back. If negative, it collected one.
     Insurance,
     /// The operator took a deposit back.
     Reversal,

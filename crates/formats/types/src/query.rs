@@ -184,7 +184,7 @@ pub struct AccountView {
     pub balance: Money,
     /// The balance with open profit at the marks.
     pub equity: Money,
-    /// Both margins include any profit that is pledged for another account's deficit, and this one any pledge to give back.
+    /// With any pledge that it has to give back.
     pub initial_margin: Money,
     pub maintenance_margin: Money,
     pub open_orders: u32,

@@ -1,7 +1,6 @@
 //! How a pledge ends: it is given back as its debtor recovers, or becomes final once that can no longer happen.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use tidewater_types::AccountId;
 
@@ -11,27 +10,15 @@ use crate::limits::QUICK_SETTLING_STEPS;
 use crate::liquidation::part_of;
 
 impl Engine {
-    /// How up to `amount` is given back, of the pledges that `counts` picks. It is the reverse of the order in which they
-    /// are taken: other winners, the covers, and the owner's accounts. Equals share in proportion.
-    ///
-    /// While the debtor may still be spared, its top layer goes first. Otherwise every dip and rebound would move some of an
-    /// old pledge to those who back the new ones.
-    pub(super) fn shares_back(
-        &self,
-        debtor: AccountId,
-        amount: i128,
-        counts: fn(&Pledge) -> bool,
-    ) -> Vec<(Pledge, i128)> {
+    /// How up to `amount` is given back. It is the reverse of the order in which pledges are taken: other winners, the
+    /// covers, and the owner's accounts. Equals share in proportion.
+    fn shares_back(&self, debtor: AccountId, amount: i128) -> Vec<(Pledge, i128)> {
         if amount <= 0 {
             return Vec::new();
         }
         let is_own = |backer| self.ledger.owner(backer) == self.ledger.owner(debtor);
-        let is_layered = self.holds_frozen(debtor);
-        let rank = |(it, _): &(Pledge, i128)| {
-            (Reverse(is_layered.then_some(it.layer)), it.backer.is_some_and(is_own), it.backer.is_none())
-        };
-        let (mut shares, mut left) =
-            (Vec::from_iter(self.pledges.to(debtor).filter(|it| counts(&it.0))), amount);
+        let rank = |(it, _): &(Pledge, i128)| (it.backer.is_some_and(is_own), it.backer.is_none());
+        let (mut shares, mut left) = (Vec::from_iter(self.pledges.to(debtor)), amount);
         shares.sort_by_key(rank);
         for equals in shares.chunk_by_mut(|a, b| rank(a) == rank(b)) {
             let mut all: i128 = equals.iter().map(|it| it.1).sum();
@@ -57,10 +44,10 @@ impl Engine {
             let waits = |market| self.markets[market].is_frozen() || self.markets[market].is_unsettled;
             let is_over = !self.ledger.open_positions(debtor).any(|(_, it)| waits(it.market));
             steps += self.ledger.open_positions(debtor).count().max(1);
-            if (spare > 0 || is_over) && self.pledges.by(debtor).next().is_some() {
+            if (spare > 0 || is_over) && self.pledges.is_backer(debtor) {
                 steps += self.cancel_ring(debtor);
             }
-            steps += self.give_back(&self.shares_back(debtor, spare, |_| true));
+            steps += self.give_back(&self.shares_back(debtor, spare));
             if is_over && !self.may_recover(debtor) {
                 steps += self.finalise(debtor);
             }
@@ -73,12 +60,14 @@ impl Engine {
         for &(pledge, amount) in shares {
             self.pledge(pledge, -amount);
             match pledge.backer {
-                _ if !pledge.is_paid => {}
                 Some(backer) => self.pass_through_fund(pledge.debtor, backer, amount),
                 None => self.refund_cover(pledge.debtor, pledge.market, amount),
             }
         }
-        shares.len() + self.guard_parties(shares)
+        // One account may be party to thousands, so each is reviewed once.
+        let parties =
+            BTreeSet::from_iter(shares.iter().flat_map(|(it, _)| it.backer.into_iter().chain([it.debtor])));
+        shares.len() + parties.into_iter().map(|it| self.ledger.review(&self.markets, it)).sum::<usize>()
     }
 
     /// In a ring of debtors, what one gives back would go round and round, and each would wait for the next for ever. So
@@ -102,14 +91,7 @@ impl Engine {
 
     fn finalise(&mut self, debtor: AccountId) -> usize {
         let pledges = Vec::from_iter(self.pledges.to(debtor));
-        for &(pledge, amount) in &pledges {
-            match pledge.backer {
-                _ if pledge.is_paid => {}
-                Some(backer) => self.pass_through_fund(backer, debtor, amount),
-                None => self.pay_from_cover(debtor, pledge.market, amount),
-            }
-            self.pledge(pledge, -amount);
-        }
-        pledges.len() + self.guard_parties(&pledges)
+        pledges.iter().for_each(|&(pledge, amount)| self.pledge(pledge, -amount));
+        pledges.len()
     }
 }

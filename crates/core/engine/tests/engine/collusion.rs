@@ -137,11 +137,7 @@ impl Search {
         let has_grown =
             [CALM, THIN, SIDE].iter().any(|&it| Self::held(&after, it).abs() > Self::held(before, it).abs());
         // Twice the maintenance margin is the initial margin. The rest of the bound is for fees.
-        let pledges =
-            self.venue.engine.pledges().filter(|(it, _)| it.backer == Some(after.id) && !it.is_paid);
-        let pledged: i128 = pledges.map(|(_, amount)| amount).sum();
-        let (equity, maintenance) = (after.equity.0 - pledged, after.maintenance_margin.0 - pledged);
-        if has_grown && !is_forced && equity * 100 < maintenance * 198 {
+        if has_grown && !is_forced && after.equity.0 * 100 < after.maintenance_margin.0 * 198 {
             self.findings.insert("leverage past the limit");
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;

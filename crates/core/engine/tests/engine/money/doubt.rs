@@ -5,10 +5,10 @@ use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
-use super::deficits::{FUND, LOTS, fund_pays, holds_back, set_up};
+use super::deficits::{LOTS, fund_pays, holds_back, set_up};
 use super::terms;
 use crate::desk::{A, B, Trader};
-use crate::venue::{DOLLAR, Venue, audit};
+use crate::venue::{DOLLAR, Venue};
 
 const C: MarketId = MarketId(2);
 
@@ -34,9 +34,9 @@ fn an_outsider_pays_only_the_deficit_when_the_bankrupt_s_counterparty_is_hedged(
 }
 
 #[test]
-fn a_solvent_account_is_neither_closed_nor_paid_for_its_profit_in_a_halted_market() {
-    // The second is below maintenance margin.
-    for (stake, hedged) in [(42_000, LOTS), (36_000, LOTS * 8 / 10)] {
+fn a_solvent_account_keeps_nothing_that_it_was_given_for_its_profit_in_a_halted_market() {
+    // The second is below maintenance margin. Each is left its equity at the marks, less the 8 that Dee lacks.
+    for (stake, hedged, left) in [(42_000, LOTS, 41_994), (36_000, LOTS * 8 / 10, 13_983)] {
         let (mut venue, [ann, tom, wes, dee]) = set_up(Rules::CURRENT, 3, [stake + 2, 200_000, 21_000, 3]);
         set_cover(&mut venue, B, 70_000);
         venue.trade(A, tom, ann, hedged);
@@ -45,8 +45,8 @@ fn a_solvent_account_is_neither_closed_nor_paid_for_its_profit_in_a_halted_marke
         venue.trade(C, ann, tom, u32::from(hedged < LOTS));
         venue.operate(Operation::Halt { market: A });
         venue.move_marks(&[(A, 8_900), (B, 8_900), (C, 8_900)]);
-        assert_eq!((venue.lots(ann, B), audit(&venue.engine).insurance.0), (LOTS.into(), FUND));
-        assert_eq!(dollars(&venue, [wes]), [131_000]);
+        venue.operate(Operation::Resume { market: A });
+        assert_eq!((fund_pays(&mut venue), dollars(&venue, [ann, wes])), (0, [left, 131_000]));
     }
 }
 

@@ -15,7 +15,7 @@ use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
-use self::pledges::{Pledges, sum};
+use self::pledges::Pledges;
 use crate::venue::audit;
 
 pub const TICK_VALUE: i128 = 10_000;
@@ -160,12 +160,11 @@ impl Watch {
             .collect();
         self.check_relief(&before, records, &earlier)?;
         self.move_bases(engine);
-        let moves = Vec::from_iter(self.bases.iter().zip(bases).map(|(new, old)| new - old));
-        let has_stood = |id: &MarketId| moves[usize::from(id.0)] == 0;
+        let has_stood = |id: &MarketId| self.bases[usize::from(id.0)] == bases[usize::from(id.0)];
         ensure(self.frozen.iter().all(has_stood), "a price at which nobody could trade is settled")?;
-        self.check_pledges(&before, records, &earlier, &moves)?;
+        self.check_pledges(records, &earlier)?;
         if is_matching {
-            self.check_giving_back(&earlier)?;
+            self.check_giving_back(records)?;
         }
         self.check_newcomers(&before)?;
         self.check_solvency()
@@ -178,15 +177,12 @@ impl Watch {
     }
 
     fn check_solvency(&self) -> Verdict {
-        let can_pay = |account| {
-            self.equity_at(account, |market| self.bases[usize::from(market.0)]) + self.pledged(account) >= 0
-        };
+        let can_pay = |account| self.equity_at(account, |market| self.bases[usize::from(market.0)]) >= 0;
         ensure(self.accounts().all(can_pay), "profit is let go that the other side cannot pay")?;
         let unbooked: i128 = self.owed.values().sum();
-        let pledged = sum(&self.pledges, |it| it.backer.is_none() && !it.is_paid);
-        ensure(pledged <= self.audit.insurance.0, "the fund pledges more than it has")?;
-        let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked - pledged;
-        ensure(kept >= self.fund - self.granted(), "the fund pays or pledges more than its markets' cover")
+        ensure(self.audit.insurance.0 >= 0, "the fund pays more than it has")?;
+        let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked;
+        ensure(kept >= self.fund - self.granted(), "the fund pays more than its markets' cover")
     }
 
     fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {

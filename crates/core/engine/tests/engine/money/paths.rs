@@ -62,7 +62,7 @@ fn a_ring_of_hedged_accounts_holds_back_no_open_market() {
     }
 }
 
-/// Al is the first winner in `A`, and all that he pledges comes back to that market. Only Hal can pass it on.
+/// Al is the first winner in `A`, and all that he gives up comes back to that market. Only Hal can pass it on.
 #[test]
 fn a_deficit_leaves_a_ring_by_a_later_winner() {
     let (mut venue, [dee, al, bo, hal, tom]) = set_up(Rules::CURRENT, 3, [999, 4_000, 4_000, 1_200, 600]);
@@ -147,7 +147,7 @@ fn no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
     assert_eq!(kept, 200_000, "a debtor withdraws profit that its halted market takes back");
 }
 
-/// Hal's profit in the halted market pays for his loss in the open one, until it goes again.
+/// Hal's profit in the halted market would pay for his loss in the open one, but it goes again.
 #[test]
 fn winning_back_a_loss_in_a_halt_costs_no_deposit() {
     let (mut venue, [outsider, hal, friend]) = set_up(Rules::CURRENT, 2, [500_000, 42_000, 21_000]);
@@ -155,7 +155,7 @@ fn winning_back_a_loss_in_a_halt_costs_no_deposit() {
     venue.trade(B, hal, friend, LOTS);
     halt(&mut venue, &[A]);
     venue.move_marks(&[(A, 7_000), (B, 7_000)]);
-    assert_eq!((venue.lots(hal, B), holds_back(&venue, B)), (LOTS.into(), false));
+    assert_eq!((venue.lots(hal, B), holds_back(&venue, B)), (0, false));
     venue.move_marks(&[(A, 10_000)]);
     resume(&mut venue, &[A]);
     assert_eq!((fund_pays(&mut venue), dollars(&venue, [outsider, hal, friend])), (0, [500_000, 0, 63_000]));

@@ -55,7 +55,7 @@ fn what_deleveraging_took_is_given_back_as_far_as_the_halted_market_pays() {
 }
 
 /// The same, but Ann can pay, and the open market has a cover of 10. Tom lacks 26 until the halt ends.
-fn carried() -> (Venue, [Trader; 3]) {
+fn hedged() -> (Venue, [Trader; 3]) {
     let (mut venue, traders @ [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [100, 4, 2]);
     set_cover(&mut venue, B, 10);
     venue.trade(A, ann, tom, 1);
@@ -68,39 +68,39 @@ fn carried() -> (Venue, [Trader; 3]) {
 
 #[test]
 fn the_cover_pledges_first_and_a_winner_the_rest() {
-    let (mut venue, traders @ [_, tom, wes]) = carried();
-    assert_eq!((pledged(&venue), dollars(&venue, traders), venue.lots(tom, B)), ([10, 16], [70, 4, 32], 1));
-    let withdraw = |dollars| Action::Withdraw { account: wes.1, amount: Money(dollars * DOLLAR) };
-    assert_eq!(venue.account(wes).initial_margin.0, 16 * DOLLAR + venue.risk(B).initial_margin.0);
-    assert_eq!(venue.run(wes.0, withdraw(2)), Effect::Done);
+    let (mut venue, traders @ [_, tom, wes]) = hedged();
+    assert_eq!((pledged(&venue), dollars(&venue, traders), venue.lots(tom, B)), ([10, 16], [70, 30, 16], 0));
+    let withdraw =
+        |(_, account): Trader, dollars| Action::Withdraw { account, amount: Money(dollars * DOLLAR) };
+    assert_eq!(venue.account(tom).initial_margin.0, 26 * DOLLAR + venue.risk(A).initial_margin.0);
+    assert_eq!(venue.run(wes.0, withdraw(wes, 16)), Effect::Done);
     venue.operate(Operation::Resume { market: A });
-    assert_eq!((fund_pays(&mut venue), pledged(&venue), dollars(&venue, traders)), (0, [0, 0], [70, 4, 30]));
+    assert_eq!((fund_pays(&mut venue), pledged(&venue), dollars(&venue, traders)), (0, [0, 0], [70, 4, 16]));
 }
 
 #[test]
 fn a_pledge_is_given_back_as_its_debtor_recovers() {
-    let (mut venue, [_, tom, wes]) = carried();
-    venue.operate(Operation::Deposit { account: tom.1, amount: Money(2 * DOLLAR) });
-    venue.seal();
-    assert_eq!(pledged(&venue), [10, 14]);
-    venue.move_marks(&[(A, 7_000), (B, 7_100)]);
-    assert_eq!(pledged(&venue), [10, 13]);
-    // Wes would be bankrupt, unless he got his pledge back in the block of this jump.
-    venue.move_marks(&[(A, 7_000), (B, 10_000)]);
-    assert_eq!((pledged(&venue), venue.risk(B).cover.0), ([0, 0], 10 * DOLLAR));
-    assert_eq!((dollars(&venue, [tom, wes]), venue.lots(wes, B)), ([36, 2], -1));
+    let (mut venue, [_, tom, wes]) = hedged();
+    for (deposit, left) in [(2, [10, 14]), (15, [9, 0]), (19, [0, 0])] {
+        venue.operate(Operation::Deposit { account: tom.1, amount: Money(deposit * DOLLAR) });
+        venue.seal();
+        assert_eq!(pledged(&venue), left);
+    }
+    assert_eq!((dollars(&venue, [tom, wes]), venue.risk(B).cover.0), ([40, 32], 10 * DOLLAR));
 }
 
 #[test]
-fn drift_adds_nothing_to_a_cover_s_pledge() {
-    let (mut venue, _) = carried();
+fn no_later_price_changes_a_pledge() {
+    let (mut venue, [_, _, wes]) = hedged();
     set_cover(&mut venue, B, 1_000);
-    (6_000..7_000).step_by(25).rev().for_each(|cents| _ = venue.move_marks(&[(A, cents), (B, cents)]));
-    assert_eq!(pledged(&venue), [10, 26]);
+    for cents in (6_000..7_000).step_by(25).rev().chain([10_000, 5_000]) {
+        venue.move_marks(&[(A, cents), (B, cents)]);
+        assert_eq!((pledged(&venue), dollars(&venue, [wes])), ([10, 16], [16]));
+    }
 }
 
 #[test]
-fn a_small_deficit_gets_no_hedged_account_liquidated_on_the_book() {
+fn a_small_deficit_costs_a_hedged_account_no_more_than_itself() {
     let (mut venue, [ann, tom, dee]) = set_up(Rules::CURRENT, 2, [4_200, 100_000, 3]);
     venue.trade(A, tom, ann, 1_000);
     venue.trade(A, dee, tom, 1);
@@ -108,7 +108,10 @@ fn a_small_deficit_gets_no_hedged_account_liquidated_on_the_book() {
     place(&mut venue, tom, B, Buy, 1_000, 9_000);
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 9_000), (B, 9_000)]);
-    assert_eq!((venue.lots(ann, B), pledged(&venue), holds_back(&venue, B)), (1_000, [0, 5_800], false));
+    assert_eq!((pledged(&venue), holds_back(&venue, B)), ([0, 5_800], false));
+    venue.operate(Operation::Resume { market: A });
+    // Dee lacks 7.
+    assert_eq!((fund_pays(&mut venue), dollars(&venue, [ann, tom, dee])), (0, [4_193, 100_010, 0]));
 }
 
 #[test]
@@ -152,26 +155,37 @@ fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
     assert!(!holds_back(&venue, B), "a halt with too many deficits holds back an open market");
 }
 
-/// Wes has pledged for Tom's first loss, and left. The newcomer is on the other side of whatever follows.
+/// Wes has pledged for Tom's loss. A newcomer then sells, and `B` takes a path back to that price.
+fn newcomer_after(path: &[u32]) -> i128 {
+    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 3_000, 5_000]);
+    venue.trade(A, ann, tom, 100);
+    venue.trade(B, tom, wes, 100);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 6_000), (B, 8_000)]);
+    place(&mut venue, newcomer, B, Sell, 100, 8_000);
+    place(&mut venue, wes, B, Buy, 100, 8_000);
+    let before = Vec::from_iter(venue.engine.pledges());
+    for &cents in path {
+        venue.move_marks(&[(A, 6_000), (B, cents)]);
+        venue.engine = restored(&venue.engine.snapshot());
+    }
+    assert_eq!((venue.lots(newcomer, B), Vec::from_iter(venue.engine.pledges())), (-100, before));
+    venue.move_marks(&[(A, 10_000), (B, 8_000)]);
+    venue.operate(Operation::Resume { market: A });
+    fund_pays(&mut venue);
+    dollars(&venue, [newcomer])[0]
+}
+
 #[test]
 fn jitter_moves_no_pledge_to_a_later_winner() {
-    for (step, wes_keeps) in [(30, 0), (30, 1), (1_500, 0)] {
-        let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 1_000, 5_000]);
-        venue.trade(A, ann, tom, 100);
-        venue.trade(B, tom, wes, 99);
-        venue.trade(B, tom, newcomer, 1);
-        venue.operate(Operation::Halt { market: A });
-        venue.move_marks(&[(A, 6_000), (B, 8_000)]);
-        place(&mut venue, newcomer, B, Sell, 99 - wes_keeps, 8_000);
-        place(&mut venue, wes, B, Buy, 99 - wes_keeps, 8_000);
-        let before = Vec::from_iter(venue.engine.pledges());
-        for cents in [8_000 - step / 2, 8_000 - step, 8_000].repeat(10) {
-            venue.move_marks(&[(A, 6_000), (B, cents)]);
-            venue.engine = restored(&venue.engine.snapshot());
-        }
-        assert_eq!((venue.lots(tom, B), venue.lots(wes, B)), (100, -i64::from(wes_keeps)));
-        assert_eq!(Vec::from_iter(venue.engine.pledges()), before);
+    for step in [30, 1_500] {
+        assert_eq!(newcomer_after(&[8_000 - step / 2, 8_000 - step, 8_000].repeat(10)), 5_000);
     }
+}
+
+#[test]
+fn a_rise_and_a_fall_move_no_pledge_to_a_later_winner() {
+    assert_eq!(newcomer_after(&[9_000, 8_000]), 5_000);
 }
 
 /// Wes and Tim have pledged for Tom in `B`. Wes also holds a market that never moves.
@@ -188,10 +202,11 @@ fn two_backers(tim_has: i128) -> (Venue, Trader) {
 }
 
 #[test]
-fn a_rebound_that_bankrupts_one_backer_closes_no_other() {
+fn a_rebound_costs_a_backer_nothing() {
     let (mut venue, wes) = two_backers(3);
+    let before = venue.account(wes).equity;
     venue.move_marks(&[(A, 8_000), (B, 10_350)]);
-    assert_eq!((venue.lots(wes, B), venue.lots(wes, MarketId(2)), pledged(&venue)), (-99, 100, [0, 0]));
+    assert_eq!((venue.account(wes).equity, venue.lots(wes, MarketId(2))), (before, 100));
 }
 
 #[test]
@@ -218,30 +233,9 @@ fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
     assert!(dollars(&venue, [friend])[0] <= 9_000 - 1_200, "the friend has what Wes was owed");
 }
 
-/// The rise goes to Wes, who has left, so Tom cannot pay for the fall.
-#[test]
-#[should_panic(expected = "known issue: a rise and a fall move a pledge")]
-fn known_issue_a_rise_and_a_fall_move_no_pledge_to_a_later_winner() {
-    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 1_000, 5_000]);
-    venue.trade(A, ann, tom, 100);
-    venue.trade(B, tom, wes, 100);
-    venue.operate(Operation::Halt { market: A });
-    venue.move_marks(&[(A, 8_000), (B, 8_000)]);
-    place(&mut venue, newcomer, B, Sell, 100, 8_000);
-    place(&mut venue, wes, B, Buy, 100, 8_000);
-    for marks in [[8_000, 9_000], [8_000, 8_000], [10_000, 8_000]] {
-        venue.move_marks(&[(A, marks[0]), (B, marks[1])]);
-    }
-    venue.operate(Operation::Resume { market: A });
-    fund_pays(&mut venue);
-    let left = dollars(&venue, [newcomer]);
-    assert_eq!(left, [5_000], "known issue: a rise and a fall move a pledge");
-}
-
 /// A block has time for only a few of the accounts that the rebound bankrupts.
 #[test]
-#[should_panic(expected = "known issue: a sound backer is closed")]
-fn known_issue_no_backlog_gets_a_sound_backer_closed() {
+fn no_backlog_gets_a_sound_backer_closed() {
     let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 3, [9_000, 420, 1_500]);
     venue.trade(A, ann, tom, 100);
     venue.trade(B, tom, wes, 100);
@@ -256,12 +250,12 @@ fn known_issue_no_backlog_gets_a_sound_backer_closed() {
     venue.engine.halve_budgets(5);
     venue.move_marks(&[(A, 8_000), (B, 10_350)]);
     (0..50).for_each(|_| drop(venue.seal()));
-    assert_eq!(venue.lots(wes, MarketId(2)), 100, "known issue: a sound backer is closed");
+    assert_eq!(venue.lots(wes, MarketId(2)), 100);
 }
 
+/// Tom's 1,300 is all that either winner can get.
 #[test]
-#[should_panic(expected = "known issue: a rebound repays another market")]
-fn known_issue_a_rebound_repays_its_own_market_s_backer_first() {
+fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() {
     let (mut venue, [ann, tom, wes, cat]) = set_up(Rules::CURRENT, 3, [20_000, 1_300, 5_000, 5_000]);
     let other = MarketId(2);
     venue.trade(A, ann, tom, 400);
@@ -273,5 +267,5 @@ fn known_issue_a_rebound_repays_its_own_market_s_backer_first() {
     }
     venue.operate(Operation::Resume { market: A });
     fund_pays(&mut venue);
-    assert_eq!(dollars(&venue, [wes]), [5_000], "known issue: a rebound repays another market");
+    assert_eq!(dollars(&venue, [wes, cat]), [6_300, 5_000]);
 }

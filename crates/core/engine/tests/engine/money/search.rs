@@ -549,10 +549,8 @@ fn known_issue_all_settles_soon_after_hedges_in_a_halt() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: when one lot is closed in a halt changes who pays after it")]
-fn known_issue_one_lot_changes_no_other_account_s_ending() {
-    let verdict = Search::new(Rules::CURRENT, &FEW, 97_037).run_paths_in_a_halt();
-    let differs = verdict == Err("the path of prices decides who pays");
-    assert!(!differs, "known issue: when one lot is closed in a halt changes who pays after it");
-    assert_eq!(verdict, Ok(()));
+fn one_lot_changes_no_other_account_s_ending() {
+    for seed in [78_468, 97_037] {
+        assert_eq!(Search::new(Rules::CURRENT, &FEW, seed).run_paths_in_a_halt(), Ok(()));
+    }
 }

@@ -100,7 +100,6 @@ impl Exchange {
     pub fn equity(&self, account: AccountId) -> i128 {
         let Account { balance, positions, .. } = self.account(account);
         balance
-            + self.net_pledged(account)
             + positions
                 .iter()
                 .map(|(&market, (size, cost))| size * self.market(market).lot() - cost)
@@ -168,17 +167,13 @@ impl Exchange {
         self.market_ids().into_iter().filter(|&id| counts(id)).map(|id| self.gain(account, id).max(0)).sum()
     }
 
-    fn free_fund(&self) -> i128 {
-        self.insurance - self.market_ids().into_iter().map(|id| self.pledged_by_cover(id)).sum::<i128>()
-    }
-
     pub fn settled_equity(&self, account: AccountId) -> i128 {
         self.frozen_equity(account)
             - self.market_ids().into_iter().map(|id| self.gain(account, id)).sum::<i128>()
     }
 
     /// With the markets in `held` at their settled values.
-    pub fn equity_holding(&self, account: AccountId, held: &BTreeSet<MarketId>) -> i128 {
+    fn equity_holding(&self, account: AccountId, held: &BTreeSet<MarketId>) -> i128 {
         let held = held.iter().filter(|&&id| !self.market(id).is_frozen);
         self.frozen_equity(account) + held.map(|&id| self.unheld_loss(account, id)).sum::<i128>()
     }
@@ -196,7 +191,7 @@ impl Exchange {
         markets
     }
 
-    pub fn markets_to_hold(&self) -> BTreeSet<MarketId> {
+    fn markets_to_hold(&self) -> BTreeSet<MarketId> {
         let has_bankrupt = |id| {
             self.account_ids().into_iter().any(|it| self.is_bankrupt(it) && self.unheld_loss(it, id) > 0)
         };
@@ -247,39 +242,16 @@ impl Exchange {
         self.credit(account, amount, if amount < 0 { Cause::Penalty } else { Cause::Insurance });
     }
 
-    /// The cover with its pledges, and those.
-    fn whole_cover(&self, market: MarketId) -> (i128, i128) {
-        let pledged = self.pledged_by_cover(market);
-        (self.market(market).cover.min((self.free_fund() + pledged) / 4), pledged)
-    }
-
     pub fn cover(&self, market: MarketId) -> i128 {
-        let (whole, pledged) = self.whole_cover(market);
-        (whole - pledged).max(0)
-    }
-
-    pub fn cut_cover(&mut self, market: MarketId, paid: i128) {
-        self.market_mut(market).cover = (self.whole_cover(market).0 - paid).max(0);
+        self.market(market).cover.min(self.insurance / 4).max(0)
     }
 
     pub fn liquidate(&mut self) {
         self.settle_markets();
         let (mut accounts, mut unfinished) = (self.account_ids(), BTreeSet::new());
-        let firm = |it| self.least_equity(it).min(self.equity(it) - self.frozen_profit(it));
+        let firm = |it| self.equity(it) - self.frozen_profit(it);
         accounts.retain(|&it| self.is_liquidating() && firm(it) < self.maintenance(it));
-        let deficits = self.frozen_deficits();
-        let (mut later, first): (Vec<_>, _) =
-            accounts.into_iter().partition(|&it| self.pledged_by(it) > 0 || self.may_be_spared(it, deficits));
-        self.take_turns(first, &mut unfinished);
-        if !self.carry(&later, deficits) {
-            let due = self.saved_by_rebounds(&later);
-            later.retain(|&it| !due.contains(&it) && !self.is_carried(it, deficits));
-            self.take_turns(later, &mut unfinished);
-            later = due;
-            self.carry(&later, deficits);
-        }
-        later.retain(|&it| !self.is_carried(it, deficits));
-        self.take_turns(later, &mut unfinished);
+        self.take_turns(accounts, &mut unfinished);
         for account in unfinished {
             for id in self.market_ids() {
                 if self.liquidates_in(id) && !self.market(id).is_unsettled {
@@ -357,7 +329,7 @@ impl Exchange {
             losses -= loss;
         }
         if self.account(account).positions.is_empty() {
-            let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.free_fund()));
+            let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
             self.reserve -= paid;
             self.pay_from_fund(account, paid);
         }
@@ -429,7 +401,7 @@ impl Exchange {
     fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.clamp(0, self.cover(market));
         if paid > 0 {
-            self.cut_cover(market, paid);
+            self.market_mut(market).cover = self.cover(market) - paid;
             self.pay_from_fund(account, paid);
             self.note_paid(account, market, None, paid);
         }
@@ -473,18 +445,12 @@ impl Exchange {
         bankrupted
     }
 
-    pub fn by_entry(&self, market: MarketId, sign: i128) -> Vec<AccountId> {
-        let mut holders = self.account_ids();
-        holders.retain(|&other| self.size(other, market) * sign > 0);
-        holders.sort_by_key(|&other| {
+    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
+        let holders = self.account_ids().into_iter().filter(|&other| self.size(other, market) * sign > 0);
+        holders.min_by_key(|&other| {
             let (held, cost) = self.account(other).positions[&market];
             sign * (cost / held / self.market(market).tick())
-        });
-        holders
-    }
-
-    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
-        self.by_entry(market, sign).first().copied()
+        })
     }
 
     /// With no price, each side gives back its unsettled gain, and what a tick cannot express is its fee.

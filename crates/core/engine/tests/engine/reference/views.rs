@@ -114,7 +114,6 @@ impl Reference {
 
     fn account(&self, id: AccountId) -> AccountView {
         let exchange = &self.exchange;
-        let pledged = exchange.net_pledged(id);
         let grants = exchange
             .grants
             .clone()
@@ -125,9 +124,9 @@ impl Reference {
             owner: exchange.account(id).owner,
             height: Height(self.height),
             balance: Money(exchange.account(id).balance),
-            equity: Money(exchange.equity(id) - pledged),
-            initial_margin: Money(exchange.initial(id) - pledged),
-            maintenance_margin: Money(exchange.maintenance(id) + exchange.pledged_by(id)),
+            equity: Money(exchange.equity(id)),
+            initial_margin: Money(exchange.initial(id)),
+            maintenance_margin: Money(exchange.maintenance(id)),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
             grants: grants

@@ -6,36 +6,30 @@ use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::Record;
 use tidewater_types::query::Audit;
 
-use super::pledges::{Pledges, sum, unpaid};
+use super::pledges::{Pledges, sum};
 use super::{BILLION, TICK_VALUE, Verdict, Watch, ceil, ensure, exact, lots_in};
 
 impl Watch {
     /// They act only on accounts with negative equity, and give them only what they lack with frozen markets at their bases.
     /// A price may be rounded up to a tick, and a size to a lot. Any other money through the fund must be a pledge's.
-    ///
-    /// Unpaid pledges change during the block, by amounts that `check_pledges` bounds. Either end's may count.
     pub(super) fn check_relief(&self, before: &Audit, records: &[Record], earlier: &Pledges) -> Verdict {
         let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
         for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
             *equities.get_mut(&account).unwrap() -= gain;
         }
-        // What its equity falls short of: at the marks, and at those bases.
-        let needs = |account| {
-            let [[old_to, old_by], [to, by]] = [earlier, &self.pledges].map(|it| unpaid(it, account));
-            [by.max(old_by), by.max(old_by) - to.min(old_to) + self.frozen_gain(account)]
-        };
         // What each account may still be given back, and what it may be made to pay.
         let mut claims = BTreeMap::from_iter(self.accounts().map(|account| {
-            let paid_by = sum(earlier, |it| it.is_paid && it.backer == Some(account));
-            let paid_to = sum(earlier, |it| it.is_paid && it.debtor == account);
-            (account, [paid_by, paid_to + unpaid(earlier, account)[1]])
+            (
+                account,
+                [sum(earlier, |it| it.backer == Some(account)), sum(earlier, |it| it.debtor == account)],
+            )
         }));
         let (mut bankrupt, mut traded) = (BTreeSet::new(), 0);
         for (at, record) in records.iter().enumerate() {
             let gains = self.gains(record);
             for (account, gain) in &gains {
                 let equity = equities.get_mut(account).unwrap();
-                bankrupt.extend(needs(*account).iter().any(|need| *equity < *need).then_some(*account));
+                bankrupt.extend((*equity < self.frozen_gain(*account).max(0)).then_some(*account));
                 *equity += gain;
             }
             match (record, records.get(at + 1)) {
@@ -45,7 +39,7 @@ impl Watch {
                     if paid < 0 {
                         *owed += paid;
                         ensure(*owed >= 0, "the fund takes more than a pledge")?;
-                    } else if equities[&account] <= needs(account)[1] {
+                    } else if equities[&account] <= self.frozen_gain(account) {
                         *owed += paid;
                     } else {
                         *due -= paid;
@@ -63,7 +57,7 @@ impl Watch {
                     let moved = exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)];
                     let rounding = lots * TICK_VALUE + ceil(moved.abs(), BILLION);
                     ensure(
-                        gain <= 1 || equities[&account] <= rounding + needs(account)[1],
+                        gain <= 1 || equities[&account] <= rounding + self.frozen_gain(account),
                         "deleveraging takes more than a deficit",
                     )?;
                     claims.get_mut(&account).unwrap()[1] += gain.max(0);

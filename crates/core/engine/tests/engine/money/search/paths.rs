@@ -8,7 +8,6 @@ use tidewater_types::*;
 use super::scenarios::MAIN;
 use super::{FEW, Search, Verdict, ensure};
 use crate::desk::Trader;
-use crate::money::invariants::TICK_VALUE;
 use crate::venue::{DOLLAR, audit};
 
 /// The main one has the cover.
@@ -17,14 +16,6 @@ const HALTED: [MarketId; 4] = [MarketId(0), MAIN, MarketId(2), SIDE];
 const SIDE: MarketId = MarketId(3);
 const OPEN: MarketId = MarketId(4);
 const START: u32 = 10_000;
-
-struct Ending {
-    /// What each account and the fund are left with.
-    money: Vec<i128>,
-    /// Before the markets reopen: the open lots, equity and debts of the account that leans on the main one, and all lots.
-    leaning: (i64, i128, i128),
-    lots: i128,
-}
 
 impl Search {
     fn go_to(&mut self, market: MarketId, cents: u32) -> Verdict {
@@ -73,8 +64,8 @@ impl Search {
     }
 
     /// All halted markets swing at will, and then the main one wobbles. Unless `is_direct`: then they reach the same
-    /// prices in one jump.
-    fn take_a_path(&mut self, is_direct: bool) -> Result<Ending, &'static str> {
+    /// prices in one jump. Returns what each account and the fund are left with.
+    fn take_a_path(&mut self, is_direct: bool) -> Result<Vec<i128>, &'static str> {
         (self.halvings, self.is_quoting, self.is_exposed) = (0, false, true);
         self.venue.engine.halve_budgets(0);
         self.watch.longest_delay = 1;
@@ -97,22 +88,14 @@ impl Search {
             }
             self.go_to(OPEN, prices[usize::from(MAIN.0)] - 300)?;
         }
-        let leaning = self.watch.accounts().last().unwrap();
-        let leaning =
-            (self.watch.lots(leaning, OPEN), self.watch.equity(leaning), self.watch.pledges.values().sum());
-        let lots = self.watch.audit.markets.iter().map(|it| i128::from(it.open_interest)).sum();
         self.finish()?;
         let equities = self.watch.accounts().map(|it| self.watch.equity(it));
-        Ok(Ending { money: equities.chain([self.watch.audit.insurance.0]).collect(), leaning, lots })
+        Ok(equities.chain([self.watch.audit.insurance.0]).collect())
     }
 
-    /// Both must end alike to the last unit, unless the path got the one open lot closed at another time. Its price moves by
-    /// 40 at most, and that may round any other lot's price to another tick.
+    /// Both must end alike to the last unit.
     pub(super) fn run_paths_in_a_halt(&mut self) -> Verdict {
         let direct = Self::new(Rules::CURRENT, &FEW, self.seed).take_a_path(true)?;
-        let winding = self.take_a_path(false)?;
-        let most = if direct.leaning == winding.leaning { 0 } else { 40 * DOLLAR + direct.lots * TICK_VALUE };
-        let is_alike = |(one, other): (&i128, i128)| (one - other).abs() <= most;
-        ensure(direct.money.iter().zip(winding.money).all(is_alike), "the path of prices decides who pays")
+        ensure(direct == self.take_a_path(false)?, "the path of prices decides who pays")
     }
 }

@@ -120,7 +120,7 @@ impl Search {
         self.finish()
     }
 
-    /// The gang hedges in a halted market against the outsider, who can pay. So the open markets carry it as they move.
+    /// The gang hedges in a halted market against the outsider, who can pay. So the open markets pledge for it as they move.
     pub(super) fn run_hedges_in_a_halt(&mut self) -> Verdict {
         (self.is_exposed, self.is_quoting) = (true, false);
         self.cover_main()?;
