@@ -26,6 +26,6 @@ lowest price went all the way there. It now books only what is lacking.
 
 **Cost.** A size is rounded up to a lot, so a deficit may be overpaid by one lot's move. Hedged accounts that are each
 other's first counterparty can pass a small deficit back and forth, which may take several blocks. A solvent account that
-needs profit in a halted market loses the use only of [what a real deficit needs](bug-drift-in-a-halt-drains-cover.md).
+needs profit in a halted market is [deleveraged in the open ones](bug-rebound-repays-another-market.md), and gives back what it got.
 
 **Test.** `money::search`, and the first two tests in `money::doubt`, in the engine's tests.

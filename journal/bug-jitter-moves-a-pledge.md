@@ -7,14 +7,9 @@ The account that had taken over the position lost 133,913 of its deposit, though
 
 **Cause.** Each dip was pledged by the market's present winners, and each rebound was given back in proportion to all backers.
 
-**Fix.** Pledges lie in layers, and while the debtor has a frozen position the newest goes back first. A layer joins the one
-below only if the same backers have the same shares in both. Giving a rebound to its own market's holders was set aside: two
-markets that wobble in turn would still move a pledge.
+**Fix.** At first pledges lay in layers, and the newest went back first. A rise that came first still went to the earlier winner, and
+the later one then pledged the fall. Now [nobody is spared](bug-rebound-repays-another-market.md), so no later price changes a pledge.
 
-**Cost.** A fall whose backers keep changing takes more pledges, and sparing ends at their limit.
+**Cost.** That of the other fix.
 
-**Still open.** A rise that comes first is given back to the earlier winner, and the later one then pledges the fall. It loses
-up to the height of the highest rise, however often the price swings. Keeping the rise with the debtor would let a pledge outlive
-its loss, which the money search forbids. `known_issue_a_rise_and_a_fall_move_no_pledge_to_a_later_winner` is expected to fail.
-
-**Test.** `money::pledges::jitter_moves_no_pledge_to_a_later_winner`, which was seen to fail without the fix.
+**Test.** `jitter_moves_no_pledge_to_a_later_winner` and `a_rise_and_a_fall_move_no_pledge_to_a_later_winner`, in `money::pledges`.

@@ -15,8 +15,8 @@ settled value, and the halt is one jump when it ends. Its prices in between ente
 no margin that is let go. Its own deficits need no work until then, however many there are.
 
 An account that needs frozen profit for a loss in an open market is deleveraged there, but owes what it was given, and gives
-that back if the profit is real. While the profit looks good, the same winners pledge the same amounts and nobody is closed.
-That is only a delay: when anything stands in its way it is undone whole, so no budget or ring can break a rule.
+that back if the profit is real. At first it was spared the closing while that profit looked good, which
+[had holes of its own](bug-rebound-repays-another-market.md).
 
 If a hedger's open loss is paid out and the halted price comes back, only the halted market is left to pay. So either the
 open market waits, or its winners do, or the hedger is closed. Two simpler rules were set aside:
@@ -35,12 +35,11 @@ Comparing each path with one jump showed another. In a jump of several markets, 
 only the markets of its greatest losses. A one-lot account's deficit could so decide which markets shared a deficit of 6,650
 (seed 6,304). It now holds all in which it has lost, until liquidation has caught up.
 
-**Still open.** Two of 100,000 seeds still differ from one jump, and one of them is traced (97,037). A one-lot account that
-was closed sooner is bankrupt when the halt ends. That changes the order in which two others are deleveraged, and so which of
-a market's winners meets which: 3,700 moves between two of them. Each gives up only profit from that jump.
-`known_issue_one_lot_changes_no_other_account_s_ending` is expected to fail.
+With sparing, two of 100,000 seeds still differed from one jump (78,468 and 97,037). A halted price decided whether a one-lot account
+was spared, and so the order in which others were deleveraged when the halt ended. Without it, all end alike to the last unit. A loss
+in a halt can still get a position elsewhere closed sooner, and like any trade that changes what its account has when the halt ends.
 
-**Cost.** A hedge in a frozen market does not keep the other leg from being sold on the book. In any halt, stop or
+**Cost.** A hedge in a frozen market does not keep the other leg from being closed. In any halt, stop or
 reopening, both sides' initial margin holds back the move, even if nobody is bankrupt. A winner in an open market may wait
 for part of its profit until the halt ends. A debtor's deposit goes first to those who made up its deficit. An owner's
 opposite account now bears its share lot for lot, as without a halt, where it used to pledge all that it had won.

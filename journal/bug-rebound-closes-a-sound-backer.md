@@ -8,13 +8,11 @@ times its maintenance margin, was deleveraged there and in a market that had not
 **Cause.** Until it is given back, a pledge and the rebound both count against a backer. Giving back was undone for all if
 anything stood in its way, and in a frozen market it waits for the end of the halt.
 
-**Fix.** If giving back fails, the backers that would be solvent with it wait until the others have had their turns, and it is
-tried again. In a frozen market, only the greater of a backer's loss and its pledge there counts towards liquidation.
+**Fix.** At first giving back was tried again after the others' turns, which failed if the rebound bankrupted more accounts than a
+block could close. Now [nobody is spared](bug-rebound-repays-another-market.md). A backer's lots close as it pledges, so no rebound
+counts against them.
 
-**Cost.** One more search in a block in which sparing fails.
+**Cost.** That of the other fix.
 
-**Still open.** If the rebound bankrupts more accounts than a block can close, the second try fails too, and a backer whose turn
-comes in that block is still judged with its pledge. `known_issue_no_backlog_gets_a_sound_backer_closed` is expected to fail.
-
-**Test.** `a_rebound_that_bankrupts_one_backer_closes_no_other` and `a_rebound_in_a_halt_counts_only_once_against_a_backer`,
-in `money::pledges`. Both were seen to fail without the fix.
+**Test.** `a_rebound_costs_a_backer_nothing`, `a_rebound_in_a_halt_counts_only_once_against_a_backer` and
+`no_backlog_gets_a_sound_backer_closed`, in `money::pledges`.
