@@ -126,6 +126,7 @@ impl Executor {
                 &*disk,
                 &listing,
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
+                runner.retired_until(),
             ),
             given: GivenHashes::open(&*disk),
             replica,
@@ -260,6 +261,7 @@ impl Executor {
         match self.snapshots.origin.load(|| Ok(file.clone())) {
             Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
                 tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
+                self.history.loaded_fates_end = runner.retired_until();
                 self.runner = runner;
                 self.doubt = None;
                 self.download = None;

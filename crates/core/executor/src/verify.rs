@@ -232,12 +232,9 @@ impl Checker<'_> {
                 sealed => sealed?,
             };
         order.check(&replay).map_err(|cause| VerifyError::Mismatch(format!("block {at}: {cause}")))?;
-        // Fates are stored before records. A copy that was made meanwhile may have the last records alone.
-        let records = &self.archive.catalog;
-        if records
-            .covering(Kind::Records, at.number())
-            .is_some_and(|piece| records.held(Kind::Records).contains(&piece.end))
-        {
+        // Fates are stored before records. A copy that was made meanwhile may have the newest records alone.
+        let newest = self.archive.catalog.pieces(Kind::Records).next_back();
+        if stored.is_some() && newest.is_some_and(|(piece, _)| at.number() < piece.start) {
             self.retired.extend(retired.iter().map(|keys| keys.created()).filter(|times| !times.is_empty()));
         }
         ledgers.add(&block).map_err(VerifyError::Mismatch)?;

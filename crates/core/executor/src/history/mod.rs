@@ -75,7 +75,9 @@ pub struct History {
     pub is_fetching: bool,
     /// Whether a peer that has yet to say so may have some of it.
     pub may_get_more: bool,
-    /// The last round of repairs looked for the fates below this. After a jump, later ones may be lacking unnoticed.
+    /// Where the fates end of the last snapshot that the engine was loaded from. Later ones are pushed here.
+    pub loaded_fates_end: u64,
+    /// The last round of repairs looked for the fates below this.
     pub fates_sought_below: u64,
     /// Since this was last cleared.
     pub has_new_loss: bool,
@@ -83,7 +85,12 @@ pub struct History {
 }
 
 impl History {
-    pub fn open(disk: &dyn Disk, listing: &[(String, u64)], limit_mb: Option<u64>) -> Self {
+    pub fn open(
+        disk: &dyn Disk,
+        listing: &[(String, u64)],
+        limit_mb: Option<u64>,
+        loaded_fates_end: u64,
+    ) -> Self {
         let mut blocks = Recent::new();
         blocks.expect_readers();
         Self {
@@ -102,6 +109,7 @@ impl History {
             searched: Arc::default(),
             is_repairing: true,
             is_fetching: true,
+            loaded_fates_end,
             fates_sought_below: 0,
             has_new_loss: false,
             losses: 0,
@@ -295,7 +303,10 @@ impl History {
         let mut gaps = Vec::new();
         for kind in Kind::IN_ORDER_OF_WRITING {
             let held = self.held(kind);
-            let end = if kind == Kind::Fates { held.last().map_or(0, |last| last.end) } else { newest + 1 };
+            let end = match kind {
+                Kind::Fates => held.last().map_or(0, |last| last.end).max(self.loaded_fates_end),
+                Kind::Input | Kind::Records => newest + 1,
+            };
             let start = match kind {
                 _ if self.is_full() => held.first().map_or(end, |first| first.start),
                 Kind::Fates => 0,

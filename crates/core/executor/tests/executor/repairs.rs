@@ -21,6 +21,12 @@ fn restart_with(world: &mut World, retention: Retention, change: impl FnOnce(&ti
     world.start_replica(0, retention, disk);
 }
 
+fn stop_at_a_snapshot(world: &mut World, node: NodeId) {
+    while world.metric(node, "snapshot_height") < world.header(node).height.0 as f64 {
+        world.run_ms(10);
+    }
+}
+
 #[test]
 fn under_heavy_load_only_input_is_written_and_the_rest_follows() {
     let mut world = World::with_venue(1, frequent());
@@ -77,6 +83,34 @@ fn a_replica_that_jumps_while_the_venue_stands_still_fetches_its_input() {
     world.wait_ms(3_000);
     assert!(world.node(NODE).reported_snapshot >= world.base);
     assert_eq!(world.node(NODE).reported_unarchived, 0);
+}
+
+#[test]
+fn a_replica_that_jumped_fetches_fates_before_records_though_it_has_retired_no_key() {
+    let mut world = World::with_venue(2, frequent());
+    world.trade_ms(13_000, 1);
+    world.kill(NODE);
+    stop_at_a_snapshot(&mut world, executor(1));
+    world.base = world.node(executor(1)).reported_snapshot;
+    world.start_replica(0, frequent(), Default::default());
+    world.wait_ms(3_000);
+    assert_eq!(world.metric(NODE, "archive_fetching"), 0.0);
+    assert_eq!(world.files(NODE, "fates"), world.files(executor(1), "fates"));
+    assert_eq!(
+        verify(Arc::new(world.node(NODE).disk.copy()), None, None, |_| {}).unwrap().unrecorded_blocks,
+        0
+    );
+}
+
+#[test]
+fn a_restarted_replica_misses_its_newest_fates_before_it_runs_a_block() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_000, 1);
+    stop_at_a_snapshot(&mut world, NODE);
+    restart_with(&mut world, frequent(), |disk| remove(disk, "fates"));
+    world.wait_ms(3_000);
+    assert!(!world.files(NODE, "fates").is_empty());
+    world.assert_whole(NODE);
 }
 
 #[test]

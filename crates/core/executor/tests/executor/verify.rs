@@ -123,6 +123,20 @@ fn a_missing_start_a_missing_end_and_missing_fates_are_gaps() {
 }
 
 #[test]
+fn only_the_newest_records_may_lack_their_fates() {
+    let disk = archive(1);
+    let catalog = Archive::open(Arc::new(disk.clone())).unwrap().catalog;
+    let [records, fates] = [Kind::Records, Kind::Fates]
+        .map(|kind| catalog.pieces(kind).map(|(piece, _)| piece.name()).collect::<Vec<_>>());
+    assert!(records.len() >= 3 && records.len() == fates.len());
+    remove(&disk, &fates[fates.len() - 1]);
+    check(&disk, None, None).unwrap();
+    remove(&disk, &records[1]);
+    remove(&disk, &fates[0]);
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Mismatch(_))));
+}
+
+#[test]
 fn damage_to_any_one_file_is_found() {
     let mut world = World::with_venue(1, frequent());
     world.trade_ms(2_000, 1);
