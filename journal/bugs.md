@@ -196,6 +196,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](bug-rebound-blames-the-wrong-market.md) |
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](bug-rebound-closes-a-sound-backer.md) |
 | A rebound in one market repaid another market's backer | [rebound-repays-another-market](bug-rebound-repays-another-market.md) |
+| A node that had jumped fetched records before their fates, and could report a whole archive without them | [records-fetched-before-fates](bug-records-fetched-before-fates.md) |
 | The thief of a removed gateway's key can pose as a gateway to clients | [removed-gateway-poses-to-clients](bug-removed-gateway-poses-to-clients.md) |
 | A removed gateway went on reading through a follower | [removed-gateway-reads-follower](bug-removed-gateway-reads-follower.md) |
 | After a reordering, new addresses gave replicas other numbers | [reordered-list-renumbered](bug-reordered-list-renumbered.md) |
