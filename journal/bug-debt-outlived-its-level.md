@@ -10,7 +10,8 @@ it was 27 s, and 9 s in a new overload after 10 s of silence.
 up at about 900 a second, and paid back at 25.
 
 **Fix.** The overdraft is gone. Whenever a holder is judged, its debt is cut to the limit at the present level. That
-limit allows for the largest message in the debt, so a large one is still owed in full.
+limit allows for the largest message in the debt, so a large one is still owed in full. That
+[was not enough](bug-debt-of-batches-outlives-its-level.md), and a debt now lapses with time instead.
 
 **Cost.** A few operations for each copy in a limited class. A holder keeps what it gained just before the level fell.
 

@@ -69,14 +69,12 @@ struct Sender {
     deficit: Deficit,
 }
 
-/// Most holders only ever use their own key, so both fit one pair of cache lines.
+/// Most holders only ever use their own key, so the two are kept together.
 #[derive(Default)]
-#[repr(align(128))]
+#[repr(align(64))]
 struct Slot {
     holder: Holder,
     owner: Sender,
-    /// The most that the holder was charged for one message since it was last out of debt.
-    largest: u32,
 }
 
 struct ClassLedger {
@@ -333,7 +331,7 @@ impl ClassLedger {
         shards: u32,
         weights: &[(HolderId, u32)],
     ) -> Account<'_> {
-        let Slot { holder, owner, largest } = self.holders.entry((used.holder.0 / shards) as usize);
+        let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
             holder.catch_up(&mut self.fast, &mut self.slow, self.floor_s, || weight_of(weights, used.holder));
         }
@@ -362,7 +360,7 @@ impl ClassLedger {
         }
         let (refill, fast, slow) = (&self.refill, &self.fast, &self.slow);
         let floor_per_s = 1.0 / each_s;
-        Account { holder, sender, largest, is_owner, floor_per_s, lead_s, waited_s, refill, fast, slow }
+        Account { holder, sender, is_owner, floor_per_s, lead_s, waited_s, refill, fast, slow }
     }
 }
 

@@ -33,8 +33,6 @@ pub enum Grant {
 pub struct Account<'a> {
     pub holder: &'a mut Holder,
     pub sender: &'a mut Sender,
-    /// The largest message in the holder's debt.
-    pub largest: &'a mut u32,
     /// The sender is the key that the operator onboarded, not one that it minted.
     pub is_owner: bool,
     /// The holder's floor, and how far ahead of it the holder is.
@@ -77,7 +75,6 @@ impl Account<'_> {
         dice: &mut impl Rng,
     ) -> Result<(Grant, u32), Throttle> {
         let share = self.share(now_us);
-        self.limit_debt(share);
         let holder = &*self.holder;
         let hot = share.allows(self.fast.age_s(now_us)) < f64::from(holder.fast.old);
         let held = if hot { share.since_onset() } else { share };
@@ -128,23 +125,8 @@ impl Account<'_> {
         }
         let prepaid = self.prepayment(now_us, cost, markup);
         held.spend(&mut self.holder.deficit, f64::from(cost) + f64::from(prepaid));
-        self.note_size(cost.saturating_add(prepaid));
         self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 }, cost);
         Ok((grant, prepaid))
-    }
-
-    /// A debt is kept in messages, so a fall in the level would multiply the time that it takes to pay.
-    #[inline]
-    fn limit_debt(&mut self, share: Share) {
-        share.limit_debt(&mut self.holder.deficit, *self.largest);
-        if share.credit(self.holder.deficit) >= 0.0 {
-            *self.largest = 0;
-        }
-    }
-
-    #[inline]
-    fn note_size(&mut self, cost: u32) {
-        *self.largest = cost.max(*self.largest);
     }
 
     /// Whether it has offered more than its share in the long window.
@@ -165,9 +147,7 @@ impl Account<'_> {
         let [prepaid, most] = [used.admitted, used.largest].map(|it| self.prepayment(now_us, it, markup));
         let cost = f64::from(used.admitted) + f64::from(prepaid);
         let largest = used.largest.saturating_add(most);
-        self.limit_debt(share);
         share.charge(&mut self.holder.deficit, cost, largest);
-        self.note_size(largest);
         self.charge_sender(share, used.admitted, used.relieved, used.largest);
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.
@@ -181,7 +161,6 @@ impl Account<'_> {
     pub fn pay(&mut self, now_us: Micros, extra: u32, unpaid: u32) -> u32 {
         let share = self.share(now_us);
         let paid = share.charge_bill(&mut self.holder.deficit, unpaid, extra);
-        self.note_size(extra);
         self.charge_sender(share, extra, 0, extra);
         paid as u32
     }

@@ -2,6 +2,9 @@
 //!
 //! A class keeps one running sum of its level over time: what a holder of weight 1 has been granted. A
 //! deficit is the point in that sum up to which its owner has spent.
+//!
+//! A fall in the level would multiply the time that a debt takes to pay. So a debt also *lapses*, soon after it would have
+//! been paid at the level at which it was run up.
 
 use tidewater_types::{Micros, REPLICAS};
 
@@ -16,16 +19,18 @@ const SAVED_S: f64 = 0.15;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
 const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 0.5;
+/// How much longer a debt may last because the level has fallen. The level is never quite steady.
+const GRACE_S: f64 = 0.25;
 /// How long replicas take to agree on the level, once an overload begins.
 const SETTLING_S: f64 = 0.5;
 /// How long an overload lasts before even shares are promised.
 const ONSET_S: f64 = 2.0;
 
-/// Packed, so that a holder and its own key fit in 128 bytes.
 #[derive(Clone, Copy, Default)]
-#[repr(C, packed(4))]
 pub struct Deficit {
     spent: f64,
+    /// When its debt is paid, if each charge is paid at the rate that it was made at.
+    paid_s: f64,
 }
 
 impl Deficit {
@@ -65,6 +70,7 @@ impl Refill {
             rate_per_s: self.level_per_s * f64::from(weight.units),
             units: f64::from(weight.units),
             granted: self.granted_at(now_us),
+            now_s: seconds(now_us),
             saved_s: SAVED_S,
             waited_s,
             limited_s: seconds(now_us.saturating_sub(self.onset_us)),
@@ -83,6 +89,7 @@ pub struct Share {
     pub rate_per_s: f64,
     units: f64,
     granted: f64,
+    now_s: f64,
     saved_s: f64,
     /// What was granted while the venue kept a copy waiting is still there for it.
     waited_s: f64,
@@ -123,16 +130,12 @@ impl Share {
         deficit.spent = deficit.spent.min(self.granted);
     }
 
-    /// Drops the debt that could not have been run up at this rate. It may date from a far higher one.
-    #[inline]
-    pub fn limit_debt(self, deficit: &mut Deficit, largest: u32) {
-        deficit.spent = deficit.spent.min(self.granted + self.most_owed(largest) / self.units);
-    }
-
     /// The messages that `deficit` can pay for. Negative is debt.
     #[inline]
     pub fn credit(self, deficit: Deficit) -> f64 {
-        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s + self.waited_s))
+        let since_lapse = self.rate_per_s * (self.now_s - deficit.paid_s - GRACE_S);
+        let credit = since_lapse.max((self.granted - deficit.spent) * self.units);
+        credit.min(self.allows(self.saved_s + self.waited_s))
     }
 
     /// Charges what was admitted elsewhere. Replicas differ a little on the level, so this adds no debt beyond a limit.
@@ -160,14 +163,23 @@ impl Share {
     fn charge_within(self, deficit: &mut Deficit, cost: f64, most_owed: f64) -> f64 {
         let credit = self.credit(*deficit);
         let left = (credit - cost).max(credit.min(-most_owed));
-        deficit.spent = self.granted - left / self.units;
+        self.lower(deficit, credit, left);
         credit - left
+    }
+
+    /// Takes `deficit` from its present `credit` down to `left`.
+    #[inline]
+    fn lower(self, deficit: &mut Deficit, credit: f64, left: f64) {
+        let paid_s = deficit.paid_s.max(self.now_s) + (credit - left) / self.rate_per_s;
+        deficit.paid_s = paid_s.min(self.now_s - left / self.rate_per_s);
+        deficit.spent = self.granted - left / self.units;
     }
 
     /// Charges one message that is admitted here. However small the share, its size is owed in full.
     #[inline]
     pub fn spend(self, deficit: &mut Deficit, cost: f64) {
         self.charge(deficit, 1.0, 1);
-        deficit.spent += (cost - 1.0) / self.units;
+        let credit = self.credit(*deficit);
+        self.lower(deficit, credit, credit - (cost - 1.0));
     }
 }

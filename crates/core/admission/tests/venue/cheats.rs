@@ -269,21 +269,37 @@ fn known_issue_bursts_between_continents_gain_nothing_where_the_floor_is_the_sha
 
 /// As `a_debt_shrinks_with_the_level`, but the burst is one message of 100 cancels at each replica.
 #[test]
-#[should_panic(expected = "known issue: a debt of batches")]
-fn known_issue_a_debt_of_batches_shrinks_with_the_level() {
-    let holder = Load::new(2..3, 50.0, CANCELS);
-    let loads = [
-        Load::new(3..4, 1_600.0, CANCELS).during(0..4_200),
-        holder.clone().during(0..3_000),
-        holder.during(4_100..u64::MAX),
-        Load::new(10..49, 1_950.0, CANCELS).during(4_100..u64::MAX),
-    ];
-    let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
-    cluster.run_until(4_000);
-    let batch = Offer::new(HolderId(2), SenderId(2), Class::Cancel, 100);
-    assert!(ReplicaId::all().all(|replica| cluster.admit((replica, Shard(0)), batch)));
-    cluster.run_until(8_100);
-    let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 6_100..8_100);
-    let shares = per_s / (cluster.record.venue_admitted_per_s(6_100..8_100) / 40.0);
-    assert!(shares >= 0.9, "known issue: a debt of batches leaves {shares} shares");
+fn a_debt_of_batches_shrinks_with_the_level() {
+    for (offered_per_s, route) in [(50.0, Route::Home), (200.0, Route::Everywhere)] {
+        let loads = [
+            Load::new(3..4, 1_600.0, CANCELS).during(0..4_200),
+            Load::new(2..3, 50.0, CANCELS).during(0..3_000),
+            Load::new(2..3, offered_per_s, CANCELS).route(route).during(4_100..u64::MAX),
+            Load::new(10..49, 1_950.0, CANCELS).during(4_100..u64::MAX),
+        ];
+        let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
+        cluster.run_until(4_000);
+        let batch = Offer::new(HolderId(2), SenderId(2), Class::Cancel, 100);
+        assert!(ReplicaId::all().all(|replica| cluster.admit((replica, Shard(0)), batch)));
+        cluster.run_until(8_100);
+        let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 6_100..8_100);
+        let shares = per_s / (cluster.record.venue_admitted_per_s(6_100..8_100) / 40.0);
+        assert!(shares >= 0.9, "a debt of batches leaves {shares} shares, at {offered_per_s} a second");
+    }
+}
+
+/// A class's running sum stands still while the class is not limited, so the calm pays nothing back.
+#[test]
+fn a_debt_from_one_overload_is_not_owed_in_the_next() {
+    let flood = Load::new(3..7, 400.0, CANCELS);
+    let holder = Load::new(2..3, 100.0, CANCELS).during(12_000..u64::MAX);
+    let loads = [flood.clone().during(0..3_100), flood.during(12_000..u64::MAX), holder];
+    let mut cluster = Cluster::new(CONTINENTAL, 200, &loads);
+    cluster.run_until(3_000);
+    assert!(
+        cluster.admit((ReplicaId(2), Shard(0)), Offer::new(HolderId(2), SenderId(2), Class::Cancel, 200))
+    );
+    cluster.run_until(14_000);
+    let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 12_500..14_000);
+    assert!(per_s >= 36.0, "{per_s} a second, where a share is 40");
 }
