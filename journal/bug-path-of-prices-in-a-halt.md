@@ -35,8 +35,8 @@ Comparing each path with one jump showed another. In a jump of several markets, 
 only the markets of its greatest losses. A one-lot account's deficit could so decide which markets shared a deficit of 6,650
 (seed 6,304). It now holds all in which it has lost, until liquidation has caught up.
 
-With sparing, two of 100,000 seeds still differed from one jump (78,468 and 97,037). A halted price decided whether a one-lot account
-was spared, and so the order in which others were deleveraged when the halt ended. Without it, all end alike to the last unit. A loss
+With sparing, two of 100,000 seeds still differed from one jump (78,468 and 97,037). In the second, a one-lot account was closed sooner,
+which changed the order in which others were deleveraged when the halt ended. Without it, all end alike to the last unit. A loss
 in a halt can still get a position elsewhere closed sooner, and like any trade that changes what its account has when the halt ends.
 
 **Cost.** A hedge in a frozen market does not keep the other leg from being closed. In any halt, stop or
