@@ -120,6 +120,11 @@ Those pledges are [gone](bug-path-of-prices-in-a-halt.md). `check_pledges` again
 a pledge by its deficit. `check_relief` excuses no gains, and counts only pledges that are bounded in that way. All halted
 markets swing again, in an ordinary test that compares every account with one jump.
 
+A later review found two more. `check_giving_back` was met by any fall of what is owed. It now demands the whole spare amount, and was
+seen to fail against an engine that gives back half. The comparison with one jump allowed each account a tick on all open lots, which hid
+seed 78,468. It now allows nothing. Since [nobody is spared](bug-rebound-repays-another-market.md), every pledge is paid as it is made,
+so the checks of unpaid ones are gone and no pledge counts towards solvency.
+
 ## The finder's use of the executors
 
 `assert_settled` asked for over 95% of the executors' speed, and now asks for over 88%. The capacity is
@@ -143,10 +148,7 @@ ask whether the order that it was made to amend had traded by then. It now does.
 
 ## Still too loose
 
-A later independent review, by reading, found these. They are not put right yet.
+A later independent review, by reading, found this. It is not put right yet.
 
-- The money search's `check_giving_back` is met by any fall of what is owed, and should demand the whole spare amount.
-- Its comparison of a path with one jump allows each account a tick on all open lots, where only its own lots justify that.
-  Any account's pledge unlocks that allowance, and not only the leaning one's.
 - The audit lets a level's size lie anywhere between its living orders and those plus its dead. That meets the contract, but
   it would not see a dead order's size come back, and no planted fault aims at it.
