@@ -7,12 +7,14 @@
 - **Fix:** At its start, a node that has left epoch 0 works out where its chain forked, from the engine's record and from
   the hashes in its pieces. Pieces and snapshots beyond a fork are renamed to `undone-NAME`, with the fates that the undone
   blocks may have settled. What lies before the fork is kept, and the rest is fetched or replayed.
-- **Cost:** Such a start lists the folder once more, and reads a few headers for each run of pieces.
-- **Still open:** Of a fork under rules 2, nothing is known once no node has the blocks around it. So the manual now has
-  the files copied to a `discarded-epoch-` folder, from which only what is shown to be true is taken. Nor does the start tell
-  apart two histories that have one epoch.
-- **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone` and
-  `nor_do_they_once_no_node_has_the_blocks_around_the_fork`, in the executor's `epochs.rs`.
-  Both failed without the fix.
-  `known_issue_copied_files_bring_back_nothing_long_after_a_fork_under_rules_2` shows the first of the open cases.
-  The second has no test of its own. It needs an epoch's number to be used twice, which `known_issue_old_copies_of_both` shows.
+  Of a fork under rules 2, nothing is known once the blocks around it are gone. The older pieces then stay where they are,
+  and are not served, unless a snapshot among them shows that the clock alone began the epochs since.
+- **Cost:** Such a start lists the folder once more, and reads a few headers for each run of pieces. An archive that has lost
+  the blocks around a restore under rules 2 reads its older fates at each start. It serves its older blocks only once it has
+  fetched them again, or has restarted with the hole filled.
+- **Still open:** The start does not tell apart two histories that have one epoch. That needs an epoch's number to be used
+  twice, which `known_issue_old_copies_of_both` shows.
+- **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone`,
+  `nor_do_they_once_no_node_has_the_blocks_around_the_fork` and `copied_files_bring_back_nothing_long_after_a_fork_under_rules_2`,
+  in the executor's `epochs.rs`. They failed without the fix.
+  `blocks_before_a_hole_stay_served_if_only_the_clock_was_set_in_it_under_rules_2` failed when the snapshots were not asked.

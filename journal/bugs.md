@@ -275,6 +275,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A gateway's trial moved it to a spare that was slower than the worker that it left | [trial-chose-a-slower-spare](bug-trial-chose-a-slower-spare.md) |
 | Damage to a piece's version and the byte after it stops that replica at every start | [two-damaged-bytes-stop-a-replica](bug-two-damaged-bytes-stop-a-replica.md) |
 | A client stayed with two gateways that had no blocks, while a third was well | [two-gateways-with-no-blocks](bug-two-gateways-with-no-blocks.md) |
+| Replacing an archive after a restore served undone blocks | [two-histories-in-one-folder](bug-two-histories-in-one-folder.md) |
 | Two overlapping modifies by cloid cancelled their order | [two-modifies-cancelled-their-order](bug-two-modifies-cancelled-their-order.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](bug-two-owners-on-opposite-sides.md) |
 | Two Hyperliquid requests shared one order, and both were told that it filled | [two-requests-shared-an-order](bug-two-requests-shared-an-order.md) |

@@ -19,6 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
+use tidewater_engine::Engine;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
@@ -48,13 +49,21 @@ struct Inherited {
     snapshots: Vec<(Name, u64)>,
 }
 
+/// How far restores and forced starts have raised the epoch.
+fn undoings(engine: &Engine) -> i64 {
+    i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())
+}
+
 impl Former {
     fn open(files: Arc<dyn Files>) -> io::Result<Self> {
-        let listing = files.list()?;
+        files.list().map(|listing| Self::of(files, &listing))
+    }
+
+    fn of(files: Arc<dyn Files>, listing: &[(String, u64)]) -> Self {
         let mut snapshots: Vec<_> =
             listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect();
         snapshots.sort_unstable();
-        Ok(Self { archive: Archive { files, catalog: Catalog::of(&listing) }, snapshots })
+        Self { archive: Archive { files, catalog: Catalog::of(listing) }, snapshots }
     }
 
     fn last_number(&self) -> u64 {

@@ -12,8 +12,10 @@ use tidewater_engine::Engine;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, Height};
 
-use super::{Former, Inherited};
+use super::undone::{Undone, newest_height};
+use super::{Former, Inherited, undoings};
 use crate::history::History;
+use crate::runner::Runner;
 use crate::snapshot::{Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
 
@@ -27,8 +29,17 @@ pub trait SetAside: Send + Sync {
 
 struct Folder {
     source: Box<dyn SetAside>,
-    /// With the [`undoings`] of its newest snapshot, if it has a sound one of this venue.
-    opened: OnceLock<(Former, Option<i64>)>,
+    /// `None` if it has no sound snapshot of this venue.
+    opened: OnceLock<Option<Opened>>,
+}
+
+/// A folder's newest history. An operator may have copied its files among those of another.
+struct Opened {
+    former: Former,
+    /// The starts of the other's pieces that reach past their fork.
+    cut: Vec<(Piece, Vec<u8>)>,
+    /// The [`undoings`] of its newest snapshot.
+    undoings: i64,
 }
 
 /// What the node has and lacks.
@@ -48,11 +59,6 @@ pub struct Reclaim {
     /// The archive's size and losses at the last try, and the epoch. Another is of use only once those change.
     tried: Option<([u64; 3], u64, Epoch)>,
     trying: Option<Pending<Vec<Inherited>>>,
-}
-
-/// How far restores and forced starts have raised the epoch.
-fn undoings(engine: &Engine) -> i64 {
-    i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())
 }
 
 impl Reclaim {
@@ -93,19 +99,30 @@ impl Reclaim {
 }
 
 impl Folder {
-    fn open(&self, origin: &Origin) -> io::Result<&(Former, Option<i64>)> {
+    fn open(&self, origin: &Origin) -> io::Result<&Option<Opened>> {
         if let Some(opened) = self.opened.get() {
             return Ok(opened);
         }
-        let former = Former::open(self.source.files()?)?;
-        let load = |(name, _): &(Name, u64)| origin.load(|| former.archive.files.open(&name.file())).ok();
-        let undoings = former.snapshots.iter().rev().find_map(load).map(|it| undoings(&it.engine));
-        Ok(self.opened.get_or_init(|| (former, undoings)))
+        let files = self.source.files()?;
+        let mut listing = files.list()?;
+        let load = |(name, _): &(Name, u64)| origin.load(|| files.open(&name.file())).ok();
+        let newest = Former::of(files.clone(), &listing).snapshots.iter().rev().find_map(load);
+        let opened = newest.map(|Runner { engine, .. }| {
+            let saved = engine.header().height;
+            let height = newest_height(files.clone(), &listing).map_or(saved, |it| it.max(saved));
+            let known = (saved.epoch() == height.epoch()).then_some(&engine);
+            let other = Undone::find(files.clone(), &listing, origin, height, known);
+            listing.retain(|(name, _)| !other.leaves_out(name));
+            Opened { former: Former::of(files, &listing), cut: other.cut, undoings: undoings(&engine) }
+        });
+        Ok(self.opened.get_or_init(|| opened))
     }
 
     /// Returns what it has brought back, and the pieces that it has cut, which are yet to be written.
     fn reclaim(&self, own: &Own) -> io::Result<Inherited> {
-        let (former, Some(undoings)) = self.open(&own.origin)? else { return Ok(Inherited::default()) };
+        let Some(Opened { former, cut, undoings }) = self.open(&own.origin)? else {
+            return Ok(Inherited::default());
+        };
         if own.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {
             return Ok(Inherited::default());
         }
@@ -125,7 +142,10 @@ impl Folder {
         {
             last = former.last_number().min(own.height.number());
         }
-        let mut inherited = former.up_to(last, |piece| own.gaps.iter().any(|gap| gap.overlaps(piece)))?;
+        let is_wanted = |piece| own.gaps.iter().any(|gap| gap.overlaps(piece));
+        let mut inherited = former.up_to(last, is_wanted)?;
+        let is_missed = |piece: Piece| piece.end <= last + 1 && !former.archive.catalog.covers(piece);
+        inherited.cut.extend(cut.iter().filter(|&&(piece, _)| is_wanted(piece) && is_missed(piece)).cloned());
         let has_input = inherited.pieces.iter().any(|(piece, _)| piece.kind == Kind::Input);
         // The newest snapshot says how far this node's own archive has been written.
         inherited.snapshots.retain(|&(name, _)| has_input && Some(name) < own.newest_snapshot);

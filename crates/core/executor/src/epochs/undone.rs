@@ -3,6 +3,9 @@
 //! Epochs only rise along a chain, so a few of its heights rule out all undone blocks: this node's own, and those on
 //! both sides of each fork. Pieces that one node cut follow each other end to start, in *strands*. Undone ones lie
 //! together, at a fork or at the end of a strand, so a start reads a few headers of each strand and not of each piece.
+//!
+//! Nothing records a fork under rules 2. If the blocks around one are gone, any older block may be undone or true. Such
+//! *unproven* files are left where they are, and not counted.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -10,14 +13,16 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
+use tidewater_engine::Engine;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Epoch, Height, UnixMillis};
 
+use super::undoings;
 use crate::history::History;
 use crate::runner::Runner;
-use crate::snapshot::{Name, Snapshots};
+use crate::snapshot::{Name, Origin, Snapshots};
 
 /// A take that waits its turn runs after its deadline, so the fates of this much earlier may name an undone block.
 const LONGEST_WAIT_MS: u64 = 60_000;
@@ -30,23 +35,35 @@ pub fn set_aside_undone(runner: &Runner, history: &mut History, snapshots: &mut 
     }
     let files = history.background.files();
     let mut listing = files.list()?;
-    let undone = Undone::find(files, &listing, height, runner.engine.epoch_ends());
-    undone.snapshots.iter().for_each(|&name| _ = snapshots.set_aside(name));
-    if !undone.pieces.is_empty() {
+    let undone = Undone::find(files, &listing, &snapshots.origin, height, Some(&runner.engine));
+    undone.snapshots.iter().chain(&undone.unproven_snapshots).for_each(|&name| _ = snapshots.set_aside(name));
+    if let Some(newest) = undone.unproven.iter().rfind(|piece| piece.kind != Kind::Fates) {
+        tracing::warn!(%newest, "not serving old pieces, since nothing here shows that no restore undid them");
+    }
+    if !undone.pieces.is_empty() || !undone.unproven.is_empty() {
         // They may have hidden pieces that lie within them.
-        listing.retain(|(name, _)| Piece::parse(name).is_none_or(|piece| !undone.pieces.contains(&piece)));
+        listing.retain(|(name, _)| !undone.leaves_out(name));
         history.count_only(&listing);
     }
     undone.put_aside(history);
     Ok(())
 }
 
+/// The greatest height that a piece in the folder ends with.
+pub(super) fn newest_height(files: Arc<dyn Files>, listing: &[(String, u64)]) -> Option<Height> {
+    let folder = Folder::of(files, listing);
+    let ends = folder.strands.iter().filter_map(|strand| strand.last());
+    ends.filter_map(|&piece| Some(folder.header(piece, piece.end - 1)?.height)).max()
+}
+
 #[derive(Default)]
-struct Undone {
+pub(super) struct Undone {
     snapshots: Vec<Name>,
     pieces: BTreeSet<Piece>,
     /// The starts of those that begin before their fork.
-    cut: Vec<(Piece, Vec<u8>)>,
+    pub cut: Vec<(Piece, Vec<u8>)>,
+    unproven: BTreeSet<Piece>,
+    unproven_snapshots: Vec<Name>,
 }
 
 /// Heights that are on this node's chain.
@@ -60,16 +77,23 @@ struct Folder {
 }
 
 impl Undone {
-    fn find(files: Arc<dyn Files>, listing: &[(String, u64)], height: Height, epoch_ends: &[Height]) -> Self {
+    /// Judges by the chain that leads to `height`. An `engine` is of that chain and epoch.
+    pub fn find(
+        files: Arc<dyn Files>,
+        listing: &[(String, u64)],
+        origin: &Origin,
+        height: Height,
+        engine: Option<&Engine>,
+    ) -> Self {
         let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
-        let (fates, blocks): (Vec<_>, Vec<_>) = pieces.partition(|piece| piece.kind == Kind::Fates);
-        let folder = Folder { files, strands: strands(blocks) };
-        let chain = Chain::trace(&folder, height, epoch_ends);
+        let fates: Vec<_> = pieces.filter(|piece| piece.kind == Kind::Fates).collect();
+        let folder = Folder::of(files, listing);
+        let chain = Chain::trace(&folder, height, engine.map_or(&[], Engine::epoch_ends));
         let snapshots = listing.iter().filter_map(|(file, _)| Name::parse(file));
-        let mut undone = Self {
-            snapshots: snapshots.filter(|it| chain.rules_out(it.height)).collect(),
-            ..Self::default()
-        };
+        let (snapshots, others): (Vec<_>, Vec<_>) = snapshots.partition(|it| chain.rules_out(it.height));
+        let mut undone = Self { snapshots, ..Self::default() };
+
+        undone.find_unproven(&folder, &fates, others, origin, chain.oldest(), engine);
 
         // For each epoch, the number and the time of its first undone block, and the time of its last.
         let mut spans = BTreeMap::<Epoch, (u64, UnixMillis, UnixMillis)>::new();
@@ -92,12 +116,45 @@ impl Undone {
             };
             // That a key never ran is as much an undone chain's word, so only a key of a later block clears a piece.
             let is_theirs = |&&piece: &&Piece| {
-                let last = folder.alone(piece).last_block_in(piece).unwrap_or_default();
+                let last = folder.last_block_in(piece);
                 chain.rules_out(last) || piece.end % shift(1) > expired && last.number() < fork
             };
             undone.pieces.extend(fates.iter().filter(may_be_theirs).filter(is_theirs));
         }
         undone
+    }
+
+    fn find_unproven(
+        &mut self,
+        folder: &Folder,
+        fates: &[Piece],
+        mut snapshots: Vec<Name>,
+        origin: &Origin,
+        oldest: Height,
+        engine: Option<&Engine>,
+    ) {
+        let (runs, times): (Vec<_>, Vec<_>) = folder.before(oldest).unzip();
+        let Some(until) = times.into_iter().max() else { return };
+        snapshots.retain(|it| it.height.epoch() < oldest.epoch());
+        snapshots.sort_unstable();
+        // Setting the clock back undoes nothing, so the epochs that only it began need no proof.
+        let load = |name: &Name| origin.load(|| folder.files.open(&name.file())).ok();
+        let undoings_then = || snapshots.iter().rev().find_map(load).map_or(0, |it| undoings(&it.engine));
+        if engine.is_some_and(|engine| undoings(engine) == undoings_then()) {
+            return;
+        }
+        let is_theirs = |&&piece: &&Piece| {
+            piece.end % shift(1) <= until && folder.last_block_in(piece).epoch() < oldest.epoch()
+        };
+        self.unproven = runs.into_iter().flatten().chain(fates.iter().filter(is_theirs)).copied().collect();
+        self.unproven_snapshots = snapshots;
+    }
+
+    /// Whether the file is not shown to be of the chain.
+    pub fn leaves_out(&self, file: &str) -> bool {
+        Piece::parse(file).is_some_and(|it| self.pieces.contains(&it) || self.unproven.contains(&it))
+            || Name::parse(file)
+                .is_some_and(|it| self.snapshots.contains(&it) || self.unproven_snapshots.contains(&it))
     }
 
     /// Renames the files to `undone-NAME`. Only the blocks show which fates are undone, so they go last.
@@ -140,6 +197,11 @@ impl Chain {
         Self(known)
     }
 
+    /// Nothing is known of the epochs before this height's.
+    fn oldest(&self) -> Height {
+        self.0[self.0.len() - 1]
+    }
+
     fn rules_out(&self, height: Height) -> bool {
         self.0.iter().any(|known| {
             known.epoch() > height.epoch() && known.number() <= height.number()
@@ -155,6 +217,24 @@ impl Chain {
 }
 
 impl Folder {
+    fn of(files: Arc<dyn Files>, listing: &[(String, u64)]) -> Self {
+        let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
+        Self { files, strands: strands(pieces.filter(|piece| piece.kind != Kind::Fates).collect()) }
+    }
+
+    /// The start of each strand that is of earlier epochs than `oldest`, with the time of its last block.
+    fn before(&self, oldest: Height) -> impl Iterator<Item = (&[Piece], UnixMillis)> {
+        self.strands.iter().filter(move |_| oldest.epoch() > Epoch(0)).filter_map(move |strand| {
+            let run = &strand[..place_in(strand, oldest.number())];
+            let last = run.last().and_then(|&last| self.header(last, last.end - 1))?;
+            (last.height.epoch() < oldest.epoch()).then_some((run, last.time))
+        })
+    }
+
+    fn last_block_in(&self, fates: Piece) -> Height {
+        self.alone(fates).last_block_in(fates).unwrap_or_default()
+    }
+
     fn alone(&self, piece: Piece) -> Archive {
         Archive { files: self.files.clone(), catalog: Catalog::of(&[(piece.name(), 0)]) }
     }

@@ -318,21 +318,30 @@ fn forked(rules: Rules, trading_ms: u64) -> Forked {
     Forked { world, former, old, undone, fork }
 }
 
+fn copy_files(from: &FakeDisk, to: &FakeDisk) {
+    for (name, _) in from.list().unwrap().into_iter().filter(|(name, _)| name != "hashes") {
+        store(to, &name, from.read(&name, 0, usize::MAX).unwrap());
+    }
+}
+
 /// Starts a new archive, and restarts it with the old one's files among its own.
 fn copy_into_a_new_archive(world: &mut World, former: &FakeDisk) {
     start_archive(world, None);
     world.trade_ms(3_000, 1);
     let own = world.kill(ARCHIVE);
-    for (name, _) in former.list().unwrap().into_iter().filter(|(name, _)| name != "hashes") {
-        store(&own, &name, former.read(&name, 0, usize::MAX).unwrap());
-    }
+    copy_files(former, &own);
     world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
 }
 
 /// The epochs of the blocks that the archive serves, of these numbers in either history.
 fn served_epochs(world: &mut World, numbers: impl Iterator<Item = u64>) -> Vec<Epoch> {
     let heights = numbers.flat_map(|number| [0, 10].map(|epoch| Height(number).in_epoch(Epoch(epoch))));
-    let told = heights.map(|height| world.query(ARCHIVE, SenderId::OPERATOR, query::Query::Block { height }));
+    let told = heights.map(|height| {
+        let answer = world.query(ARCHIVE, SenderId::OPERATOR, query::Query::Block { height });
+        // Readers get only part of the thread.
+        world.run_ms(50);
+        answer
+    });
     told.filter_map(|it| {
         if let query::Answer::Block(block) = it { Some(block.header.height.epoch()) } else { None }
     })
@@ -366,14 +375,52 @@ fn nor_do_they_once_no_node_has_the_blocks_around_the_fork() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: undone blocks are served")]
-fn known_issue_copied_files_bring_back_nothing_long_after_a_fork_under_rules_2() {
-    let Forked { mut world, former, fork, .. } = forked(Rules::V2, 40_000);
+fn copied_files_bring_back_nothing_long_after_a_fork_under_rules_2() {
+    let Forked { mut world, former, undone, fork, .. } = forked(Rules::V2, 40_000);
     assert!(oldest_input(&world, NODE) > fork + 1_500);
     copy_into_a_new_archive(&mut world, &former);
     world.run_ms(3_000);
     let served = served_epochs(&mut world, (fork..fork + 1_300).step_by(50));
-    assert!(!served.contains(&Epoch(0)), "known issue: undone blocks are served");
+    assert!(!served.contains(&Epoch(0)), "undone blocks are served");
+    assert_eq!(world.fate(ARCHIVE, undone), Fate::TooOld);
+    assert_eq!(oldest_input(&world, ARCHIVE), 1, "what may be true is not deleted");
+}
+
+#[test]
+fn blocks_before_a_hole_stay_served_if_only_the_clock_was_set_in_it_under_rules_2() {
+    let Forked { mut world, former, .. } = forked(Rules::V2, 2_000);
+    start_archive(&mut world, Some(former));
+    world.trade_ms(14_000, 1);
+    let (last, former) = (world.header(ARCHIVE).height, world.kill(ARCHIVE));
+    world.set_clock_back(600_000);
+    world.trade_ms(40_000, 20);
+    assert!(oldest_input(&world, NODE) > last.number() + 1);
+    start_archive(&mut world, Some(former));
+    world.run_ms(3_000);
+    let own = world.kill(ARCHIVE);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.run_ms(1_000);
+    assert_eq!(served_epochs(&mut world, [1, last.number() - 500].into_iter()), [Epoch(0), Epoch(10)]);
+}
+
+/// The folder that the restore set aside also gets the files of an archive that lived on in the new epoch.
+#[test]
+fn a_folder_that_holds_two_histories_gives_back_only_the_true_one() {
+    for rules in [Rules::V2, Rules::CURRENT] {
+        let Forked { mut world, former, old, undone, fork } = forked(rules, 2_000);
+        start_archive(&mut world, Some(former.clone()));
+        let confirmed = world.junk(1, 1);
+        world.trade_ms(45_000, 20);
+        assert!(oldest_input(&world, NODE) > fork + 1_500);
+        copy_files(&world.kill(ARCHIVE), &former);
+        start_archive(&mut world, Some(former));
+        world.run_ms(12_000);
+        let served = served_epochs(&mut world, (fork..fork + 1_300).step_by(50));
+        assert_eq!(served, [Epoch(10); 26]);
+        assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
+        assert!([old, confirmed].iter().all(|&key| matches!(world.fate(ARCHIVE, key), Fate::Ran { .. })));
+        assert_eq!(world.fate(ARCHIVE, undone), Fate::NeverRan);
+    }
 }
 
 /// An archive that stayed away after a restore under rules 2, until no node had the blocks around the fork.
