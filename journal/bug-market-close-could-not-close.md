@@ -9,5 +9,8 @@
 - **Cost:** Where the tick is finer still, and for ccxt, no rule serves both callers. The strict one stays, since a miss
   is reported and can be sent again, and a fill beyond a limit cannot be undone. An SDK that read the markets before the
   upgrade rounds as before until it is started again.
+- **Why the rest cannot be fixed here:** At a tick of 9 decimals, the SDK sends the same bytes for an `Ioc` buy at exactly
+  0.00000126 and for `market_open` at 0.000001251 with 0.5% of slippage. An ask at 0.00000126 must fill the first and must not
+  fill the second. With `szDecimals` of -3 it would keep the ninth decimal, and then raise an error instead of sending it.
 - **Test:** `test_the_sdk_closes_and_takes_at_a_round_limit_with_a_fine_tick`, in `tests/hyperliquid/test_markets.py`.
   `test_known_issue_the_sdk_takes_at_its_limit_where_it_cannot_reach_the_tick` shows what is left.

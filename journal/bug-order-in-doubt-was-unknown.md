@@ -20,6 +20,12 @@ sent then raised `RequestTimeout`, where it had raised `OrderNotFound` in 0.1 s.
 was not placed. To the second gateway the two cases look the same, and a cloid has no time that would shorten the wait.
 Sending the same signed request again gets a final answer at any gateway.
 
+**Why no gateway can do better.** Take two runs that differ only in that a signed order is held up on its way to one gateway.
+Another gateway sees the same in both until that order arrives, which may be 11 s later. So within ccxt's timeout it either
+says `unknownOid` in both, or in neither. Telling all gateways of each order would not reach one that is still in the
+network. The answer is true when it is given, and a new order with the same `cloid` is refused while the first is open or
+has just traded.
+
 **Cost.** An order with a cloid that stays in doubt is answered up to 11 s after its nonce. `unknownOid` by cloid waits
 for one block.
 

@@ -1,7 +1,6 @@
 """Markets other than the first. A listing is for good, so these run after all other tests."""
 
 import asyncio
-import contextlib
 import secrets
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -102,14 +101,29 @@ def test_ccxts_first_order_over_a_socket_keeps_its_limit_at_a_fine_tick(link: Li
         asyncio.run(buy())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ccxt signs a modify just as the SDK does")
-def test_known_issue_an_edit_of_ccxts_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
+def test_an_edit_of_ccxts_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
     exchange = quoted(link, other, ("MEW", "0.00001251", "0.00000001", "1000"), 0.0000135)
     oid, venue = status(exchange.order("MEW", True, 1_000_000, 0.0000124, GTC))["resting"]["oid"], client(link)
     tidewater("operator", "price", "MEW-PERP", "0.00001251")
-    with contextlib.suppress(ccxt.ExchangeError):
+    with pytest.raises(ccxt.ExchangeError, match="rounds prices of MEW"):
         venue.edit_order(str(oid), "MEW/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
-    assert "0.000013" not in link.open_prices()
+    assert link.open_prices() == []
+    tidewater("operator", "price", "MEW-PERP", "0.00001251")
+    oid = status(exchange.order("MEW", True, 1_000_000, 0.0000124, GTC))["resting"]["oid"]
+    assert "resting" in status(exchange.modify_order(oid, "MEW", True, 1_000_000, 0.000012, GTC))
+    assert link.open_prices() == ["0.000012"]
+
+
+def test_the_first_copy_of_a_request_decides_how_its_price_is_read(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("NEIRO", "0.00001275", "0.00000001", "1000"), 0.0000128)
+    for price, tif, refusal in [("0.000013", IOC, "taken as 0.0000125"), ("0.000012", GTC, "ccxt rounds")]:
+        tidewater("operator", "price", "NEIRO-PERP", "0.00001275")
+        action = bid(1, tif)
+        action["orders"][0] |= {"a": exchange.info.name_to_asset("NEIRO"), "p": price, "s": "100000"}
+        request = link.signed(action)
+        first = status(link.post(request).json())
+        assert refusal in first["error"] and status(link.post(request | {"vaultAddress": None}, 1).json()) == first
+    assert (link.info.user_fills(link.address), link.open_prices()) == ([], [])
 
 
 def test_the_sdk_keeps_its_slippage_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:

@@ -145,7 +145,14 @@ def test_a_builders_fee_is_refused_since_none_is_charged(link: Link, other: Link
     assert link.open_prices() == ["49000"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: ccxt's own fee is accepted and never charged")
+def test_ccxt_is_told_that_its_own_fee_is_not_offered_and_trades_without_it(link: Link) -> None:
+    venue = ccxt.hyperliquid(link.ccxt_settings())
+    venue.create_order("BTC/USDC:USDC", "limit", "buy", 0.001, 49_000)
+    assert json.loads(venue.last_request_body)["action"].get("builder", {"f": 0})["f"] == 0
+    assert link.open_prices() == ["49000"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a fee that 4d97630 approved is never charged")
 def test_known_issue_ccxts_builder_fee_is_charged_or_refused(link: Link, other: Link) -> None:
     other.rest(False, 0.001, 50_000)
     link.post(link.signed({**bid(50_000, IOC), "builder": {"b": "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6", "f": 10}}))

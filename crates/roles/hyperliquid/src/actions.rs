@@ -40,7 +40,8 @@ pub enum Request {
     ApproveBuilderFee(BuilderApproval),
 }
 
-/// ccxt adds a fee for this address unasked, once that is approved. The approval is let pass for [`Request::rounding`].
+/// ccxt adds a fee for this address unasked, once that is approved. One that an earlier release has approved never asks
+/// again, and could place nothing if its fee were refused.
 const CCXT_BUILDER: &str = "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6";
 
 /// A third party that is to get a fee, in tenths of a basis point.
@@ -56,7 +57,6 @@ pub struct Builder {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct BuilderApproval {
-    builder: Option<Address>,
     /// As in `0.01%`.
     max_fee_rate: String,
 }
@@ -64,20 +64,29 @@ pub struct BuilderApproval {
 impl Request {
     /// Whether its sender counts on a builder being paid, which this venue cannot do.
     pub fn asks_for_builder_fee(&self) -> bool {
-        let (builder, has_fee) = match self {
-            Self::Order { builder: Some(it), .. } => (Some(it.address), it.fee > 0),
-            Self::ApproveBuilderFee(it) => {
-                (it.builder, !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty())
+        match self {
+            Self::Order { builder: Some(it), .. } => {
+                it.fee > 0 && Some(it.address) != CCXT_BUILDER.parse().ok()
             }
-            _ => return false,
-        };
-        has_fee && builder != CCXT_BUILDER.parse().ok()
+            Self::ApproveBuilderFee(it) => !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty(),
+            _ => false,
+        }
     }
 
-    /// ccxt names a builder in its orders, and the SDK does only if asked to. Nothing unsigned may decide this: copies of
-    /// one request would then differ in content, and each would run.
-    pub fn rounding(&self) -> Rounding {
-        if let Self::Order { builder: Some(_), .. } = self { Rounding::Ccxt } else { Rounding::Sdk }
+    /// How copies of this request may be read, with this copy's way first. ccxt and the SDK sign the same bytes, and
+    /// differ only in that the SDK always sends `vaultAddress`. That is unsigned, so it may differ between copies, and
+    /// must decide nothing but the order of this list.
+    pub fn roundings(&self, has_vault_field: bool) -> &'static [Rounding] {
+        let may_be_ccxts = match self {
+            Self::Order { .. } => true,
+            Self::BatchModify { modifies } => modifies.iter().all(|it| matches!(it.oid, OrderName::Oid(_))),
+            _ => false,
+        };
+        match (may_be_ccxts, has_vault_field) {
+            (false, _) => &[Rounding::Sdk],
+            (true, true) => &[Rounding::Sdk, Rounding::Ccxt],
+            (true, false) => &[Rounding::Ccxt, Rounding::Sdk],
+        }
     }
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures_util::future::join_all;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
@@ -34,8 +34,14 @@ struct Envelope<'a> {
     action: &'a RawValue,
     nonce: u64,
     signature: Signature,
-    vault_address: Option<IgnoredAny>,
+    /// `Some(None)` if it is null.
+    #[serde(default, deserialize_with = "present")]
+    vault_address: Option<Option<IgnoredAny>>,
     expires_after: Option<UnixMillis>,
+}
+
+fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(field: D) -> Result<Option<T>, D::Error> {
+    T::deserialize(field).map(Some)
 }
 
 /// `None` if the request changes nothing.
@@ -45,7 +51,7 @@ async fn authenticate<'a>(
     stopping: CancellationToken,
 ) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
-    if vault_address.is_some() {
+    if vault_address.flatten().is_some() {
         return Err(Failure::invalid(
             "vaults and sub-accounts are not offered at this venue: link each account",
         ));
@@ -80,8 +86,8 @@ async fn authenticate<'a>(
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
     let agent = (signer != link.token.wallet).then_some(signer);
-    let rounding = request.rounding();
-    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, rounding, stopping })))
+    let roundings = request.roundings(vault_address.is_some());
+    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, roundings, stopping })))
 }
 
 impl Caller {

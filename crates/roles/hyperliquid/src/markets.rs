@@ -101,7 +101,7 @@ impl Coin {
         }
         Err(Failure::of_terms(format!(
             "ccxt rounds prices of {} to {most} decimals, which may move them by many ticks. Send an Ioc order, or a \
-             price that has more, or an order that names no builder, as the SDK does",
+             price that has more. If the price is exact, sign a new request and send a null vaultAddress, as the SDK does",
             self.name
         )))
     }

@@ -36,6 +36,8 @@ pub enum Void {
     Expired,
     /// It modifies a cloid that no open order has.
     Gone,
+    /// Its terms were turned down, though another copy's might not have been.
+    Terms,
 }
 
 /// A UUIDv7.

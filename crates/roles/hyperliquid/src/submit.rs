@@ -11,7 +11,7 @@ use tidewater_types::client::Verdict;
 use tidewater_types::detail::Traded;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::login::LinkTerms;
-use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
+use tidewater_types::{Action, Effect, Fate, Key, Order, Refusal, Rejection, UnixMillis};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -31,7 +31,8 @@ pub struct Signed<'a> {
     /// Who signed it, unless the wallet did.
     pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
-    pub rounding: Rounding,
+    /// How copies of the request may be read, with this copy's way first.
+    pub roundings: &'static [Rounding],
     /// Set once the gateway is about to exit.
     pub stopping: CancellationToken,
 }
@@ -39,6 +40,8 @@ pub struct Signed<'a> {
 /// What a message did.
 pub struct Ran {
     pub key: Key,
+    /// The order that it had, if any.
+    pub order: Option<Order>,
     pub effect: Effect,
     /// It comes only to the copy that ran.
     pub traded: Option<Traded>,
@@ -89,17 +92,16 @@ impl Signed<'_> {
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
         let (verdict, traded) = self.verdict(key, action).await;
+        let ran = |effect| Ran { key, order: action.order().copied(), effect, traded };
         match verdict {
             Verdict::KeyReused => Ok(None),
-            Verdict::Outcome { outcome, .. } => Ok(Some(Ran { key, effect: outcome.effect, traded })),
+            Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),
             // It may have run by another gateway's clock, or before the venue's was set back.
             Verdict::Refused(refusal @ Refusal::KeyInFuture) => match Box::pin(self.channel.fate(key)).await?
             {
-                Fate::Ran { content, outcome } => Ok((content == action.fingerprint()).then_some(Ran {
-                    key,
-                    effect: outcome.effect,
-                    traded,
-                })),
+                Fate::Ran { content, outcome } => {
+                    Ok((content == action.fingerprint()).then(|| ran(outcome.effect)))
+                }
                 Fate::Committed { .. } => Err(Failure::in_doubt()),
                 _ => Err(refusal.into()),
             },

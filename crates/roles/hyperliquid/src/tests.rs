@@ -95,7 +95,7 @@ fn signed(channel: &Channel, expires_after: Option<UnixMillis>) -> Signed<'_> {
         keys,
         agent: None,
         expires_after,
-        rounding: Rounding::Ccxt,
+        roundings: &[Rounding::Ccxt],
         stopping: CancellationToken::new(),
     }
 }

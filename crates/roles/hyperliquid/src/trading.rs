@@ -18,7 +18,7 @@ use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result, phrase};
-use crate::markets::Coins;
+use crate::markets::{Coins, Rounding};
 use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
 use crate::submit::{Ran, Signed, expired, nonce_is_taken};
 
@@ -96,8 +96,8 @@ impl<'a> Trader<'a> {
         Ok(trader)
     }
 
-    /// Unless it `is_tagged`, this is the order as an earlier release read it.
-    fn order(&self, asked: &actions::Order, is_tagged: bool) -> Result<Order> {
+    /// With no `rounding`, this is the order as an earlier release read it.
+    fn order(&self, asked: &actions::Order, rounding: Option<Rounding>) -> Result<Order> {
         let (coin, side) =
             (self.coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
         let time_in_force = match asked.kind {
@@ -105,10 +105,9 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
         };
-        let price = if is_tagged {
-            coin.safe_limit(&asked.price, side, time_in_force, self.signed.rounding)?
-        } else {
-            asked.price.clone()
+        let price = match rounding {
+            Some(rounding) => coin.safe_limit(&asked.price, side, time_in_force, rounding)?,
+            None => asked.price.clone(),
         };
         Ok(Order {
             account: self.account.link.token.account,
@@ -122,24 +121,41 @@ impl<'a> Trader<'a> {
         })
     }
 
-    fn form(&self, asked: &actions::Order, old: Option<Key>, is_tagged: bool) -> Result<Action> {
+    fn form(&self, asked: &actions::Order, old: Option<Key>, rounding: Option<Rounding>) -> Result<Action> {
         let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
-        let deadline = if is_tagged { Some(self.signed.keys.tag()) } else { self.signed.expires_after };
-        Ok(Placement { order: self.order(asked, is_tagged)?, after, deadline }.labelled(label))
+        let deadline =
+            if rounding.is_some() { Some(self.signed.keys.tag()) } else { self.signed.expires_after };
+        Ok(Placement { order: self.order(asked, rounding)?, after, deadline }.labelled(label))
     }
 
-    /// The item's action, and then the untagged form in which an earlier release may have run it.
-    fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
-        Ok([self.form(asked, old, true)?, self.form(asked, old, false)?])
+    /// Why the item is turned down, by the first of the request's roundings that does so.
+    fn refusal(&self, asked: &actions::Order) -> Option<Failure> {
+        self.signed.roundings.iter().find_map(|&it| self.order(asked, Some(it)).err())
+    }
+
+    /// The item's action, then that of any copy that is read in another way, and then the untagged form in which an
+    /// earlier release may have run it. Where only some copies are turned down, theirs is a [`Void`], so that the first
+    /// copy decides for all.
+    fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<Vec<Action>> {
+        let read: Vec<_> = self.signed.roundings.iter().map(|&it| self.form(asked, old, Some(it))).collect();
+        if read.iter().all(Result::is_err) {
+            return read.into_iter().collect();
+        }
+        let mut forms = Vec::from_iter(
+            read.into_iter().map(|it| it.unwrap_or_else(|_| self.signed.keys.void(Void::Terms))),
+        );
+        forms.dedup();
+        forms.push(self.form(asked, old, None)?);
+        Ok(forms)
     }
 
     /// The outcome of an item that an earlier release has run, and that this one refuses.
     async fn earlier(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Option<Ran>> {
-        let Ok(form) = self.form(asked, old, false) else { return Ok(None) };
+        let Ok(form) = self.form(asked, old, None) else { return Ok(None) };
         for key in (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt)) {
             let Some((content, effect)) = self.ran(key).await? else { break };
             if content == form.fingerprint() {
-                return Ok(Some(Ran { key, effect, traded: None }));
+                return Ok(Some(Ran { key, order: form.order().copied(), effect, traded: None }));
             }
         }
         Ok(None)
@@ -175,7 +191,12 @@ impl<'a> Trader<'a> {
         }
     }
 
-    async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
+    async fn status(
+        &self,
+        Ran { key, order, effect, traded }: Ran,
+        asked: &actions::Order,
+    ) -> Result<Status> {
+        let Some(sent) = order else { return Err(self.refusal(asked).unwrap_or_else(nonce_is_taken)) };
         let sender = self.signed.channel.identity.sender;
         let (oid, cloid) = (oid(OrderRef { sender, key }, sender), asked.cloid.map(|it| it.0.to_string()));
         match effect {
@@ -196,15 +217,11 @@ impl<'a> Trader<'a> {
                 "the action has expired, so the order was not placed. An order that it modifies may still be open",
             )),
             Effect::Rejected(rejection) => Err(rejection.into()),
-            _ if let Ok(sent) = self.order(asked, true)
-                && self.order(asked, false).is_ok_and(|read| read != sent) =>
-            {
-                Err(Failure::declined(format!(
-                    "{} Its limit was taken as {}, since it may have been rounded. One with more digits is taken as it is",
-                    phrase::NO_MATCH,
-                    self.coins.asset(asked.asset)?.spec.format_price(sent.price)
-                )))
-            }
+            _ if self.order(asked, None).is_ok_and(|read| read != sent) => Err(Failure::declined(format!(
+                "{} Its limit was taken as {}, since it may have been rounded. One with more digits is taken as it is",
+                phrase::NO_MATCH,
+                self.coins.asset(asked.asset)?.spec.format_price(sent.price)
+            ))),
             _ => Err(Failure::declined(phrase::NO_MATCH)),
         }
     }
@@ -240,14 +257,14 @@ impl<'a> Trader<'a> {
     }
 
     /// Each copy looks for the old order by itself, and may find another, or none. So all copies have one key to
-    /// share, and the first to take it decides.
+    /// share, and the first to take it decides. ccxt cannot modify by cloid, so all are read as the SDK's.
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
-        let refusal = self.order(asked, true).err();
+        let refusal = self.refusal(asked);
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
             // An earlier release may have run it.
             _ if let Some(refusal) = &refusal => {
-                self.order(asked, false)?;
+                self.order(asked, None)?;
                 self.ran(key).await?.ok_or_else(|| refusal.clone())?;
                 None
             }
@@ -282,10 +299,9 @@ impl<'a> Trader<'a> {
         };
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
-        let is_first =
-            |is_tagged| self.form(asked, old, is_tagged).is_ok_and(|it| it.fingerprint() == content);
-        if old.is_some() && (is_first(true) || is_first(false)) {
-            return Ok(Some(Ran { key, effect: outcome.effect, traded: None }));
+        let mut forms = [Some(Rounding::Sdk), None].into_iter().flat_map(|it| self.form(asked, old, it));
+        if let Some(form) = forms.find(|it| old.is_some() && it.fingerprint() == content) {
+            return Ok(Some(Ran { key, order: form.order().copied(), effect: outcome.effect, traded: None }));
         }
         // One that came too late is in no account's history.
         Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })
