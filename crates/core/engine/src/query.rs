@@ -10,13 +10,16 @@ use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
 };
 use tidewater_types::venue::Policy;
-use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
+use tidewater_types::{AccountId, MarketId, Money, Order, SenderId, Side, Size};
 
 use crate::Engine;
 use crate::account::Position;
 use crate::limits::{MAX_LEVELS_SHOWN, PAGE};
 use crate::order::{ListEnds, Resting};
+use crate::placement::name_of;
 use crate::store::{Slot, some};
+
+const MAX_QUEUED_SHOWN: usize = 4 * PAGE;
 
 impl Engine {
     /// `None` for a query that needs history, or admission, rather than the state.
@@ -31,9 +34,15 @@ impl Engine {
                 let (orders, more) = self.open_orders(account, after);
                 Answer::OpenOrders { orders, more }
             }),
-            Query::LabelledOrders { account, after } => {
-                self.check_reader(asker, account).map(|()| self.labelled_orders(account, after))
-            }
+            Query::LabelledOrders { account, after } => self.check_reader(asker, account).map(|()| {
+                let (orders, more) = self.labelled_orders(account, after);
+                Answer::LabelledOrders { height: self.header.height, orders, more }
+            }),
+            Query::WorkingOrders { account, after } => self.check_reader(asker, account).and_then(|()| {
+                let queued = self.queued_replaces(asker, account)?;
+                let (orders, more) = self.labelled_orders(account, after);
+                Ok(Answer::WorkingOrders { height: self.header.height, orders, more, queued })
+            }),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Admin(ref query) if asker.reads_all() => {
@@ -151,17 +160,37 @@ impl Engine {
         exact.values().map(|(slot, exact)| initial(&self.ledger.positions[*slot]) - initial(exact)).sum()
     }
 
-    fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
-        let labelled = |open: OpenOrder| {
-            let filled = self.notes.by_id(open.order).map(|note| note.filled).unwrap_or_default();
-            LabelledOrder { open, label: self.labels.of(open.order), filled }
-        };
+    fn labelled(&self, open: OpenOrder) -> LabelledOrder {
+        let filled = self.notes.by_id(open.order).map(|note| note.filled).unwrap_or_default();
+        LabelledOrder { open, label: self.labels.of(open.order), filled }
+    }
+
+    fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<LabelledOrder>, bool) {
         let (orders, more) = self.open_orders(account, after);
-        Answer::LabelledOrders {
-            height: self.header.height,
-            orders: orders.into_iter().map(labelled).collect(),
-            more,
-        }
+        (orders.into_iter().map(|open| self.labelled(open)).collect(), more)
+    }
+
+    /// Those of the sender's that have ended their old orders, and that nothing has stopped.
+    fn queued_replaces(
+        &self,
+        sender: SenderId,
+        account: AccountId,
+    ) -> Result<Vec<LabelledOrder>, QueryError> {
+        self.senders.check(sender).map_err(|_| QueryError::Forbidden)?;
+        let own = self.block.queues.iter().flatten().filter(|(entry, _)| entry.sender == sender);
+        let live = own.filter_map(|(entry, claim)| {
+            let order =
+                entry.action.predecessor().and(entry.action.order()).filter(|it| it.account == account);
+            let Order { market, side, price, size, reduce_only, .. } = *order?;
+            let is_cancelled = self.keys.is_queued_and_cancelled(sender, entry.key);
+            self.check_uncancelled(entry, claim.committed, (account, market), is_cancelled).ok()?;
+            let open = OpenOrder { order: name_of(entry), market, side, price, remaining: size, reduce_only };
+            let mut shown = self.labelled(open);
+            shown.open.remaining = Size(size.0.saturating_sub(shown.filled.0));
+            claim.veto.is_none().then_some(shown)
+        });
+        let queued: Vec<_> = live.take(MAX_QUEUED_SHOWN + 1).collect();
+        if queued.len() > MAX_QUEUED_SHOWN { Err(QueryError::Busy) } else { Ok(queued) }
     }
 
     /// Merges the account's order lists, each of which is in order of key.

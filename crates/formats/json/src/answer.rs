@@ -259,7 +259,7 @@ impl Answer {
             A::Past(PastAnswer::Fills(page)) => {
                 Self::FillHistory { fill_history: Page::describe(page, catalog, FillRow::describe)? }
             }
-            A::LabelledOrders { orders, more, .. } => {
+            A::LabelledOrders { orders, more, .. } | A::WorkingOrders { orders, more, .. } => {
                 let describe = |it: &LabelledOrder| {
                     OpenOrder::describe(&it.open, catalog)
                         .map(|open| OpenOrder { label: it.label.map(Label), ..open })

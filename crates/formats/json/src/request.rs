@@ -314,7 +314,9 @@ impl Query {
             Q::Markets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
-            Q::OpenOrders { account, after } | Q::LabelledOrders { account, after } => {
+            Q::OpenOrders { account, after }
+            | Q::LabelledOrders { account, after }
+            | Q::WorkingOrders { account, after } => {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },

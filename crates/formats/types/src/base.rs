@@ -131,6 +131,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Past(_)
         | Answer::Market(_)
         | Answer::LabelledOrders { .. }
+        | Answer::WorkingOrders { .. }
         | Answer::Accounts { .. }
         | Answer::Signers(_)
         | Answer::Details(_)

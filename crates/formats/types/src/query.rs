@@ -76,6 +76,11 @@ pub enum Query {
     Signers,
     /// The asker's cost and share in each class, and the capacity in force.
     Usage,
+    /// As `LabelledOrders`, with the asker's replaces that have ended their old orders, and wait for a seal.
+    WorkingOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
 }
 
 impl Query {
@@ -134,6 +139,13 @@ pub enum Answer {
     Details(Vec<Detail>),
     Signers(Vec<crate::link::Signer>),
     Usage(usage::Usage),
+    /// Every page has all that are `queued`, each as it would rest if it took nothing.
+    WorkingOrders {
+        height: Height,
+        orders: Vec<LabelledOrder>,
+        more: bool,
+        queued: Vec<LabelledOrder>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -1,9 +1,11 @@
 //! Answers about a link's account as it stands.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_types::block::OrderRef;
 use tidewater_types::label::{Label, LabelledOrder};
 use tidewater_types::query::market::Ticker;
 use tidewater_types::query::past::OrderStatus;
@@ -77,8 +79,22 @@ fn position(coin: &Coin, held: PositionView, mark: Price, liquidation_price: Opt
     json!({ "type": "oneWay", "position": position })
 }
 
-fn standings(pages: Vec<(Height, Vec<LabelledOrder>)>) -> Vec<Standing> {
-    pages.into_iter().flat_map(|(_, orders)| orders).map(Standing::of_open).collect()
+/// One page of the open orders.
+struct OpenPage {
+    /// The last block that it holds in full.
+    height: Height,
+    resting: Vec<LabelledOrder>,
+    /// The link's modifies that have ended their old orders, and have yet to run.
+    queued: Vec<LabelledOrder>,
+}
+
+/// A modify counts as open while it is queued. Its client would otherwise take its order for gone.
+fn standings(pages: Vec<OpenPage>) -> Vec<Standing> {
+    let mut orders = BTreeMap::new();
+    for order in pages.into_iter().flat_map(|page| page.resting.into_iter().chain(page.queued)) {
+        orders.insert(order.open.order, Standing::of_open(order));
+    }
+    orders.into_values().collect()
 }
 
 impl Account {
@@ -173,37 +189,53 @@ impl Account {
         Ok(shown.collect())
     }
 
-    /// Each page of the open orders, with the last block that it holds in full.
-    pub async fn open_pages(&self) -> Result<Vec<(Height, Vec<LabelledOrder>)>> {
+    async fn pages(&self, query: impl Fn(Option<OrderRef>) -> Query) -> Result<Vec<OpenPage>> {
         let (mut pages, mut after) = (Vec::new(), None);
         loop {
-            let answer = self
-                .link
-                .channel
-                .query_patiently(Query::LabelledOrders { account: self.id(), after })
-                .await?;
-            let (height, orders, more) =
-                unpack!(answer, Answer::LabelledOrders { height, orders, more } => (height, orders, more));
-            after = orders.last().map(|last| last.open.order).filter(|_| more);
-            pages.push((height, orders));
+            let (height, resting, more, queued) =
+                match self.link.channel.query_patiently(query(after)).await? {
+                    Answer::LabelledOrders { height, orders, more } => (height, orders, more, Vec::new()),
+                    Answer::WorkingOrders { height, orders, more, queued } => (height, orders, more, queued),
+                    _ => return Err(Failure::unavailable()),
+                };
+            after = resting.last().map(|last| last.open.order).filter(|_| more);
+            pages.push(OpenPage { height, resting, queued });
             if after.is_none() {
                 return Ok(pages);
             }
         }
     }
 
+    /// Each page of the orders that rest, with the last block that it holds in full.
+    pub async fn open_pages(&self) -> Result<Vec<(Height, Vec<LabelledOrder>)>> {
+        let pages = self.pages(|after| Query::LabelledOrders { account: self.id(), after }).await?;
+        Ok(pages.into_iter().map(|page| (page.height, page.resting)).collect())
+    }
+
+    async fn working_pages(&self) -> Result<Vec<OpenPage>> {
+        self.pages(|after| Query::WorkingOrders { account: self.id(), after }).await
+    }
+
     /// Each was open at some moment of the call. So one may be there with the order that has taken its place.
     pub async fn open_as_read(&self) -> Result<Vec<Standing>> {
-        Ok(standings(self.open_pages().await?))
+        Ok(standings(self.working_pages().await?))
     }
 
     /// Likewise, but an order that was modified between two pages is there once.
     pub async fn open(&self) -> Result<Vec<Standing>> {
-        let pages = self.open_pages().await?;
-        let [(first, _), .., (last, _)] = pages[..] else { return Ok(standings(pages)) };
+        let (pages, channel) = (self.working_pages().await?, &self.link.channel);
+        let [OpenPage { height: first, .. }, .., OpenPage { height: last, .. }] = pages[..] else {
+            return Ok(standings(pages));
+        };
+        // The history must have each of these orders. A post-only one rests before its block is sealed.
+        let queued: BTreeSet<_> =
+            pages.iter().flat_map(|it| &it.queued).map(|it| it.open.order.key).collect();
+        let mut newest = Height(last.0 + 1);
+        for key in queued {
+            newest = channel.outcome_of(key).await?.map_or(newest, |(_, outcome)| outcome.height.max(newest));
+        }
+        channel.wait_for_block(|header| header.height >= newest).await?;
         let mut orders = standings(pages);
-        // A post-only order rests before its block is sealed.
-        self.link.channel.wait_for_block(|header| header.height > last).await?;
         let replaced = self.replaced_among(&orders, first).await?;
         orders.retain(|it| !replaced.contains(&it.name));
         Ok(orders)

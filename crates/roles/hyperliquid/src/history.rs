@@ -21,6 +21,11 @@ use crate::shapes::{Standing, text};
 
 /// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
 const LABELLED_ROWS: u16 = 4;
+/// How often a look-up by cloid begins again, because its order was modified meanwhile.
+const MOST_MODIFIES: usize = 8;
+
+/// An order, its status, and since when it has had that.
+type Shown = (Standing, OrderStatus, UnixMillis);
 
 /// A modify that came too late carries the cloid of its order, and says nothing of what became of that.
 fn is_missed_modify(state: &OrderState) -> bool {
@@ -224,35 +229,50 @@ impl Account {
         }
     }
 
+    async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
+        let order = self.open_as_read().await?.into_iter().rfind(is_named);
+        Ok(order.map(|it| (it, OrderStatus::Open, it.name.key.created())))
+    }
+
+    /// An order that a modify has ended says nothing of its cloid until the history has that modify too.
+    async fn status_by_cloid(&self, label: Label) -> Result<Option<Shown>> {
+        let (channel, mut awaited) = (&self.link.channel, None);
+        self.settle(label).await?;
+        for _ in 0..MOST_MODIFIES {
+            let open =
+                self.open_named(|it| it.label == Some(label) && it.name.sender == self.sender()).await?;
+            if open.is_some() {
+                return Ok(open);
+            }
+            channel.sealed().await?;
+            let found = self.order_by_cloid(label).await?;
+            match found.map(|it| it.order.status) {
+                Some(OrderStatus::Removed(Removal::Replaced { by }))
+                    if by.is_of_link_order() && awaited.replace(by) != Some(by) =>
+                {
+                    self.own_order(by).await?;
+                }
+                _ => return Ok(found.map(shown)),
+            }
+        }
+        Err(Failure::unavailable())
+    }
+
     /// It shows every outcome that the link has had.
     pub async fn order_status(&self, name: OrderName) -> Result<Value> {
-        let (channel, sender) = (&self.link.channel, self.sender());
-        let is_named = |order: &Standing| match name {
-            OrderName::Oid(wanted) => oid(order.name, sender) == wanted,
-            OrderName::Cloid(Cloid(wanted)) => order.label == Some(wanted) && order.name.sender == sender,
-        };
-        let open = async || -> Result<_> {
-            let order = self.open_as_read().await?.into_iter().find(is_named);
-            Ok(order.map(|it| (it, OrderStatus::Open, it.name.key.created())))
-        };
-        if let OrderName::Cloid(Cloid(label)) = name {
-            self.settle(label).await?;
-        }
+        let open = async |wanted| self.open_named(|it| oid(it.name, self.sender()) == wanted).await;
         let found = match name {
             OrderName::Oid(oid) if let Some(key) = key_of(oid) => match self.own_order(key).await {
                 // An order may outlast the block that placed it.
-                Err(failure) if failure.status == StatusCode::GONE => Some(open().await?.ok_or(failure)?),
+                Err(failure) if failure.status == StatusCode::GONE => Some(open(oid).await?.ok_or(failure)?),
                 found => found?.map(shown),
             },
-            _ if let Some(open) = open().await? => Some(open),
+            OrderName::Oid(oid) if let Some(open) = open(oid).await? => Some(open),
             OrderName::Oid(oid) => {
-                channel.sealed().await?;
+                self.link.channel.sealed().await?;
                 self.foreign_order(oid).await?.map(shown)
             }
-            OrderName::Cloid(Cloid(label)) => {
-                channel.sealed().await?;
-                self.order_by_cloid(label).await?.map(shown)
-            }
+            OrderName::Cloid(Cloid(label)) => self.status_by_cloid(label).await?,
         };
         let Some(found) = found else { return Ok(json!({ "status": "unknownOid" })) };
         let coins = self.coins([found.0.market].into_iter()).await?;
@@ -302,8 +322,6 @@ impl Account {
     }
 }
 
-pub fn shown(
-    OrderState { order: past, label, unfilled, changed, inherited, .. }: OrderState,
-) -> (Standing, OrderStatus, UnixMillis) {
+pub fn shown(OrderState { order: past, label, unfilled, changed, inherited, .. }: OrderState) -> Shown {
     (Standing::of(past.name, &past.order, label).with(past.filled, unfilled, inherited), past.status, changed)
 }

@@ -301,9 +301,7 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
                 PastFill { market, side, price, size, is_maker: true, kind, order, fee, realised: None };
             Answer::Past(PastAnswer::Fills(page(Some(fill), false)))
         }
-        Query::LabelledOrders { .. } => {
-            Answer::LabelledOrders { height: Height(1), orders: vec![], more: false }
-        }
+        Query::WorkingOrders { .. } => without_past(None, false, query),
         Query::Header { .. } => {
             Answer::Header(BlockHeader { time: UnixMillis::MAX, ..BlockHeader::default() })
         }
@@ -325,7 +323,7 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
         Query::Past(PastQuery::OrderStates { .. }) => {
             Answer::Past(PastAnswer::OrderStates(Page { incomplete, ..page(None, false) }))
         }
-        Query::LabelledOrders { .. } => {
+        Query::LabelledOrders { .. } | Query::WorkingOrders { .. } => {
             let open = open.map(|order| OpenOrder { order, market, side, price, remaining, reduce_only });
             let orders =
                 Vec::from_iter(open.map(|open| LabelledOrder { open, label: None, filled: Size(0) }));

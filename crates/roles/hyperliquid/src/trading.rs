@@ -54,12 +54,13 @@ pub struct Trader<'a> {
     queries: Semaphore,
 }
 
-/// The link's open orders, by label.
+/// The link's resting orders, by label.
 type Labelled = HashMap<Label, Key>;
 
 async fn labelled(account: &Account) -> Result<Labelled> {
-    let own = account.open_as_read().await?.into_iter().filter(|it| it.name.sender == account.sender());
-    Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
+    let resting = account.open_pages().await?.into_iter().flat_map(|(_, orders)| orders);
+    let own = resting.filter(|it| it.open.order.sender == account.sender());
+    Ok(own.filter_map(|it| Some((it.label?, it.open.order.key))).collect())
 }
 
 fn gone() -> Failure {
@@ -340,7 +341,7 @@ impl<'a> Trader<'a> {
 pub async fn cancel(signed: &Signed<'_>, item: usize, oid: u64) -> Result<Status> {
     match signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
         Effect::Cancelled { size: Size(1..), .. } => Ok(Status::Success),
-        // The venue took it for an order on its way. But a client learns an id only once its order has run.
+        // The venue took it for an order on its way. If it is a queued modify, that has now ended too.
         _ => Err(gone()),
     }
 }

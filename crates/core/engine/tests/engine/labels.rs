@@ -1,6 +1,7 @@
 //! Cancels by label, and the limit on one label's orders.
 
 use tidewater_types::orders::{MAX_CANCELS, Placement};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
 
 use crate::venue::{Venue, order, post_only, restored};
@@ -75,4 +76,36 @@ fn a_cancel_by_label_stops_a_queued_order_whatever_its_key() {
     venue.commit(cancel);
     venue.seal();
     assert_eq!(venue.effect(ann, later), Effect::Rejected(Rejection::CancelledFirst));
+}
+
+/// The keys of the account's resting orders, and then of its owner's queued replaces, which must have their label.
+fn working(venue: &Venue, owner: SenderId, account: AccountId) -> [Vec<Key>; 2] {
+    let answer = venue.engine.query(owner, &Query::WorkingOrders { account, after: None });
+    let Some(Answer::WorkingOrders { orders, queued, .. }) = answer else { panic!("{answer:?}") };
+    assert!(queued.iter().all(|it| it.label == "mine".parse().ok() && it.open.remaining == Size(1)));
+    [orders, queued].map(|orders| orders.iter().map(|it| it.open.order.key).collect())
+}
+
+#[test]
+fn a_replace_is_a_working_order_from_its_commit_until_something_stops_it() {
+    let cancel_all = Action::CancelAll { account: None, market: None, agent: None };
+    let stops: [&dyn Fn(Key) -> Action; 3] =
+        [&|order| Action::Cancel { order }, &|_| by_label(), &|_| cancel_all.clone()];
+    for stop in stops {
+        let (mut venue, ann, account) = open();
+        let order = order(account, Side::Buy, 1, 9_900);
+        let first = venue.send(ann, labelled(order));
+        assert_eq!(working(&venue, ann, account), [vec![], vec![]]);
+        venue.seal();
+        let second = venue.send(ann, Action::Replace { old: first, order });
+        assert_eq!(working(&venue, ann, account), [vec![], vec![second]]);
+        venue.seal();
+        assert_eq!(working(&venue, ann, account), [vec![second], vec![]]);
+        let third = venue.send(ann, Action::Replace { old: second, order });
+        let fourth = venue.send(ann, Action::Replace { old: third, order });
+        venue.send(ann, Action::Replace { old: first, order });
+        assert_eq!(working(&venue, ann, account), [vec![], vec![fourth]]);
+        venue.send(ann, stop(fourth));
+        assert_eq!(working(&venue, ann, account), [vec![], vec![]]);
+    }
 }

@@ -1,5 +1,6 @@
 //! What is shown of an order that has been modified or amended.
 
+use tidewater_types::Fate;
 use tidewater_types::block::Removal;
 use tidewater_types::label::Label;
 
@@ -17,23 +18,43 @@ fn resting(number: u8, label: Option<Label>) -> LabelledOrder {
 /// The open orders, if 1 and 2 are on the first page and 5 is on the second. All have this label. `modifies` ran between
 /// the pages, each with the order that it ended, whose sender is `ended`.
 async fn listed(label: Option<Label>, modifies: &'static [(u8, u8)], ended: SenderId) -> Vec<u8> {
-    let key = |number| Key([number; 16]);
+    listed_while(false, label, modifies, ended).await
+}
+
+/// Likewise. If 5 `is_queued` as it is read, it runs in block 4, a second later.
+async fn listed_while(
+    is_queued: bool,
+    label: Option<Label>,
+    modifies: &'static [(u8, u8)],
+    ended: SenderId,
+) -> Vec<u8> {
+    let (key, began) = (|number| Key([number; 16]), Instant::now());
+    let has_run = move || !is_queued || began.elapsed() >= Duration::from_secs(1);
     let account = account(answering(Arc::new(START.into()), move |query| match query {
-        Query::LabelledOrders { after: None, .. } => {
+        Query::WorkingOrders { after: None, .. } => {
             let orders = vec![resting(1, label), resting(2, label)];
             Answer::LabelledOrders { height: Height(1), orders, more: true }
         }
-        Query::LabelledOrders { .. } => {
-            Answer::LabelledOrders { height: Height(2), orders: vec![resting(5, label)], more: false }
+        Query::WorkingOrders { .. } => {
+            let (queued, orders) = [resting(5, label)].into_iter().partition(|_| is_queued);
+            Answer::WorkingOrders { height: Height(2), orders, more: false, queued }
         }
-        Query::Header { .. } => Answer::Header(BlockHeader { height: Height(3), ..BlockHeader::default() }),
+        Query::Fate { .. } if has_run() => {
+            let outcome = Outcome { height: Height(4), effect: Effect::Done };
+            Answer::Fate(Fate::Ran { content: Action::AddAccount.fingerprint(), outcome })
+        }
+        Query::Fate { .. } => Answer::Fate(Fate::Unseen),
+        Query::Header { .. } => {
+            let height = Height(3 + u64::from(is_queued && has_run()));
+            Answer::Header(BlockHeader { height, ..BlockHeader::default() })
+        }
         Query::Past(PastQuery::OrderStates { which: Which::Named(name), .. }) => {
             let replaced = OrderStatus::Removed(Removal::Replaced { by: key(5) });
             let status = if name.sender == ended { replaced } else { OrderStatus::Open };
             Answer::Past(PastAnswer::OrderStates(page(Some(state(name, status, None)), false)))
         }
         Query::Past(_) => {
-            let rows = modifies.iter().map(|&(new, old)| {
+            let rows = modifies.iter().filter(|_| has_run()).map(|&(new, old)| {
                 let name = OrderRef { sender: LINK, key: key(new) };
                 let item = state(name, OrderStatus::Open, Some(Predecessor::Replace(key(old))));
                 Row { cursor: Cursor { height: Height(3), place: new.into() }, time: START, item }
@@ -55,6 +76,47 @@ async fn an_order_that_is_modified_between_pages_shows_once() {
 async fn an_order_with_no_cloid_that_is_modified_between_pages_shows_once() {
     assert_eq!(listed(None, &[(5, 2)], LINK).await, [1, 5]);
     assert_eq!(listed(None, &[(5, 4), (4, 3), (3, 2)], LINK).await, [1, 5]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modify_that_is_queued_as_the_last_page_is_read_shows_once() {
+    assert_eq!(listed_while(true, None, &[(5, 2)], LINK).await, [1, 5]);
+}
+
+/// The status of cloid 1 and the number of open orders, for an order that a modify has ended. That `is_queued`, or else
+/// has filled in a block that the history gets only once the modify's fate has been asked for.
+async fn while_modified(is_queued: bool) -> (Value, usize) {
+    let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
+    let [old, new] = [0, 1].map(|item| OrderRef { sender: LINK, key: keys.of_order(item, 0) });
+    let is_known = std::cell::Cell::new(false);
+    let account = account(answering(Arc::new(START.into()), move |query| match query {
+        Query::WorkingOrders { .. } => {
+            let queued = Vec::from_iter(is_queued.then(|| resting(5, Some(cloid(1).0))));
+            Answer::WorkingOrders { height: Height(1), orders: vec![], more: false, queued }
+        }
+        Query::Fate { .. } => {
+            is_known.set(true);
+            let outcome = Outcome { height: Height(0), effect: Effect::Done };
+            Answer::Fate(Fate::Ran { content: Action::AddAccount.fingerprint(), outcome })
+        }
+        Query::Past(_) => {
+            let newest = match is_known.get() {
+                true => state(new, OrderStatus::Filled, Some(Predecessor::Replace(old.key))),
+                false => state(old, OrderStatus::Removed(Removal::Replaced { by: new.key }), None),
+            };
+            Answer::Past(PastAnswer::OrderStates(page(Some(newest), false)))
+        }
+        query => without_past(None, false, query),
+    }))
+    .await;
+    let status = account.order_status(OrderName::Cloid(cloid(1))).await.unwrap()["order"]["status"].take();
+    (status, account.open().await.unwrap().len())
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_is_not_called_cancelled_while_it_is_modified() {
+    assert_eq!(while_modified(true).await, ("open".into(), 1));
+    assert_eq!(while_modified(false).await, ("filled".into(), 0));
 }
 
 #[tokio::test(start_paused = true)]
