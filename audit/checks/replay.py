@@ -15,6 +15,8 @@ from audit.history import History, Name, name_of, show
 
 Finding = tuple[str, str]
 """The promise, and how it was broken."""
+Level = tuple[int, str, int]
+"""The market, side and price."""
 
 BEFORE_CANCEL_HALF = ("NotAuthorised", "UnknownAccount", "UnknownMarket", "OrderGone", "OutOfRange")
 HEAD_START_S = 0.25
@@ -36,10 +38,12 @@ class Replay:
         self._book: dict[Name, Resting] = {}
         self._uncleared: dict[Name, Resting] = {}
         """Killed by a large sweep, and perhaps still in the levels."""
+        self._dead_lots: dict[Level, int] = defaultdict(int)
+        """The dead that each level showed as the last block ended, and those killed since."""
         self._replaced: dict[bytes, Resting] = {}
         self._ended_early: set[Name] = set()
         self._history, self._time = history, 0
-        self._levels: dict[tuple[int, str, int], int] = {}
+        self._levels: dict[Level, int] = {}
         self._cancels = Cancels(self.owners)
         self._pulled: list[tuple[Name, Resting]] = []
         self._quoted: list[Name] = []
@@ -123,6 +127,7 @@ class Replay:
         for name, resting in list(self._book.items()):
             if scope.covers(name, resting.account, resting.market):
                 self._uncleared[name] = self._book.pop(name)
+                self._dead_lots[resting.market, resting.side, resting.price] += resting.size
                 self.killed[self._height].append(name)
                 self._swept += record.cause.kind in ("CancelAll", "Revoked")
 
@@ -354,16 +359,21 @@ class Replay:
                 self._ended_early.update([name] * resting.is_cut)
 
     def _compare_levels(self) -> None:
-        """A level holds its living orders, and besides only dead ones that have no record yet."""
-        least, most = _sizes(self._book), _sizes(self._book | self._uncleared)
+        """A level holds its living orders, and besides only dead ones that have no record yet.
+
+        A dead order may leave its level before that record, but never comes back.
+        """
+        living, uncleared = _sizes(self._book), _sizes(self._uncleared)
         self._levels = {level: size for level, size in self._levels.items() if size}
-        shown = {level: self._levels.get(level, 0) for level in most.keys() | self._levels.keys()}
-        if wrong := {it: size for it, size in shown.items() if not least[it] <= size <= most[it]}:
+        dead = {it: self._levels.get(it, 0) - living[it] for it in living.keys() | self._levels}
+        most = {it: min(uncleared[it], self._dead_lots[it]) for it in dead}
+        if wrong := {it: self._levels.get(it, 0) for it in dead if not 0 <= dead[it] <= most[it]}:
             self.findings.append(("matching", f"in block {self._height}, levels differ: {wrong}"))
+        self._dead_lots = defaultdict(int, {it: max(lots, 0) for it, lots in dead.items()})
 
 
-def _sizes(orders: dict[Name, Resting]) -> dict[tuple[int, str, int], int]:
-    sizes: dict[tuple[int, str, int], int] = defaultdict(int)
+def _sizes(orders: dict[Name, Resting]) -> dict[Level, int]:
+    sizes: dict[Level, int] = defaultdict(int)
     for resting in orders.values():
         sizes[resting.market, resting.side, resting.price] += resting.size
     return sizes

@@ -150,12 +150,40 @@ def an_amendment_forgets_what_was_filled(history: History) -> None:
     record.entry.action = variant("PlaceWith", placement)
 
 
+def _withhold_a_removal(history: History) -> Value:
+    """Drops the `Removed` record of a dead order that is no quote, and gives that record."""
+    killed = {name for names in replay.Replay(history).killed.values() for name in names}
+    height, record = next(
+        (h, r)
+        for h, r in history.records("Removed")
+        if name_of(r.order) in killed and name_of(r.order) in history.ran
+    )
+    records = history.blocks[height].records
+    records[:] = [it for it in records if it is not record]
+    return record
+
+
 @breaks(quoting.sweeps)
 def a_dead_order_is_never_cleared(history: History) -> None:
-    height, names = next((h, n) for h, n in replay.Replay(history).killed.items() if n)
-    for later in range(height, len(history.blocks) + 1):
-        records = history.blocks[later].records
-        records[:] = [r for r in records if r.kind != "Removed" or name_of(r.order) != names[0]]
+    _withhold_a_removal(history)
+
+
+@breaks(replay.matching)
+def a_dead_order_comes_back_to_its_level(history: History) -> None:
+    # With its record withheld, it looks like one that another order has passed.
+    removed = _withhold_a_removal(history)
+    placed = next(
+        r for _, r in history.records("Ran") if name_of(r.entry) == name_of(removed.order)
+    )
+    order = order_of(placed.entry.action)
+    assert order
+    *_, level = (
+        it
+        for _, it in history.records("Level")
+        if (it.market, it.side.kind, it.price) == (order.market, order.side.kind, order.price)
+    )
+    raised = Value(**vars(level) | {"size": level.size + removed.size})
+    history.blocks[len(history.blocks)].records.append(raised)
 
 
 @breaks(quoting.sweeps)
