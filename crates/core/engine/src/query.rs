@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
@@ -134,6 +135,7 @@ impl Engine {
             grants.extend(self.grants.view(account, asker));
         }
         let standing = self.ledger.appraise(&self.markets, account);
+        let worst = self.ledger.swing(&self.markets, account).at_worst(standing);
         AccountView {
             id: account,
             owner: self.ledger.accounts[account.0].owner,
@@ -141,7 +143,7 @@ impl Engine {
             balance: Money(self.ledger.balance(account)),
             equity: Money(standing.equity),
             initial_margin: Money(standing.initial - self.overstated_margin(account)),
-            maintenance_margin: Money(standing.maintenance),
+            maintenance_margin: Money(standing.maintenance + standing.equity - worst.equity),
             open_orders: self.tombstones.open_orders(account) - self.ended_on(account).count() as u32,
             positions: self.position_views(account),
             grants,
@@ -194,6 +196,9 @@ impl Engine {
     }
 
     /// Merges the account's order lists, each of which is in order of key.
+    ///
+    /// A page never ends at a quote. Each mass quote gives its ladder new names, which fall on either side of any cursor
+    /// among its sender's quotes.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
         let head = |from: Option<Slot>| {
             ListEnds::forwards(&self.orders, from)
@@ -212,8 +217,8 @@ impl Engine {
             self.order_index.of_account(account).into_iter().filter_map(first).collect();
         let ranked = |(list, &slot): (usize, &Slot)| Reverse((self.orders[slot].name(), list));
         let mut heads: BinaryHeap<_> = slots.iter().enumerate().map(ranked).collect();
-        let mut orders = Vec::new();
-        while orders.len() < PAGE
+        let mut orders: Vec<OpenOrder> = Vec::new();
+        while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
             && let Some(Reverse((order, list))) = heads.pop()
         {
             let Resting { market, side, price, remaining, reduce_only, location, .. } =

@@ -198,6 +198,7 @@ pub struct AccountView {
     pub equity: Money,
     /// With any pledge that it has to give back.
     pub initial_margin: Money,
+    /// With any net gain in frozen markets, which does not count against liquidation.
     pub maintenance_margin: Money,
     pub open_orders: u32,
     pub positions: Vec<PositionView>,

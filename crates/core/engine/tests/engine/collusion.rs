@@ -136,8 +136,10 @@ impl Search {
         let after = self.view(before.id);
         let has_grown =
             [CALM, THIN, SIDE].iter().any(|&it| Self::held(&after, it).abs() > Self::held(before, it).abs());
-        // Twice the maintenance margin is the initial margin. The rest of the bound is for fees.
-        if has_grown && !is_forced && after.equity.0 * 100 < after.maintenance_margin.0 * 198 {
+        let margin = |it| i128::from(Self::held(&after, it).abs()) * self.venue.risk(it).maintenance_margin.0;
+        let maintenance: i128 = [CALM, THIN, SIDE].map(margin).iter().sum();
+        // Twice the positions' maintenance margin is the initial margin. The rest of the bound is for fees.
+        if has_grown && !is_forced && after.equity.0 * 100 < maintenance * 198 {
             self.findings.insert("leverage past the limit");
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;

@@ -11,6 +11,7 @@ mod generate;
 mod labels;
 mod links;
 mod money;
+mod pages;
 mod reference;
 mod reopening;
 mod scale;

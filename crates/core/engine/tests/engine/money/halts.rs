@@ -24,6 +24,21 @@ fn dollars(venue: &Venue, group: &[Trader]) -> i128 {
 }
 
 #[test]
+fn a_gain_in_a_halt_does_not_make_an_account_look_safe_from_liquidation() {
+    let (mut venue, [dee, hal, tom]) = set_up(Rules::CURRENT, 2, [RICH / DOLLAR, 42_000, RICH / DOLLAR]);
+    venue.trade(A, dee, hal, LOTS);
+    venue.trade(MAIN, hal, tom, LOTS);
+    venue.operate(Operation::Halt { market: A });
+    let spare = |venue: &Venue| {
+        let view = venue.account(hal);
+        (view.equity.0 - view.maintenance_margin.0) / DOLLAR
+    };
+    assert_eq!(spare(&venue), 22_000);
+    venue.move_marks(&[(A, 9_000)]);
+    assert_eq!((dollars(&venue, &[hal]), spare(&venue)), (142_000, 22_000));
+}
+
+#[test]
 fn a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
     let (mut venue, [dee, hal, tom, maker]) =
         set_up(Rules::CURRENT, 2, [21_000, 42_000, 22_000, RICH / DOLLAR]);

@@ -126,7 +126,9 @@ impl Reference {
             balance: Money(exchange.account(id).balance),
             equity: Money(exchange.equity(id)),
             initial_margin: Money(exchange.initial(id)),
-            maintenance_margin: Money(exchange.maintenance(id)),
+            maintenance_margin: Money(
+                exchange.maintenance(id) + exchange.equity(id) - exchange.worst_equity(id),
+            ),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
             grants: grants
