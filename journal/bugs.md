@@ -74,6 +74,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](bug-dropped-anchors-set-the-clock-back.md) |
 | A client that sent a mint and hung up halved the rate of blocks | [dropped-mint-slowed-takes](bug-dropped-mint-slowed-takes.md) |
 | A key that ran before its time ran again after `set-clock` | [early-key-ran-twice](bug-early-key-ran-twice.md) |
+| At a fine tick, ccxt's `edit_order` rested beyond the limit that was meant | [edit-of-ccxts-passed-its-limit](bug-edit-of-ccxts-passed-its-limit.md) |
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](bug-ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](bug-ended-orders-still-counted.md) |
 | `enrol` credited 2 for a deposit typed as `2,500.50` | [enrol-cuts-a-deposit](bug-enrol-cuts-a-deposit.md) |
@@ -104,6 +105,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A venue that had found its capacity ran its machines with no slack, and gave healthy parts up as late | [full-machines-had-no-slack](bug-full-machines-had-no-slack.md) |
 | After the clock was set back, an hour's funding could pass its cap | [funding-past-its-cap](bug-funding-past-its-cap.md) |
 | One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](bug-future-cancel-all-bars-orders.md) |
+| A gain in a halted market made an account look safe just before it was liquidated | [gain-in-a-halt-hid-a-liquidation](bug-gain-in-a-halt-hid-a-liquidation.md) |
 | After `set-clock` put the clock back, one old reading kept a gateway hours ahead | [gateway-believed-one-reading](bug-gateway-believed-one-reading.md) |
 | Putting the hosts' clocks back by a few seconds stopped trading | [gateway-clock-stayed-ahead](bug-gateway-clock-stayed-ahead.md) |
 | Deleting a gateway from the cluster file left it in, and shut out another | [gateway-deleted-by-hand](bug-gateway-deleted-by-hand.md) |
@@ -147,6 +149,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Other holders' mass quotes got cancels within their share throttled | [mass-quotes-crowded-out-cancels](bug-mass-quotes-crowded-out-cancels.md) |
 | A mint's blocks were counted from the check of its proof, not from its arrival | [mint-counted-late](bug-mint-counted-late.md) |
 | With over 1,000 open orders, one that was modified could show twice | [modified-order-showed-twice](bug-modified-order-showed-twice.md) |
+| While an order was modified, its cloid was `canceled` and `openOrders` lacked it | [modified-order-was-called-cancelled](bug-modified-order-was-called-cancelled.md) |
 | A modify by cloid called an order gone that was on its way, and then rested | [modify-called-an-order-on-its-way-gone](bug-modify-called-an-order-on-its-way-gone.md) |
 | A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](bug-modify-called-open-order-gone.md) |
 | A gateway went back to a worker that the leader had not heard of yet, and a message was late | [moved-before-the-leader-knew](bug-moved-before-the-leader-knew.md) |
@@ -197,6 +200,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](bug-rebound-closes-a-sound-backer.md) |
 | A rebound in one market repaid another market's backer | [rebound-repays-another-market](bug-rebound-repays-another-market.md) |
 | A node that had jumped fetched records before their fates, and could report a whole archive without them | [records-fetched-before-fates](bug-records-fetched-before-fates.md) |
+| A program built with 0.1.0 misreads the prices of a market with a fine tick | [release-0-1-0-misreads-a-fine-tick](bug-release-0-1-0-misreads-a-fine-tick.md) |
 | The thief of a removed gateway's key can pose as a gateway to clients | [removed-gateway-poses-to-clients](bug-removed-gateway-poses-to-clients.md) |
 | A removed gateway went on reading through a follower | [removed-gateway-reads-follower](bug-removed-gateway-reads-follower.md) |
 | After a reordering, new addresses gave replicas other numbers | [reordered-list-renumbered](bug-reordered-list-renumbered.md) |
@@ -206,6 +210,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A replaced key logged in at a gateway that had just woken from a freeze | [replaced-key-logged-in-after-a-freeze](bug-replaced-key-logged-in-after-a-freeze.md) |
 | A cold start could rewrite blocks that clients had read, and nothing noticed | [replay-with-another-hash](bug-replay-with-another-hash.md) |
 | Editing the host list renumbered the replicas, and an empty venue began in the old one's place | [replicas-renumbered](bug-replicas-renumbered.md) |
+| With over 1,000 quotes, a list of open orders lacked whole ladders, or had them twice | [requoted-ladders-missing-or-twice](bug-requoted-ladders-missing-or-twice.md) |
 | A request that had run was called refused when it was sent again after the upgrade | [resend-across-the-upgrade-was-refused](bug-resend-across-the-upgrade-was-refused.md) |
 | A resent `batchModify` by cloid reported modifies that had run as failed | [resent-modify-called-failed](bug-resent-modify-called-failed.md) |
 | 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](bug-resorted-level-stalls.md) |

@@ -146,9 +146,10 @@ sent one and the same message again after each fault, and still counts the open 
 The audit once missed the violation that it plants in an amendment. The plant took a sender's last resting order, and did not
 ask whether the order that it was made to amend had traded by then. It now does. No check changed.
 
-## Still too loose
+## A level's dead orders
 
-A later independent review, by reading, found this. It is not put right yet.
+A later independent review, by reading, found that the audit let a level's size lie anywhere between its living orders and
+those plus its dead. It would not have seen a dead order's size come back. Now the dead that a level shows may grow only by
+those that the block kills. A planted fault brings one back, which the old check passes.
 
-- The audit lets a level's size lie anywhere between its living orders and those plus its dead. That meets the contract, but
-  it would not see a dead order's size come back, and no planted fault aims at it.
+They may still leave at any time before their records. The contract allows that, and a liquidation can pass them with no record.
