@@ -23,8 +23,14 @@ async fn a_trade_and_every_query() {
     );
 
     // A retry gets the first outcome, however its numbers are spelt. Other content is a conflict.
-    let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;
-    assert_eq!((status, &retry["outcome"], &retry["duplicate"]), (200, &first["outcome"], &json!(true)));
+    let mut duplicates = 0;
+    for _ in 0..10 {
+        let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;
+        assert_eq!((status, &retry["outcome"]), (200, &first["outcome"]));
+        duplicates += usize::from(retry["duplicate"] == true);
+    }
+    // One that is late goes to a second worker too, and may then have used its share.
+    assert!(duplicates > 0);
     let (status, reused) = alice.post("/v1/actions", submission(key, &bid("49991"))).await;
     assert_eq!((status, &reused["type"]), (409, &json!("key_reused")));
     assert_eq!(alice.get(&format!("/v1/keys/{key}")).await.1["fate"]["outcome"], first["outcome"]);

@@ -44,6 +44,8 @@ async fn fills_orders_and_withdrawals_outlive_a_disk() {
     let verified = run(venue.path(), &verify, 0);
     assert_says(&verified, "2 balances equal the sums of their ledgers");
     assert!(verified.contains(" anchors follow") && !verified.contains("\n0 anchors"), "{verified}");
+    // Input alone verifies, and is fetched first.
+    eventually("the records", async || !run(venue.path(), &verify, 0).contains("only their input")).await;
 
     let alice = venue.login("alice", 0).await;
     let fills = alice.fill_history(ALICE, Span::default()).await.unwrap().rows;

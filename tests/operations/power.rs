@@ -23,7 +23,8 @@ int fsync(int fd) {
 fn a_node_syncs_the_configuration_that_was_copied_to_it_before_it_stores_anything() {
     let dir = tempfile::tempdir().unwrap();
     let dir = &dir.path().canonicalize().unwrap();
-    let folder = init(dir, [50, 51, 52, 53, 54, 55, 56]).folder.host(&host(50));
+    // It runs beside other tests, none of which has these hosts.
+    let folder = init(dir, [70, 71, 72, 73, 74, 75, 76]).folder.host(&host(70));
     fs::write(dir.join("spy.c"), SPY).unwrap();
     let compiled =
         Command::new("cc").args(["-shared", "-fPIC", "spy.c", "-o", "spy.so"]).current_dir(dir).status();

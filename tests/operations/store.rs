@@ -1,7 +1,6 @@
 //! A venue that copies its archive to a real S3-compatible server: SeaweedFS, on loopback.
 
 use std::io::{BufRead, BufReader, Read, Write};
-use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::{fs, io};
@@ -11,21 +10,27 @@ use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
+use crate::deployment::host;
 use crate::support::{Running, all_agree, await_status, command, eventually, get, one_venue_at_a_time};
 
 const URL: &str = "s3://record/exchange";
 const KEY_ID: &str = "tidewater";
 const SECRET: &str = "only-for-this-test";
 
+/// For HTTP and gRPC. They lie below those that the kernel hands out, so they stay free until the server starts.
+const PORTS: [(&str, [u16; 2]); 4] =
+    [("master", [6001, 6002]), ("volume", [6003, 6004]), ("filer", [6005, 6006]), ("s3", S3_PORTS)];
+const S3_PORTS: [u16; 2] = [6007, 6008];
+
 struct Server<'a> {
     folder: &'a Path,
-    /// For HTTP and gRPC, of the master, the volume, the filer and S3.
-    ports: [u16; 8],
+    /// A loopback address of its own.
+    host: String,
 }
 
 impl Server<'_> {
     fn endpoint(&self) -> String {
-        format!("http://127.0.0.1:{}", self.ports[6])
+        format!("http://{}:{}", self.host, S3_PORTS[0])
     }
 
     fn bucket(&self, url: &str, secret: &str) -> Bucket {
@@ -38,13 +43,13 @@ impl Server<'_> {
         let credentials = serde_json::json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
         let admin = serde_json::json!({ "name": KEY_ID, "credentials": credentials, "actions": ["Admin"] });
         write!(fs::File::create(&config).unwrap(), r#"{{"identities": [{admin}]}}"#).unwrap();
-        let ports = ["master", "volume", "filer", "s3"].into_iter().zip(self.ports.chunks(2));
         let mut weed = Command::new("weed");
-        weed.args(["server", "-s3", "-ip=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"])
+        weed.args(["server", "-s3", "-master.telemetry=false", "-s3.port.iceberg=0"])
+            .args(["ip", "ip.bind"].map(|option| format!("-{option}={}", self.host)))
             .args(["-master.volumeSizeLimitMB=256", "-volume.max=32", "-master.electionTimeout=1s"])
             .args([format!("-dir={folder}"), format!("-s3.config={}", config.display())])
             .args(["filer", "s3"].map(|part| format!("-{part}.localSocket={folder}/{part}.sock")))
-            .args(ports.flat_map(|(part, port)| {
+            .args(PORTS.into_iter().flat_map(|(part, port)| {
                 [format!("-{part}.port={}", port[0]), format!("-{part}.port.grpc={}", port[1])]
             }));
         weed.current_dir(self.folder).stdout(Stdio::null()).stderr(Stdio::null());
@@ -69,16 +74,11 @@ impl Server<'_> {
     }
 }
 
-fn server(folder: &Path) -> Server<'_> {
-    let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
-    Server { folder, ports: listeners.map(|listener| listener.local_addr().unwrap().port()) }
-}
-
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on the PATH"]
 fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
     let folder = tempfile::tempdir().unwrap();
-    let server = server(folder.path());
+    let server = Server { folder: folder.path(), host: host(110) };
     let _running = server.start();
     let (bucket, large) =
         (server.bucket(URL, SECRET), (0..35_000_000u32).map(|at| (at % 251) as u8).collect::<Vec<_>>());
@@ -110,7 +110,7 @@ fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
 fn trading_outlasts_the_store_and_the_store_then_verifies_from_the_first_block() {
     let (_turn, dir, data) =
         (one_venue_at_a_time(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let (dir, server) = (dir.path(), server(data.path()));
+    let (dir, server) = (dir.path(), Server { folder: data.path(), host: host(111) });
     let mut up = Running(server.command(dir, "up --topology local").stdout(Stdio::piped()).spawn().unwrap());
     assert!(
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ctrl-C"))

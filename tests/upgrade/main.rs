@@ -39,7 +39,7 @@ fn remove(folder: &Path, nodes: &[&str], name: &str) {
 fn verify(folder: &Path, node: &str) {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
     let output = command.arg("verify").arg(folder.join("data").join(node)).output().unwrap();
-    assert!(output.status.success(), "{node}: {}", String::from_utf8_lossy(&output.stderr));
+    assert!(output.status.success(), "{node}: {output:?}");
 }
 
 /// Bob sells into the two orders that alice and her agent left at one price. They fill in their old order.
@@ -100,8 +100,10 @@ async fn a_venue_that_was_killed_under_load() {
     given.check(&venue).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
+    let nodes = ["executor-0", "executor-6", "follower-0"];
+    venue.await_fetched(&nodes).await;
     drop(venue);
-    ["executor-0", "executor-6", "follower-0"].into_iter().for_each(|node| verify(folder.path(), node));
+    nodes.into_iter().for_each(|node| verify(folder.path(), node));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -117,10 +117,22 @@ impl Venue {
     /// Waits until the newest block is in those nodes' archives, which it is once a snapshot covers it.
     pub async fn await_archived(&self, nodes: &[&str]) {
         let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
-        eventually("a snapshot", async || {
+        self.await_all("a snapshot", nodes, |it| {
+            status::metric(it, "snapshot_height") >= Some(newest.0 as f64)
+        })
+        .await;
+    }
+
+    /// Waits until those nodes have all the old blocks that they can get. An archive has gaps until then.
+    pub async fn await_fetched(&self, nodes: &[&str]) {
+        self.await_all("the old blocks", nodes, |it| status::metric(it, "archive_fetching") == Some(0.0))
+            .await;
+    }
+
+    async fn await_all(&self, what: &str, nodes: &[&str], holds: impl Fn(&Report) -> bool) {
+        eventually(what, async || {
             let named = reports(&self.file).into_iter().filter(|it| nodes.contains(&&*it.node.0.to_string()));
-            let covers = |it: &Report| status::metric(it, "snapshot_height") >= Some(newest.0 as f64);
-            (named.filter(covers).count() == nodes.len()).then_some(())
+            (named.filter(&holds).count() == nodes.len()).then_some(())
         })
         .await;
     }
