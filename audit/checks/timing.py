@@ -46,10 +46,14 @@ def stamps(history: History) -> dict[Name, tuple[int, int]]:
             continue
         least, copies = certified.stamp, history.copies_of[name]
         if len(copies) > 1 or name in repeated:
-            # The copy that is certified came before the first ack, and no other before the send.
-            replies = (reply for copy in copies for reply in copy.replies)
-            acks = [reply.at_s for reply in replies if reply.verdict.kind in ("Ack", "Outcome")]
-            least -= ceil((min(acks) - copies[0].request.at_s) * 1000) if acks else DEADLINE_MS
+            # Any copy at that gateway may be the certified one. Each arrived before its own first
+            # reply, and none before the first was sent.
+            there = [copy for copy in copies if copy.session.gateway == certified.gateway]
+            if there and all(copy.replies for copy in there):
+                last_s = max(copy.replies[0].at_s for copy in there)
+                least -= ceil((last_s - copies[0].request.at_s) * 1000)
+            else:
+                least -= DEADLINE_MS
         known[name] = least, max(certified.stamp, before.header.time)
     return known
 
