@@ -17,20 +17,23 @@ const URL: &str = "s3://record/exchange";
 const KEY_ID: &str = "tidewater";
 const SECRET: &str = "only-for-this-test";
 
-/// For HTTP and gRPC. They lie below those that the kernel hands out, so they stay free until the server starts.
-const PORTS: [(&str, [u16; 2]); 4] =
-    [("master", [6001, 6002]), ("volume", [6003, 6004]), ("filer", [6005, 6006]), ("s3", S3_PORTS)];
-const S3_PORTS: [u16; 2] = [6007, 6008];
-
 struct Server<'a> {
     folder: &'a Path,
-    /// A loopback address of its own.
     host: String,
+    /// Of eight: for HTTP and gRPC, of S3, the master, the volume and the filer.
+    first_port: u16,
 }
 
-impl Server<'_> {
+impl<'a> Server<'a> {
+    /// Its ports stay free until it starts, since they lie below those that the kernel hands out. No other server
+    /// has their numbers even at another address, because SeaweedFS names sockets in `/tmp` after them.
+    fn new(folder: &'a Path, number: u8) -> Self {
+        let first_port = 1_100 + 20 * (std::process::id() % 256) as u16 + 10 * u16::from(number);
+        Self { folder, host: host(110 + number), first_port }
+    }
+
     fn endpoint(&self) -> String {
-        format!("http://{}:{}", self.host, S3_PORTS[0])
+        format!("http://{}:{}", self.host, self.first_port)
     }
 
     fn bucket(&self, url: &str, secret: &str) -> Bucket {
@@ -43,14 +46,15 @@ impl Server<'_> {
         let credentials = serde_json::json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
         let admin = serde_json::json!({ "name": KEY_ID, "credentials": credentials, "actions": ["Admin"] });
         write!(fs::File::create(&config).unwrap(), r#"{{"identities": [{admin}]}}"#).unwrap();
+        let ports = ["s3", "master", "volume", "filer"].into_iter().zip((self.first_port..).step_by(2));
         let mut weed = Command::new("weed");
         weed.args(["server", "-s3", "-master.telemetry=false", "-s3.port.iceberg=0"])
             .args(["ip", "ip.bind"].map(|option| format!("-{option}={}", self.host)))
             .args(["-master.volumeSizeLimitMB=256", "-volume.max=32", "-master.electionTimeout=1s"])
             .args([format!("-dir={folder}"), format!("-s3.config={}", config.display())])
             .args(["filer", "s3"].map(|part| format!("-{part}.localSocket={folder}/{part}.sock")))
-            .args(PORTS.into_iter().flat_map(|(part, port)| {
-                [format!("-{part}.port={}", port[0]), format!("-{part}.port.grpc={}", port[1])]
+            .args(ports.flat_map(|(part, port)| {
+                [format!("-{part}.port={port}"), format!("-{part}.port.grpc={}", port + 1)]
             }));
         weed.current_dir(self.folder).stdout(Stdio::null()).stderr(Stdio::null());
         let running = Running(weed.spawn().expect("`weed` is on the PATH"));
@@ -78,7 +82,7 @@ impl Server<'_> {
 #[ignore = "needs SeaweedFS's `weed` on the PATH"]
 fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
     let folder = tempfile::tempdir().unwrap();
-    let server = Server { folder: folder.path(), host: host(110) };
+    let server = Server::new(folder.path(), 0);
     let _running = server.start();
     let (bucket, large) =
         (server.bucket(URL, SECRET), (0..35_000_000u32).map(|at| (at % 251) as u8).collect::<Vec<_>>());
@@ -110,7 +114,7 @@ fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
 fn trading_outlasts_the_store_and_the_store_then_verifies_from_the_first_block() {
     let (_turn, dir, data) =
         (one_venue_at_a_time(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
-    let (dir, server) = (dir.path(), Server { folder: data.path(), host: host(111) });
+    let (dir, server) = (dir.path(), Server::new(data.path(), 1));
     let mut up = Running(server.command(dir, "up --topology local").stdout(Stdio::piped()).spawn().unwrap());
     assert!(
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ctrl-C"))
