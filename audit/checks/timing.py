@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 from itertools import pairwise
 from math import ceil
+from statistics import median_low
 
 from audit.checks.actions import (
     is_amendment,
@@ -39,6 +40,9 @@ def stamps(history: History) -> dict[Name, tuple[int, int]]:
     known = {}
     # A gateway may have sent one copy through two workers, and each gave it a stamp.
     repeated = {name_of(record) for _, record in history.records("Duplicate")}
+    sent_ms = {name: int(it[0].request.at_s * 1000) for name, it in history.copies_of.items() if it}
+    delays = [it.stamp - sent_ms[name] for name, it in history.certificates() if name in sent_ms]
+    usual_ms = median_low(delays or [0])
     for name, certified in history.certificates():
         action = history.ran[name][1].entry.action if name in history.ran else None
         before = history.blocks.get(certified.certificate.height - 1)
@@ -54,6 +58,10 @@ def stamps(history: History) -> dict[Name, tuple[int, int]]:
                 least -= ceil((last_s - copies[0].request.at_s) * 1000)
             else:
                 least -= DEADLINE_MS
+        # A stamp counts as no later than its commit. Blocks do not show when that was, but it took
+        # longer than a stamp usually does. Stamps run ahead just after a primary's pause.
+        if name in sent_ms:
+            least = min(least, sent_ms[name] + usual_ms)
         known[name] = least, max(certified.stamp, before.header.time)
     return known
 

@@ -228,8 +228,11 @@ def an_order_is_called_late_too_soon(history: History) -> None:
 
 def _stamp_after(history: History, first: Name, second: Name) -> None:
     known = timing.stamps(history)
-    ahead_ms = known[second][1] - known[first][0] + timing.TICK_MS + 1
+    ahead_ms = known[second][1] - known[first][0] + 2 * timing.TICK_MS + 1
     dict(history.certificates())[first].stamp += ahead_ms
+    for copy in history.copies_of[first]:
+        for event in (copy.request, *copy.replies):
+            event.at_s += ahead_ms / 1000
 
 
 @breaks(timing.priority)
