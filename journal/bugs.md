@@ -15,6 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](bug-answers-from-the-past.md) |
 | On a loaded machine the long audit breaks service promises | [audit-on-a-loaded-machine](bug-audit-on-a-loaded-machine.md) |
 | The audit passed any transfer of up to a tick a lot between the two sides of a forced fill | [audit-passes-forced-fees](bug-audit-passes-forced-fees.md) |
+| The audit called a take out of turn whose stamp was later than its commit | [audit-trusted-a-stamp-past-its-commit](bug-audit-trusted-a-stamp-past-its-commit.md) |
 | A backup taken during the upgrade got a snapshot of an empty venue | [backup-during-upgrade](bug-backup-during-upgrade.md) |
 | `backup` copied what a replaced replica had left on the host | [backup-of-a-replica-that-had-left](bug-backup-of-a-replica-that-had-left.md) |
 | The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](bug-backup-of-lagging-replica.md) |
@@ -39,6 +40,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Cancels waited so long for a frozen worker that a timing test could fail by chance | [cancels-waited-for-a-frozen-worker](bug-cancels-waited-for-a-frozen-worker.md) |
 | A backfill of candles through ccxt skipped all but the last 1,000 | [candle-backfill-skipped](bug-candle-backfill-skipped.md) |
 | Gateways gave different days and candles, with no mark, if one index lacked blocks | [candles-over-a-gap](bug-candles-over-a-gap.md) |
+| A certificate could be that of another message with the same key | [certificate-of-a-reused-key](bug-certificate-of-a-reused-key.md) |
 | A fast chain of amendments outlived its cancel | [chain-outlived-its-cancel](bug-chain-outlived-its-cancel.md) |
 | After an outage the `candle` channel had a gap, and trades had the wrong time | [channels-after-an-outage](bug-channels-after-an-outage.md) |
 | Hyperliquid's private channels skipped the blocks by which a gateway's follower lagged | [channels-skipped-blocks](bug-channels-skipped-blocks.md) |
