@@ -85,6 +85,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `enrol` passed over amounts such as `US$700.00` | [enrol-missed-other-currencies](bug-enrol-missed-other-currencies.md) |
 | `enrol` credited 25.000 as 25 in a file with decimal commas | [enrol-mixes-conventions](bug-enrol-mixes-conventions.md) |
 | `enrol` passed over rows and amounts, and exited 0 | [enrol-passes-over-rows](bug-enrol-passes-over-rows.md) |
+| `enrol` credited a slip's number, a year, or a thousandth of the deposit | [enrol-trusts-a-slip](bug-enrol-trusts-a-slip.md) |
 | Two histories could have one epoch, and were mixed in the store | [epoch-chosen-twice](bug-epoch-chosen-twice.md) |
 | Any new epoch made an archive follower drop its history | [epoch-dropped-history](bug-epoch-dropped-history.md) |
 | A resent request was told that it had expired, and then ran | [expired-request-then-ran](bug-expired-request-then-ran.md) |

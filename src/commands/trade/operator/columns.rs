@@ -8,7 +8,10 @@ use tidewater_config::keys;
 use super::amounts::Convention;
 
 pub const KEY: &str = "public_key";
-const NAMES: [&str; 4] = [KEY, "deposit", "weight", "reference"];
+const DEPOSIT: &str = "deposit";
+const NAMES: [&str; 4] = [KEY, DEPOSIT, "weight", "reference"];
+const NOTES: [&str; 5] = ["note", "comment", "memo", "remark", "description"];
+const MONTHS: &str = "january february march april may june july august september october november december";
 
 pub struct Columns {
     header: StringRecord,
@@ -19,11 +22,17 @@ pub struct Columns {
     pub reference: Option<usize>,
 }
 
-/// Ignores case and spacing, so that "Public Key" is `public_key`.
+/// Ignores case, spacing and signs, so that "Public Key" is `public_key`. But `Deposit #` and `Deposit %` are no amounts,
+/// so that title may have only punctuation and a currency's sign, which an old encoding leaves unreadable.
 pub fn names(cell: &str, column: &str) -> bool {
     let letters =
         |text: &str| text.chars().filter(|it| it.is_alphanumeric()).collect::<String>().to_lowercase();
-    letters(cell) == letters(column)
+    let is_currency =
+        |it| matches!(it, '$' | '£' | '¥' | '฿' | '\u{20a0}'..='\u{20cf}' | char::REPLACEMENT_CHARACTER);
+    let is_harmless = |it: char| {
+        it.is_alphanumeric() || it.is_whitespace() || "_-.,:*()[]\"'\u{feff}".contains(it) || is_currency(it)
+    };
+    letters(cell) == letters(column) && (column != DEPOSIT || cell.chars().all(is_harmless))
 }
 
 pub fn cell(row: &StringRecord, place: Option<usize>) -> Option<&str> {
@@ -56,7 +65,8 @@ impl Columns {
     }
 
     /// Fails if a key or an amount may have slipped out of its column, or is in one that would be ignored.
-    pub fn check(&self, row: &StringRecord) -> Result<()> {
+    /// `typed` is the row with the spaces around its cells.
+    pub fn check(&self, row: &StringRecord, typed: &StringRecord) -> Result<()> {
         for (place, text) in row.iter().enumerate().filter(|(_, text)| !text.is_empty()) {
             let title = self
                 .header
@@ -68,6 +78,30 @@ impl Columns {
             self.check_not_the_deposit(row, place, title, text)?;
             self.check_not_the_rest_of_a_number(row, place, text)?;
         }
+        self.check_not_shifted(row, typed)
+    }
+
+    /// A comma outside quotes, between the key and the deposit, pushes the deposit into the next column. Right rows have
+    /// numbers there too, so it takes one more sign. A deposit with two decimals is taken at its word.
+    fn check_not_shifted(&self, row: &StringRecord, typed: &StringRecord) -> Result<()> {
+        let Some(deposit) = self.deposit.filter(|&it| self.has_commas_between && it > self.key + 1) else {
+            return Ok(());
+        };
+        let [Some(found), Some(next)] = [deposit, deposit + 1].map(|place| cell(row, Some(place))) else {
+            return Ok(());
+        };
+        if found.contains(['.', ',']) || !is_amount(without_code(next)) {
+            return Ok(());
+        }
+        let follows_space = |place: usize| typed[place].starts_with(' ') && !typed[place].ends_with(' ');
+        let is_second_half = |place: usize| {
+            follows_space(place) && !follows_space(deposit + 1) || is_one_date(&row[place - 1], &row[place])
+        };
+        let title = self.header[deposit + 1].to_lowercase();
+        ensure!(
+            !NOTES.iter().any(|it| title.contains(it)) && !(self.key + 2..=deposit).any(is_second_half),
+            "its deposit may be {next:.80?}: put a cell that has a comma in quotes, or else write {found:.80} with two decimals"
+        );
         Ok(())
     }
 
@@ -116,12 +150,16 @@ impl Columns {
         let Some(first) = cell(row, before).filter(|_| [self.deposit, self.weight].contains(&before)) else {
             return Ok(());
         };
-        let rest = without_unit(text);
-        let joined = format!("{first},{rest}");
-        let has_thousands = Convention::DecimalPoint.read(&joined).is_ok();
+        // A remark may follow, with digits of its own. Dates begin as cents do, so only thousands count before any word.
+        let rest = without_unit(text.split(['(', ';']).next().unwrap_or(text));
+        let word = text.split_whitespace().next().filter(|_| text.contains(char::is_alphabetic));
+        let is_thousands =
+            |rest| rest == "000" || Convention::DecimalPoint.read(&format!("{first},{rest}")).is_ok();
+        let has_thousands =
+            !first.contains('.') && [rest, word.map_or(rest, without_unit)].into_iter().any(is_thousands);
         let has_cents = before == self.deposit
             && (1..=2).contains(&rest.len())
-            && Convention::DecimalComma.read(&joined).is_ok();
+            && Convention::DecimalComma.read(&format!("{first},{rest}")).is_ok();
         // `500,10` under `deposit,weight` and `1,500` under `weight,deposit` are how those columns are filled in.
         let is_usual = !rest.starts_with('0')
             && (Some(place) == self.deposit || Some(place) == self.weight && !has_thousands);
@@ -131,6 +169,15 @@ impl Columns {
         );
         Ok(())
     }
+}
+
+/// As `Jan 7` and `2027` are.
+fn is_one_date(day: &str, year: &str) -> bool {
+    let day = day.to_lowercase();
+    let is_month = |word: &str| word.len() >= 3 && MONTHS.split(' ').any(|month| month.starts_with(word));
+    matches!(year.parse(), Ok(1900..2100))
+        && (1..=2).contains(&day.matches(|it: char| it.is_ascii_digit()).count())
+        && day.split(|it: char| !it.is_alphabetic()).any(is_month)
 }
 
 fn without_unit(text: &str) -> &str {

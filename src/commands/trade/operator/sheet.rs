@@ -5,7 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail, ensure};
-use csv::{ReaderBuilder, StringRecord, Trim};
+use csv::{ReaderBuilder, StringRecord};
 use tidewater_config::keys;
 use tidewater_types::admin::MAX_REFERENCE_BYTES;
 use tidewater_types::{Money, PublicKey};
@@ -34,37 +34,59 @@ pub fn read(path: &Path) -> Result<Vec<Customer>> {
 
 fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
     let mut reader = ReaderBuilder::new();
-    reader.has_headers(false).flexible(true).trim(Trim::All).delimiter(delimiter);
+    reader.has_headers(false).flexible(true).delimiter(delimiter);
     reader
         .from_reader(text.as_bytes())
         .into_records()
-        .filter(|row| !row.as_ref().is_ok_and(|row| row.iter().all(str::is_empty)))
+        .filter(|row| !row.as_ref().is_ok_and(|row| row.iter().all(|cell| cell.trim().is_empty())))
+}
+
+fn trimmed(row: &StringRecord) -> StringRecord {
+    let mut row = row.clone();
+    row.trim();
+    row
+}
+
+/// Gives the line on which a row begins. The reader's own count is short after a carriage return or an empty line.
+fn line_numbers(text: &str) -> impl Fn(&StringRecord) -> u64 {
+    let breaks = text.match_indices(['\r', '\n']).map(|(at, _)| at);
+    let ends: Vec<usize> = breaks.filter(|&at| !text[at..].starts_with("\r\n")).collect();
+    move |row| {
+        let from = row.position().map_or(0, |it| it.byte() as usize);
+        let start = from + text.as_bytes()[from..].iter().take_while(|it| b"\r\n".contains(it)).count();
+        1 + ends.partition_point(|&end| end < start) as u64
+    }
 }
 
 fn parse(text: &str) -> Result<Vec<Customer>> {
     let find_header = |delimiter| {
         let mut top = rows(text, delimiter).take(MAX_ROWS_ABOVE).map_while(Result::ok).enumerate();
         let (above, header) = top.find(|(_, row)| row.iter().any(|cell| names(cell, KEY)))?;
-        Some((delimiter, above + 1, header))
+        Some((delimiter, above + 1, trimmed(&header)))
     };
     let is_bare_list = rows(text, b',')
         .next()
-        .is_some_and(|row| row.is_ok_and(|row| row.len() == 1 && public_key(&row[0]).is_ok()));
+        .is_some_and(|row| row.is_ok_and(|row| row.len() == 1 && public_key(row[0].trim()).is_ok()));
     let found = b"\t;,".iter().copied().filter_map(find_header).max_by_key(|(.., header)| header.len());
     let (delimiter, above, header) = found
         .or(is_bare_list.then(|| (b',', 0, StringRecord::from(vec![KEY]))))
         .context("it needs a header row with a column `public_key`")?;
 
-    let columns = Columns::of(header, delimiter)?;
-    let rows: Vec<StringRecord> = rows(text, delimiter).skip(above).collect::<csv::Result<_>>()?;
-    let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line);
-    for row in &rows {
-        columns.check(row).with_context(|| format!("line {}", line(row)))?;
-    }
+    let line = &line_numbers(text);
+    let at = |row: &StringRecord| format!("line {}", line(row));
+    let columns = Columns::of(header.clone(), delimiter).with_context(|| at(&header))?;
+    let checked = |typed: csv::Result<StringRecord>| {
+        let typed = typed?;
+        let row = trimmed(&typed);
+        columns.check(&row, &typed).with_context(|| at(&row))?;
+        Ok(row)
+    };
+    let rows: Vec<StringRecord> = rows(text, delimiter).skip(above).map(checked).collect::<Result<_>>()?;
     let cells = |place| rows.iter().filter_map(move |row| Some((cell(row, place)?, line(row))));
+    let usual = if delimiter == b';' { Convention::DecimalComma } else { Convention::DecimalPoint };
     // A weight of 1.0 is too little to say what 25.000 is.
-    Convention::of(cells(columns.deposit))?;
-    let convention = Convention::of(cells(columns.deposit).chain(cells(columns.weight)))?;
+    Convention::of(cells(columns.deposit), usual)?;
+    let convention = Convention::of(cells(columns.deposit).chain(cells(columns.weight)), usual)?;
 
     let (mut customers, mut keys, mut references) = (Vec::new(), HashMap::new(), HashMap::new());
     for row in &rows {
@@ -189,6 +211,91 @@ mod tests {
         ] {
             assert_eq!(deposits(text).unwrap(), ["500", "0"], "{text}");
         }
+    }
+
+    fn assert_refused(cases: &[(&str, &str)]) {
+        let is_missed = |(text, cause): &&(&str, &str)| !deposits(text).is_err_and(|it| it.contains(cause));
+        let missed: Vec<_> = cases.iter().filter(is_missed).map(|(text, _)| (text, deposits(text))).collect();
+        assert!(missed.is_empty(), "{missed:#?}");
+    }
+
+    #[test]
+    fn a_sign_that_changes_a_titles_meaning_is_not_passed_over() {
+        assert_refused(&[
+            ("public_key,Deposit #,USD\n<a>,10432,500.00", "line 1: the column \"Deposit #\""),
+            ("Title\npublic_key;Deposit №;Sum\n<a>;10432;500", "line 2: the column \"Deposit №\""),
+            ("public_key,Deposit %,Commitment\n<a>,10,50000", "\"Deposit %\" would be ignored"),
+            ("public_key,Deposit?,Balance\n<a>,1,500", "\"Deposit?\" would be ignored"),
+            ("public_key,Deposit (¢)\n<a>,50000", "\"Deposit (¢)\" would be ignored"),
+        ]);
+        for title in ["Deposit ($)", "Deposit [€]", "DEPOSIT*", "Deposit:", "Deposit, £", "Deposit \u{fffd}"]
+        {
+            let text = format!("# Public-Key;{title};Reference #\n<a>;500;x");
+            assert_eq!(deposits(&text).unwrap(), ["500"], "{text}");
+        }
+    }
+
+    #[test]
+    fn a_mistyped_amount_does_not_show_how_to_read_the_others() {
+        assert_refused(&[
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"1250,000\"", "line 2: \"25,000\" could be"),
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"2,5000\"", "line 2: \"25,000\" could be"),
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"12,50\"", "line 2: \"25,000\" could be"),
+            ("public_key;deposit\n<a>;1250.000\n<b>;25.000", "line 3: \"25.000\" could be"),
+            ("public_key,deposit\n<a>,500\n<b>,\"1250,000\"", "line 3: \"1250,000\" could be"),
+            ("public_key;deposit\n<a>;2.5000", "line 2: \"2.5000\" could be"),
+        ]);
+        for (text, read) in [
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,12.50", ["25000", "12.5"]),
+            ("public_key,deposit\n<a>,\"12,50\"\n<b>,7", ["12.5", "7"]),
+            ("public_key,deposit\n<a>,25.0000\n<b>,1250.125", ["25", "1250.125"]),
+            ("public_key;deposit\n<a>;25,0000\n<b>;1250,125", ["25", "1250.125"]),
+            ("public_key,deposit\n<a>,25.125\n<b>,0.125", ["25.125", "0.125"]),
+            ("public_key,deposit\n<a>,25.125\n<b>,\"1,250.000\"", ["25.125", "1250"]),
+        ] {
+            assert_eq!(deposits(text).unwrap(), read, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_comma_outside_quotes_cuts_or_shifts_no_deposit() {
+        let shifted = "line 2: its deposit may be";
+        assert_refused(&[
+            ("public_key,deposit,note\n<a>,2,500 (wire of 7 Jan)", "may be one amount"),
+            ("public_key,deposit,note\n<a>,2,500.50 USD on 7 Jan", "may be one amount"),
+            ("public_key,deposit,note\n<a>,2500,50 (wire 7)", "may be one amount"),
+            ("public_key,deposit,reference\n<a>,2,500;wire 7", "may be one amount"),
+            ("public_key,deposit,note\n<a>,1250,000", "may be one amount"),
+            ("public_key,date,deposit,note\n<a>,Jan 7, 2027,500", shifted),
+            ("public_key,date,deposit,reference\n<a>,January 7th,2027,500.00", shifted),
+            ("public_key, date, deposit, weight\n<a>, 7 Jan, 2027, 5000", shifted),
+            ("public_key,name,deposit,reference\n<a>,Fund III, 2025,500", shifted),
+            ("public_key,name,id,deposit,phone\n<a>,Li, Wei,1042,500", shifted),
+            ("public_key,limit,deposit,Comments\n<a>,1,250,5000", shifted),
+        ]);
+        for text in [
+            "public_key,deposit,date\n<a>,2000,07/01/2027",
+            "public_key,deposit,date\n<a>,2000,07 Jan 2027",
+            "public_key,date,deposit,reference\n<a>,\"Jan 7, 2027\",2000,20270042",
+            "public_key,date,deposit,reference\n<a>,Jan 7,2000.00,20270042",
+            "public_key, name, deposit, weight\n<a>, Mark 2, 2000, 10",
+            "public_key,name,deposit,weight\n<a>,Jan, 2000 ,10",
+            "public_key,name,deposit,note\n<a>,Al,2000,wire 7",
+        ] {
+            assert_eq!(deposits(text).unwrap(), ["2000"], "{text}");
+        }
+        for cell in ["555 123 4567", "555-1234", "123e4567-e89b-12d3"] {
+            assert_eq!(deposits(&format!("public_key,deposit,id\n<a>,500,{cell}")).unwrap(), ["500"]);
+        }
+    }
+
+    #[test]
+    fn a_refusal_names_the_line_however_lines_end() {
+        assert_refused(&[
+            ("public_key,deposit\r\n<a>,1\r\n<b>,x\r\n", "line 3:"),
+            ("public_key,deposit\r<a>,1\r<b>,x\r", "line 3:"),
+            ("public_key,deposit\n<a>,1\n\n\n<b>,x\n", "line 5:"),
+        ]);
     }
 
     #[test]
