@@ -336,8 +336,8 @@ impl History {
         }
         let oldest = self.held(Kind::Records).first().map_or(newest + 1, |first| first.start);
         status.add("archive_oldest_block", &[], oldest as f64);
-        let blocks = &self.held(Kind::Input) | &self.held(Kind::Records);
-        let unbroken = blocks.get(&newest).map_or(newest + 1, |run| run.start);
+        // Records can be made again from the input, and most cannot be read without it.
+        let unbroken = self.held(Kind::Input).get(&newest).map_or(newest + 1, |run| run.start);
         status.add("archive_whole_from_block", &[], unbroken.max(oldest) as f64);
         let awaits_input =
             (self.is_repairing || self.may_get_more) && gaps.iter().any(|gap| gap.kind == Kind::Input);

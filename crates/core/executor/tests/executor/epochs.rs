@@ -458,3 +458,16 @@ fn an_archive_that_was_away_for_too_long_says_where_its_hole_ends() {
     assert_eq!(world.metric(ARCHIVE, "archive_oldest_block"), 1.0);
     assert!(world.metric(ARCHIVE, "archive_whole_from_block") > end as f64);
 }
+
+#[test]
+fn an_archive_that_has_records_without_their_input_is_not_whole() {
+    let (mut world, _) = venue_with_an_archive();
+    let lost = world.files(ARCHIVE, "input")[0].clone();
+    let own = world.kill(ARCHIVE);
+    remove(&own, &lost);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.run_ms(3_000);
+    assert_eq!(world.metric(ARCHIVE, "archive_oldest_block"), 1.0);
+    let end = tidewater_archive::Piece::parse(&lost).unwrap().end;
+    assert_eq!(world.metric(ARCHIVE, "archive_whole_from_block"), end as f64);
+}
