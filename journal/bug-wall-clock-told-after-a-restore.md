@@ -4,10 +4,11 @@
   and then in two of four restores that were made to show it, with the command run at once or a second after the start.
 - **How it showed:** Two seconds after the restore of a backup whose clock was an hour ahead, `set-clock` made its key from
   the wall clock, and was told `expired`.
-- **Cause:** By reading: until it has seen a new block, a gateway tells its own clock, even beside the height of a block
-  whose time is an hour later. The key never runs, the answer says so, and the command works once blocks flow.
-- **Still open:** Telling the later of the two was tried and undone. A gateway that starts in an outage must not take the
-  last block's time for the present, and a test holds it to that.
-  That test expects the local clock, so a fix in the gateway must change it. One in the client need not.
-- **Test:** `known_issue_a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past`, of the gateway. It shows the
-  wrong time being told. The command's failure depends on a race, and has no test.
+- **Cause:** Until it had seen a new block, a gateway told its own clock, even beside the height of a block whose time was an
+  hour later. And a client that was greeted before any block made keys from its own clock until its next ping.
+- **Fix:** The gateway tells the later of its own clock and the last block's time. A client that has no reading yet asks for
+  one as its login ends, since a gateway holds logins until it knows the time.
+- **Cost:** One more round trip in such a login. Released clients that are greeted before any block still wait for their next ping.
+- **Test:** `a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past`, of the gateway, and `the_first_key_has_the_venues_time`,
+  of each SDK. They failed without the fix. The test of a gateway that starts in an outage had a local clock of 1970, and now has
+  the right time, 15 s after the last block's.

@@ -7,6 +7,7 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Height, Key, UnixMillis};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
+use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::chains::Chains;
@@ -60,9 +61,15 @@ impl Client {
     pub async fn login(&self, key: SigningKey) -> Result<Sender, Error> {
         let login = async {
             loop {
-                if let Some(result) = self.link.connection(None).await.login(&key).await {
-                    return result.map_err(Error::Login);
+                let connection = self.link.connection(None).await;
+                let Some(result) = connection.login(&key).await else { continue };
+                let identity = result.map_err(Error::Login)?;
+                // A gateway that greeted us before its first block could not tell the time. By a login it can.
+                let (asked, has_time) = (Instant::now(), lock(&self.link.clock).is_set());
+                if !has_time && let Some((height, time)) = connection.ping().await {
+                    lock(&self.link.clock).observe(height, time, asked.elapsed());
                 }
+                return Ok(identity);
             }
         };
         let identity = self.link.patiently(login).await?;

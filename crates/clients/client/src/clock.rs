@@ -40,6 +40,10 @@ impl Clock {
         }
     }
 
+    pub fn is_set(&self) -> bool {
+        self.reading.is_some()
+    }
+
     fn bounds(&self) -> Option<(UnixMillis, UnixMillis)> {
         let Reading { bounds: (low, high), taken, .. } = self.reading.as_ref()?;
         let elapsed_ms = taken.elapsed().as_millis() as u64;

@@ -360,9 +360,10 @@ impl Gateway {
         copies.refuse(connection, id, refusal, &mut cx);
     }
 
-    /// The time to tell clients. The local clock stands in only until a new block has been heard of.
+    /// The time to tell clients. The local clock stands in only until a new block has been heard of, and the venue's
+    /// never starts before its last block.
     fn time(&self, now: Now) -> UnixMillis {
-        self.venue.clock(now).unwrap_or(now.wall_ms)
+        self.venue.clock(now).unwrap_or(now.wall_ms.max(self.venue.committed_time()))
     }
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {

@@ -1,6 +1,7 @@
 """What the senders of one client share: the connections that are ready, and the judgement of them."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 
@@ -126,6 +127,11 @@ class Link:
             while not isinstance(reply := await (await self.connection()).login(key), wire.LoggedIn):
                 if isinstance(reply, wire.LoginFailed):
                     raise LoginFailed(reply.reason)
+            # A gateway that greeted us before its first block could not tell the time. By a login it can.
+            if not self.clock.is_set():
+                asked, asked_s = await self.connection(), time.monotonic()
+                if isinstance(pong := await asked.call({"type": "ping"}), wire.Pong):
+                    self.clock.observe(pong.height, pong.time_ms, time.monotonic() - asked_s)
         self.keys[reply.sender] = key
         self._numbers.add(reply.sender)
         for connection in (self.first, self.second):

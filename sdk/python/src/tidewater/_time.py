@@ -36,6 +36,9 @@ class Clock:
             low, high = self._bounds_ms or (least, most)
             self._bounds_ms = (min(max(low, least), most), min(max(high, least), most))
 
+    def is_set(self) -> bool:
+        return self._bounds_ms is not None
+
     def now_ms(self) -> int:
         """The local clock, moved as little as the bounds allow."""
         local, low, high = self._read_ms()

@@ -51,12 +51,15 @@ class Peer:
         """While it is, its newest block is from before this connection."""
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
 
-    async def serve(self, ahead_ms: int, crowd: list[str]) -> None:
+    async def serve(self, ahead_ms: int, crowd: list[str], is_starting: bool) -> None:
         def clock() -> Json:
+            if is_starting and not self.senders:
+                return {"time_ms": time.time_ns() // 10**6, "height": 0}
             return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": self.height}
 
         logged_in, cut_ms = False, clock()["time_ms"] - 1
-        await self.reply("hello", version=1, challenge="00" * 32, **clock() | {"height": HEIGHT - 1})
+        first = clock() | {"height": 0 if is_starting else HEIGHT - 1}
+        await self.reply("hello", version=1, challenge="00" * 32, **first)
         async for request in (request async for message in self.socket for request in json.loads(message)):
             if self.frozen:
                 continue
@@ -105,6 +108,8 @@ class Peer:
 class Venue:
     def __init__(self, stack: contextlib.AsyncExitStack, options: Options) -> None:
         self.stack, self.options, self.ahead_ms = stack, options, 0
+        self.is_starting = False
+        """While it is, a gateway knows of no block until a login."""
         self.crowd: list[str] = []
         """The public keys of senders 6, 7 and so on. Any other is sender 5."""
         self.peers: asyncio.Queue[Peer] = asyncio.Queue()
@@ -138,7 +143,7 @@ async def two_gateways(folder: Path) -> AsyncIterator[Venue]:
     async def accept(gateway: int, socket: ServerConnection) -> None:
         venue.peers.put_nowait(peer := Peer(gateway, socket))
         with contextlib.suppress(ConnectionClosed):
-            await peer.serve(venue.ahead_ms, venue.crowd)
+            await peer.serve(venue.ahead_ms, venue.crowd, venue.is_starting)
 
     async with contextlib.AsyncExitStack() as stack:
         servers = [

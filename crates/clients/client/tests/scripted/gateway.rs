@@ -21,6 +21,8 @@ use tokio_rustls::TlsAcceptor;
 pub const HEIGHT: Height = Height(100);
 
 pub struct Venue {
+    /// While it is set, a gateway knows of no block until a login.
+    pub is_starting: Arc<AtomicBool>,
     pub options: Options,
     connections: mpsc::UnboundedReceiver<Peer>,
     /// The keys of senders 6, 7 and so on. Any other is sender 5.
@@ -76,6 +78,7 @@ impl Venue {
 
         let ((accepted, connections), mut gateways) = (mpsc::unbounded_channel(), Vec::new());
         let crowd = Arc::<Mutex<Vec<PublicKey>>>::default();
+        let is_starting = Arc::<AtomicBool>::default();
         for gateway in 0..count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             gateways.push(Endpoint {
@@ -83,10 +86,19 @@ impl Venue {
                 server_name: "gateway".into(),
             });
             let (acceptor, accepted, crowd) = (acceptor.clone(), accepted.clone(), crowd.clone());
+            let is_starting = is_starting.clone();
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
                     if let Ok(stream) = acceptor.accept(socket).await {
-                        accepted.send(Peer::new(gateway, stream, ahead_ms, crowd.clone())).ok();
+                        accepted
+                            .send(Peer::new(
+                                gateway,
+                                stream,
+                                ahead_ms,
+                                is_starting.load(Relaxed),
+                                crowd.clone(),
+                            ))
+                            .ok();
                     }
                 }
             });
@@ -95,6 +107,7 @@ impl Venue {
         let silence = Duration::from_secs(60);
         Self {
             options: Options { silence, preferred: 1, ..Options::new(gateways, Arc::new(tls)) },
+            is_starting,
             connections,
             crowd,
         }
@@ -141,6 +154,7 @@ impl Peer {
         gateway: usize,
         stream: tokio_rustls::server::TlsStream<tokio::net::TcpStream>,
         ahead_ms: i64,
+        is_starting: bool,
         numbers: Arc<Mutex<Vec<PublicKey>>>,
     ) -> Self {
         let (mut input, mut output) = tokio::io::split(stream);
@@ -152,7 +166,7 @@ impl Peer {
             gateway: GatewayId(0),
             challenge: [0; 32],
             time: now(),
-            height: Height(HEIGHT.0 - 1),
+            height: Height(if is_starting { 0 } else { HEIGHT.0 - 1 }),
         };
         replies.send(hello).unwrap();
         let (mut tasks, automatic) = (JoinSet::new(), replies.clone());
@@ -196,6 +210,9 @@ impl Peer {
                         logged_in = automatic.send(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
                     Request::Ping { .. } if !ponging.load(Relaxed) => {}
+                    Request::Ping { id } if is_starting && !logged_in => {
+                        automatic.send(Reply::Pong { id, time: local_ms(), height: Height(0) }).ok()?
+                    }
                     Request::Ping { id } => automatic
                         .send(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
                         .ok()?,

@@ -330,3 +330,12 @@ async fn a_ladder_does_not_wait_behind_a_throttled_order() {
         Ok(DONE)
     );
 }
+
+#[tokio::test]
+async fn the_first_key_has_the_venues_time_though_the_hello_came_before_any_block() {
+    let mut venue = Venue::new(3_600_000).await;
+    venue.is_starting.store(true, std::sync::atomic::Ordering::Relaxed);
+    let (sender, mut peer) = venue.login().await;
+    let _pending = sender.submit(CANCEL).await;
+    assert!(peer.judge(RAN).await.key.created() > local_ms() + 1_800_000);
+}

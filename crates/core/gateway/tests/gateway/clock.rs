@@ -79,6 +79,7 @@ fn a_gateway_that_starts_in_an_outage_takes_neither_the_last_block_nor_its_time_
     rig.run_ms(100);
     let challenge = rig.open(CLIENT);
     rig.log_in(CLIENT, ALICE, &challenge);
+    rig.now.wall_ms = rig.venue_ms();
     rig.send(CLIENT, Request::Ping { id: 0 });
     rig.send(
         CLIENT,
@@ -135,8 +136,7 @@ fn a_reading_that_no_other_bears_out_is_soon_dropped() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it tells its own clock")]
-fn known_issue_a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past() {
+fn a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past() {
     let mut rig = Rig::unstarted(None, 1_000);
     (rig.sealing, rig.steered_us) = (false, 3_600_000_000);
     let header = block::BlockHeader { time: rig.venue_ms(), ..Default::default() };
@@ -149,5 +149,5 @@ fn known_issue_a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past(
     rig.run_ms(250);
     let [Reply::Pong { time, .. }] = rig.take_replies()[..] else { panic!("no pong") };
     assert!(error_ms(&mut rig) < 50);
-    assert!(time >= header.time, "known issue: it tells its own clock");
+    assert!(time >= header.time);
 }
