@@ -14,7 +14,7 @@
   | Blocks' times | The fork lies before the new epoch's oldest block by an unknown time |
 
   No fix is possible from what is left. Take two venues whose restores went back to different blocks of the old folder,
-  with only empty blocks between. They differ only in hashes, which cannot be followed across blocks that are gone.
+  with only empty blocks between. They may differ only in hashes, which cannot be followed across blocks that are gone.
   Serving an undone payout is worse than serving none, so the folder stays aside. `verify` and `export` still read it.
 - **Test:** `what_cannot_be_shown_to_be_true_stays_aside`, and
   `known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone`.

@@ -3,7 +3,8 @@
 - **Found by:** a model, while it made clients refuse removed gateways.
 - **How it shows:** A client that has only `ca.pem` accepts the removed gateway's certificate, until the authority is replaced.
 - **Cause:** Nothing that such a client holds changes when a gateway is removed.
-- **Still open.** Its input is the same before and after, if the thief is all that it reaches. Tried on paper:
+- **No fix is possible.** If the thief is all that the client reaches, its input is the same before and after the removal,
+  and before it the client must accept. Only something that expires or is delivered could differ. Tried on paper:
 
   | remedy | why it fails |
   |---|---|

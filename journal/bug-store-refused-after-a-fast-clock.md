@@ -9,4 +9,6 @@
 - **Still open:** Undone blocks that are dated after the new epoch's newest still count, unless they are over a minute
   ahead of the reader's clock. By their times they look like a venue that went on beside a drill, so `verify` asks for the epoch's
   path until the new blocks pass them. Taking a drill for the venue would be worse.
+  Dropping the minute's allowance would do just that on a reader whose clock is some seconds slow. The times at which the store
+  took each file could tell the two apart. That was not tried: no listing carries them, and a copied bucket has other ones.
   `known_issue_the_store_is_read_at_once_after_undoing_blocks_that_were_dated_ahead`, in the executor's `epochs.rs`, shows it.

@@ -17,5 +17,12 @@ guess from the tombstones that their replays met, and the block is archived at o
 **Cost.** Two more messages between executors, and nothing under rules 3. If nobody in reach has the block, the start
 [waits for all seven](bug-upgrade-waits-on-a-pausing-replica.md). A guess can be wrong.
 
+**Why that stays open.** The bill counted tombstones, which the release never wrote to a disk. Take two venues
+whose agent had its orders in 39 markets or in one, and cancelled them before the last snapshot. Their states can be the
+same but for hashes, the grant's input is the same, and no header after the snapshot was stored. Yet the bills differed.
+A replay from an older snapshot would meet the cancels, but each replica's bill also turned on when it had last restarted,
+which nothing records. Only clients still hold the hash.
+`known_issue_a_block_that_billed_for_tombstones_replays_with_no_header_known` shows it.
+
 **Tests.** The executor's `doubts.rs`, and `a_replay_that_meets_the_cancels_guesses_what_was_billed` in the engine's
 `snapshots/rules_2.rs`.
