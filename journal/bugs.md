@@ -258,6 +258,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Replacing machines with `status` green at each step lost the archive | [status-before-archive](bug-status-before-archive.md) |
 | `status` and the page said "Orders can run" with four workers of a shard down | [status-ignores-workers](bug-status-ignores-workers.md) |
 | `status` exited 0 while the only archive had a hole | [status-passed-a-hole](bug-status-passed-a-hole.md) |
+| `status` exited 0 while the only archive lacked some blocks' input | [status-passed-records-without-input](bug-status-passed-records-without-input.md) |
 | An order's history said that it ended when it was placed | [status-time-was-of-placing](bug-status-time-was-of-placing.md) |
 | A stopping gateway did not answer orders posted over Hyperliquid's socket | [stop-dropped-socket-replies](bug-stop-dropped-socket-replies.md) |
 | After its disks had hung once, a quiet venue stayed stopped for half as long again | [stopped-after-disks-hung](bug-stopped-after-disks-hung.md) |
