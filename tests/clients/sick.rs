@@ -1,6 +1,6 @@
 //! The Rust client at a real gateway that is half broken, and whose region's replicas are cut from the quorum.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tidewater_client::{Client, Options, Sender};
 use tidewater_cluster::{FaultId, Harm, Limp, Target};
@@ -25,6 +25,8 @@ pub fn cut_off_three(venue: &Venue) -> FaultId {
 struct Proxy {
     /// Whether it passes on what the client sends.
     reads: watch::Sender<bool>,
+    /// Changes whenever the client sends something.
+    used: watch::Receiver<()>,
     /// Ends when the client hangs up.
     task: JoinHandle<()>,
 }
@@ -35,6 +37,7 @@ async fn bob_behind_a_proxy(venue: &Venue, is_alone: bool) -> (Sender, Proxy) {
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), options.gateways[3].clone());
     let gateway = std::mem::replace(&mut first.address, listener.local_addr().unwrap().to_string());
     let (reads, mut is_reading) = watch::channel(true);
+    let (uses, used) = watch::channel(());
     let task = tokio::spawn(async move {
         let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
         let (mut from_gateway, mut to_gateway) = TcpStream::connect(gateway).await.unwrap().into_split();
@@ -43,13 +46,15 @@ async fn bob_behind_a_proxy(venue: &Venue, is_alone: bool) -> (Sender, Proxy) {
         while let Ok(length @ 1..) = from_client.read(&mut buffer).await
             && is_reading.wait_for(|&reads| reads).await.is_ok()
             && to_gateway.write_all(&buffer[..length]).await.is_ok()
-        {}
+        {
+            uses.send_replace(());
+        }
     });
     options.gateways = [first].into_iter().chain((!is_alone).then(|| options.gateways[5].clone())).collect();
     // So long that only the second gateway's progress can move the client.
     let (silence, patience) = (Duration::from_secs(600), Duration::from_secs(60));
     let client = Client::connect(Options { preferred: 2, silence, patience, ..options }).await.unwrap();
-    (client.login(venue.key("bob")).await.unwrap(), Proxy { reads, task })
+    (client.login(venue.key("bob")).await.unwrap(), Proxy { reads, used, task })
 }
 
 async fn rest(bob: &Sender) -> Key {
@@ -98,12 +103,17 @@ async fn a_client_is_served_past_a_partition_and_a_gateway_that_is_deaf_or_limps
     proxy.reads.send_replace(false);
     cancel(&bob, order).await;
 
-    let (bob, proxy) = bob_behind_a_proxy(&venue, false).await;
+    let (bob, mut proxy) = bob_behind_a_proxy(&venue, false).await;
     let limp = Harm::Limp(Limp { run_us: 100_000, stop_us: 800_000 });
     venue.cluster.harm(Target::Node(NodeId::Gateway(GatewayId(3))), limp).unwrap();
+    // It hangs up, or keeps it as a spare if the other has proved nearer. It then trades without it for three limps.
+    let mut unused_since = Instant::now();
     eventually("the client to leave a gateway that limps", async || {
         cancel(&bob, rest(&bob).await).await;
-        proxy.task.is_finished()
+        if proxy.used.borrow_and_update().has_changed() {
+            unused_since = Instant::now();
+        }
+        proxy.task.is_finished() || unused_since.elapsed() > Duration::from_millis(2_700)
     })
     .await;
 }

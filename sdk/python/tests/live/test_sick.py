@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import AsyncIterator
 from dataclasses import replace
 from decimal import Decimal as D
@@ -21,6 +22,7 @@ class Proxy:
         self.reads, self.writes, self.left = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self.reads.set()
         self.writes.set()
+        self.uses = 0
 
     async def serve(self, from_client: asyncio.StreamReader, to_client: asyncio.StreamWriter) -> None:
         host, port = self.gateway.rsplit(":", 1)
@@ -31,6 +33,7 @@ class Proxy:
         ) -> None:
             with contextlib.suppress(ConnectionError), contextlib.closing(sink):
                 while data := await source.read(65536):
+                    self.uses += 1
                     await open_.wait()
                     sink.write(data)
             self.left.set()
@@ -87,8 +90,13 @@ async def test_a_gateway_that_runs_for_a_ninth_of_the_time_is_left(folder: Path,
 
     async with bob(folder, proxy, alone=False) as (_, sender):
         limping = asyncio.create_task(limp())
-        while not proxy.left.is_set():
+        # It hangs up, or keeps it as a spare if the other has proved nearer. It then trades without it
+        # for three limps.
+        uses, unused_since = proxy.uses, time.monotonic()
+        while not proxy.left.is_set() and time.monotonic() < unused_since + 2.7:
             await sender.execute(tw.Cancel((await rest(sender)).key))
+            if proxy.uses != uses:
+                uses, unused_since = proxy.uses, time.monotonic()
         limping.cancel()
 
 
