@@ -27,10 +27,18 @@ const FAST_HALF_US: Micros = 20_000;
 /// Half the long window, which sees sparse and pulsing holders. The floor test is lenient only while
 /// the whole window, with the delay between replicas, stays under the second that the promise looks back.
 const SLOW_HALF_US: Micros = 400_000;
-/// How far ahead of the floor a holder may be: the promised 100 ms, and room for bunching on the way in.
-const FLOOR_LEAD_S: f64 = 0.15;
+/// How much later than it was due a cost may be counted, as copies bunch on the way in.
+const BUNCHING_S: f64 = 0.05;
+/// How far ahead of the floor a holder may be: the promised 100 ms, and room for bunching.
+const FLOOR_LEAD_S: f64 = 0.1 + BUNCHING_S;
 /// How far back a single copy counts against the floor: the promised second, less the same room.
 const FLOOR_MEMORY_S: f64 = 0.88;
+/// How far back the promise looks.
+const PROMISED_S: f64 = 1.0;
+/// A message runs within three blocks, each of about a round trip. So its bill comes within this many one-way delays.
+const BILL_DELAYS: f64 = 6.0;
+/// The older window closes within the promised second of a message whose bill took this long.
+const LONGEST_BILL_S: f64 = PROMISED_S - SLOW_HALF_US as f64 * 1e-6;
 
 /// One holder in one class.
 #[derive(Default)]
@@ -52,6 +60,8 @@ struct Holder {
     senders: Pair<u32>,
     /// When the copies of each slow window would all be through, if served at the floor.
     floor_done_s: Pair<f64>,
+    /// The time that the bills among them take at the floor.
+    billed_s: Pair<f32>,
     /// When its newest copy came, or 0.
     last_s: f64,
     /// Charged for what any replica admitted.
@@ -96,6 +106,8 @@ struct ClassLedger {
 pub struct Ledger {
     shards: u32,
     delay_s: f64,
+    /// How long after its message a bill may come.
+    bill_s: f64,
     weights: Vec<(HolderId, u32)>,
     classes: [ClassLedger; 4],
     /// Admitted here while their class was not limited, or shed by a gateway, and not yet entered under their holders.
@@ -123,6 +135,7 @@ impl Ledger {
         Self {
             shards: u32::from(shards),
             delay_s: seconds(delay_us),
+            bill_s: (BILL_DELAYS * seconds(delay_us)).min(LONGEST_BILL_S),
             weights: Vec::new(),
             classes: std::array::from_fn(class),
             unsettled: Tally::default(),
@@ -244,7 +257,7 @@ impl Ledger {
         let account = ledger.offer(now_us, &nothing, 0, self.shards, &self.weights);
         let (holder, share) = (&*account.holder, account.share(now_us));
         let lead_s = holder.floor_done_s.old - seconds(now_us) - f64::from(offer.cost) / account.floor_per_s;
-        let is_within = lead_s <= FLOOR_LEAD_S + self.delay_s
+        let is_within = lead_s <= holder.allowed_lead_s(self.bill_s) + self.delay_s
             || f64::from(holder.slow.old) <= share.allows(account.slow.age_s(now_us) + account.waited_s);
         let repeats = ledger.repeats.entry((offer.holder.0 / self.shards) as usize);
         let is_taken = is_within && share.credit(*repeats) >= 1.0;
@@ -268,9 +281,9 @@ impl Ledger {
         let mut account = ledger.offer(now_us, &used, used.offered, self.shards, &self.weights);
         account.holder.count_here(used.offered);
         // Copies that went elsewhere were counted late, which makes them look bunched.
-        account.lead_s -= FLOOR_LEAD_S + if account.holder.is_spread() { self.delay_s } else { 0.0 };
-        let awaits_bills = markup > 1.0 && self.markups.is_recent(now_us, used.holder, used.class);
-        let verdict = account.judge(now_us, used.offered, markup, awaits_bills, &mut self.dice);
+        account.lead_s -= account.holder.allowed_lead_s(self.bill_s)
+            + if account.holder.is_spread() { self.delay_s } else { 0.0 };
+        let verdict = account.judge(now_us, used.offered, markup, &mut self.dice);
         if verdict.is_err() && expected > used.offered {
             let (unlisted, rest) = (Used { offered: 0, pulls: 0, ..used }, expected - used.offered);
             ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
@@ -300,9 +313,11 @@ impl Ledger {
     /// Returns how much of it counts as admitted now.
     pub fn pay(&mut self, now_us: Micros, bill @ Bill { holder, sender, class, extra, .. }: Bill) -> u32 {
         let unpaid = self.markups.note_bill(now_us, bill);
-        let used = Used::from(Offer::new(holder, sender, class, extra));
+        let nothing = Used::from(Offer::new(holder, sender, class, 0));
         let mut account =
-            self.classes[class as usize].offer(now_us, &used, extra, self.shards, &self.weights);
+            self.classes[class as usize].offer(now_us, &nothing, extra, self.shards, &self.weights);
+        let outlives_promise = self.bill_s + account.slow.young_lasts_s(now_us) > PROMISED_S;
+        account.holder.count_bill(seconds(now_us), f64::from(extra) / account.floor_per_s, outlives_promise);
         // A bill does not say where its messages came in, and must not change the part that seems to come here.
         account.holder.count_here((f64::from(extra) * account.holder.part_here_before(extra)) as u32);
         if account.refill.enforced { account.pay(now_us, extra, unpaid) } else { unpaid }
@@ -389,6 +404,23 @@ impl Holder {
         lead_s
     }
 
+    /// Counts a bill that takes `takes_s` at the floor. The younger window is spared it if that window `outlives_promise`:
+    /// it would still be open a second after the bill's messages were sent.
+    fn count_bill(&mut self, now_s: f64, takes_s: f64, outlives_promise: bool) {
+        let old = (&mut self.floor_done_s.old, &mut self.billed_s.old);
+        let young = (&mut self.floor_done_s.young, &mut self.billed_s.young);
+        for (done_s, billed_s) in std::iter::once(old).chain((!outlives_promise).then_some(young)) {
+            *done_s = done_s.max(now_s) + takes_s;
+            *billed_s += takes_s as f32;
+        }
+    }
+
+    /// How far ahead of its floor it may be. Its bills were counted up to `bill_s` late, and so seem to last that much longer.
+    #[inline]
+    fn allowed_lead_s(&self, bill_s: f64) -> f64 {
+        FLOOR_LEAD_S + (bill_s - BUNCHING_S).min(self.billed_s.old.into()).max(0.0)
+    }
+
     #[inline]
     fn count_here(&mut self, copies: u32) {
         self.fast_here.add(copies);
@@ -436,6 +468,7 @@ impl Holder {
         self.slow_here.shift(halves);
         self.senders.shift(halves);
         self.floor_done_s.shift(halves);
+        self.billed_s.shift(halves);
         self.waited_ms = 0;
         let weight = weight();
         if weight != self.weight.units {

@@ -86,11 +86,6 @@ impl Markups {
         self.recent.get(&(holder, class)).map_or(1.0, Recent::markup)
     }
 
-    /// Whether the holder's bills may still count against its floor.
-    pub fn is_recent(&self, now_us: Micros, holder: HolderId, class: Class) -> bool {
-        self.recent.get(&(holder, class)).is_some_and(|recent| now_us < recent.billed_us + MEMORY_US)
-    }
-
     /// Ten times in its memory, forgets the holders with no bill in it, and gives the past less weight. What
     /// those have prepaid goes to `refund`.
     pub fn age(&mut self, now_us: Micros, mut refund: impl FnMut(HolderId, Class, u32)) {

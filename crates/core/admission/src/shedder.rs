@@ -17,6 +17,8 @@ const MAX_RATIONS: usize = 4096;
 const RATION_US: Micros = 300_000;
 /// What a rationed sender can save up, as much as its deficit can.
 const SAVED_US: Micros = 150_000;
+/// What a sender owes for a large message lapses after this long. A second after it, the sender may be within its floor.
+const OWED_US: Micros = 800_000;
 /// A ration's refusals are reported this often.
 const REPORT_US: Micros = 5_000;
 
@@ -28,6 +30,8 @@ struct Flood {
     newest: Key,
     until_us: Micros,
     passed: Bucket,
+    /// When a copy last passed, or the ration began.
+    passed_us: Micros,
     unreported: u32,
 }
 
@@ -55,7 +59,8 @@ impl Shedder {
             // The throttle shows that it has nothing saved.
             let mut passed = Bucket::default();
             passed.fill(now_us + SAVED_US, 1, terms.ration_per_s.into());
-            let new = Flood { cause, terms, newest: key, until_us: 0, passed, unreported: 0 };
+            let new =
+                Flood { cause, terms, newest: key, until_us: 0, passed, passed_us: now_us, unreported: 0 };
             let ration = self.rations.entry((cause.sender, cause.class)).or_insert(new);
             ration.set_terms(now_us, terms);
             ration.newest = ration.newest.max(key);
@@ -85,9 +90,13 @@ impl Shedder {
             return Ok(());
         };
         ration.newest = key;
+        if now_us >= ration.passed_us + OWED_US {
+            ration.passed.forgive_after(now_us);
+        }
         match ration.passed.ahead_us(now_us + SAVED_US).min(ration.until_us - now_us) {
             0 => {
                 ration.passed.fill(now_us, offer.cost.into(), ration.terms.ration_per_s.into());
+                ration.passed_us = now_us;
                 Ok(())
             }
             wait_us => {

@@ -69,6 +69,11 @@ impl Windows {
         seconds(now_us.saturating_sub(self.opened_us.old).max(self.half_us))
     }
 
+    /// How long the younger window has yet to be open.
+    pub fn young_lasts_s(&self, now_us: Micros) -> f64 {
+        seconds((self.opened_us.young + 2 * self.half_us).saturating_sub(now_us))
+    }
+
     /// Adds `copies` to a holder's `counts`.
     #[inline]
     pub fn count(&mut self, counts: &mut Pair<u32>, weight: Weight, copies: u32) {

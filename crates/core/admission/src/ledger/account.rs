@@ -71,7 +71,6 @@ impl Account<'_> {
         now_us: Micros,
         cost: u32,
         markup: f64,
-        awaits_bills: bool,
         dice: &mut impl Rng,
     ) -> Result<(Grant, u32), Throttle> {
         let share = self.share(now_us);
@@ -101,9 +100,8 @@ impl Account<'_> {
             !holder.is_spread() || is_rationed || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
         };
 
-        // The floor counts list prices until the bills come.
-        let is_overdrawing = awaits_bills && local.is_some_and(|local| local.credit(holder.local) < 1.0);
-        let grant = if (self.lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
+        // Neither a debt nor a guess at its cost keeps out a copy that is within the floor: it may be a cheap one.
+        let grant = if self.lead_s <= 0.0 || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
             self.rescue(share)

@@ -7,6 +7,7 @@ mod comparison;
 mod cost;
 mod costly_flood;
 mod faults;
+mod floor;
 mod heavy;
 mod load;
 mod operator;
