@@ -13,7 +13,7 @@ its share. But it [left holders without cancels](bug-debt-outlived-its-level.md)
 stall of 50 ms on a holder's own link throttled cancels that were sent within its share. Both are worse than this bug.
 
 **Still open.** Keeping all of the debt leaves the holder about half its part in the 2 s that begin just after the
-burst, where it now gets 89%. To keep both of `unfair`'s bounds, the burst must be at most 0.4 s of a share. But each
+burst, where it now gets 84%. To keep both of `unfair`'s bounds, the burst must be at most 0.4 s of a share. But each
 replica must admit 100 ms at the floor at once, and where the floor is the share that makes 0.7 s. A fix would have a
 burst wait for word from the other replicas, which puts a network delay in a quiet holder's cancels.
 

@@ -13,7 +13,8 @@ largest message at any level, and covered only one of the holder's deficits. A c
 made at. The debt lapses 250 ms after that. This replaces the limit.
 
 **Cost.** A holder takes 192 bytes in each class, where it took 128. One that runs up a debt just before the level falls pays
-for it in time, and so with fewer messages than it got.
+for it in time, and so with fewer messages than it got. One that [pays back a burst](bug-burst-at-every-replica.md) gets 84% of its
+part in the 2 s after it, where it got 89%. With none of the 250 ms, two tests of even shares and of the capacity failed.
 
 **Tests,** in admission's `cheats.rs`: `a_debt_of_batches_shrinks_with_the_level` and
 `a_debt_from_one_overload_is_not_owed_in_the_next`. Both fail without the fix.

@@ -25,6 +25,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bug-bad-sector-stopped-each-start.md) |
 | When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bug-bankrupt-closed-against-bankrupt.md) |
 | A flood of costly takes made shares swing by a quarter, and left the venue off its capacity | [bills-made-shares-swing](bug-bills-made-shares-swing.md) |
+| What a holder's earlier messages cost got copies within its floor throttled | [bills-throttled-within-the-floor](bug-bills-throttled-within-the-floor.md) |
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](bug-browser-example-placed-twice.md) |
 | The browser example said "Not placed" of an order that rested | [browser-example-said-not-placed](bug-browser-example-said-not-placed.md) |
 | A builder's fee was accepted, and never charged | [builders-fee-was-never-charged](bug-builders-fee-was-never-charged.md) |
@@ -183,6 +184,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | When an epoch began, outcomes named a block that never existed | [outcome-names-no-block](bug-outcome-names-no-block.md) |
 | A damaged piece that its neighbours overlapped was never removed | [overlapped-piece-never-removed](bug-overlapped-piece-never-removed.md) |
 | As an overload began, heavy holders' messages filled the executors' queue, so others were late and blocks stalled | [overload-filled-the-executors-queue](bug-overload-filled-the-executors-queue.md) |
+| A stall on a holder's own link can get copies within its floor throttled | [own-link-stall-throttles](bug-own-link-stall-throttles.md) |
 | An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](bug-owners-cancel-missed-a-chain.md) |
 | The page left out recent trades, called a delisted market halted, and kept its first cluster file | [page-trades-and-markets](bug-page-trades-and-markets.md) |
 | After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](bug-pages-after-set-back.md) |
