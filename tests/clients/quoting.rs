@@ -37,4 +37,9 @@ async fn quotes_amendments_protection_and_limits() {
     ok("protect --off");
     ok("quote M --bids 1@99");
     assert_says(ok("book M"), "bid   99");
+
+    let orders: serde_json::Value = ok("orders --json").parse().unwrap();
+    let mut orders = orders["orders"].as_array().unwrap().iter();
+    let quote = orders.find(|it| it["market"] == "M").unwrap()["order"]["key"].as_str().unwrap();
+    assert_says(run(venue.path(), &format!("fate {quote}"), 2), "names a quote");
 }

@@ -157,6 +157,8 @@ pub async fn present(session: &Session, answer: query::Answer) -> anyhow::Result
 }
 
 async fn fate(session: Session, key: Key) -> anyhow::Result<()> {
+    // That refuses a quote's name.
+    session.translate(|catalog| Query::Fate { key: json::Key(key) }.resolve(catalog)).await?;
     let fate = match session.sender.id().reads_all() {
         true => super::operator::past::fate(&session, key).await?,
         false => session.sender.fate(key).await?,

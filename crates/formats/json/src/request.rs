@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::market::MarketQuery;
 use tidewater_types::query::past::PastQuery;
 use tidewater_types::units::Catalog;
@@ -253,6 +254,13 @@ impl Query {
     pub fn resolve(&self, catalog: &Catalog) -> Result<query::Query> {
         use query::Query as Q;
         Ok(match *self {
+            // No message ran with it, but its order may rest or have filled.
+            Self::Fate { key } if QuoteSlot::of(key.0).is_some() => {
+                return Err(Invalid::Shape(
+                    "a key with no time names a quote, not a message. Look it up among the account's orders, \
+                     or ask for the fate of its mass quote's own key",
+                ));
+            }
             Self::Fate { key } => Q::Fate { key: key.0 },
             Self::Markets {} => Q::Markets,
             Self::Book { ref market, depth } => {

@@ -148,7 +148,11 @@ proptest! {
             let mut request = request;
             if let client::Request::Query { query, .. } = &mut request {
                 *query = match query.clone() {
-                    Query::OpenOrders { account, after } => Query::LabelledOrders { account, after },
+                    Query::Fate { key } if key.created() == 0 => {
+                        prop_assert!(resolve(&json!(described)).is_err_and(|why| why.contains("names a quote")));
+                        return Ok(());
+                    }
+                    Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } => Query::LabelledOrders { account, after },
                     Query::Past(PastQuery::Orders { account, span }) => Query::Past(PastQuery::LabelledOrders { account, span }),
                     other => other,
                 };
