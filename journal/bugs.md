@@ -91,6 +91,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Any new epoch made an archive follower drop its history | [epoch-dropped-history](bug-epoch-dropped-history.md) |
 | A resent request was told that it had expired, and then ran | [expired-request-then-ran](bug-expired-request-then-ran.md) |
 | Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](bug-false-key-reused-in-a-new-market.md) |
+| `tidewater fate` said that a resting quote never ran and never will | [fate-of-a-quote](bug-fate-of-a-quote.md) |
 | A feed was refused for an account, grant or market that the client had just been given | [feed-refused-by-a-follower](bug-feed-refused-by-a-follower.md) |
 | After a swap of gateways, a feed stayed on the spare, and was silent for 10 s when that froze | [feed-stayed-on-the-spare-gateway](bug-feed-stayed-on-the-spare-gateway.md) |
 | A holder of few but very costly messages gets far more than its share, and no venue can prevent it | [few-costly-messages](bug-few-costly-messages.md) |
