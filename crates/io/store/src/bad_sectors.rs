@@ -1,8 +1,8 @@
 //! Tells a bad sector from a failure that passes.
 //!
-//! A log that counts as damaged is cut short for good, and a failure that passes may strike every replica at once. So a
-//! file that cannot be read stops the node, and leaves a mark `unreadable-FILE-N`. It counts as damaged only when it has
-//! failed at several starts in a row, on a disk that took a mark each time.
+//! A log that counts as damaged is cut short for good, and a failure that passes may strike every replica at once. No disk
+//! can tell the two apart. So a file that cannot be read stops the node, which leaves a mark `unreadable-FILE-N` only if
+//! the venue can do without its log. The file counts as damaged once it has several marks, and still cannot be read.
 
 use std::{fmt, io};
 
@@ -23,7 +23,8 @@ impl fmt::Display for Unreadable {
         write!(
             f,
             "{} cannot be read: {}. If that is a bad sector, this node gives the file up after {FAILED_STARTS} such \
-             starts, and catches up. If the disk has failed for good, start the node with an empty data folder",
+             starts with four other replicas caught up, and catches up. If the disk has failed for good, start the \
+             node with an empty data folder",
             self.name, self.cause
         )
     }
@@ -47,11 +48,12 @@ pub fn is_given_up(disk: &dyn Disk, name: &str) -> bool {
     is_marked(disk, name, FAILED_STARTS) && disk.read(name, 0, usize::MAX).is_err_and(|it| is_bad_sector(&it))
 }
 
-/// Counts a start that failed with `error`.
-pub fn note(disk: &dyn Disk, error: &io::Error) {
+/// Counts a start that failed with `error` towards giving up the file, if `can_be_spared` says that other replicas hold
+/// all that the log does. That is asked only about what may be a bad sector.
+pub fn note_failed_start(disk: &dyn Disk, error: &io::Error, can_be_spared: impl FnOnce() -> bool) {
     let Some(Unreadable { name, cause }) = error.get_ref().and_then(|it| it.downcast_ref()) else { return };
     let start = (1..=FAILED_STARTS).find(|&start| !is_marked(disk, name, start));
-    if let Some(start) = start.filter(|_| is_bad_sector(cause)) {
+    if let Some(start) = start.filter(|_| is_bad_sector(cause) && can_be_spared()) {
         // Dropping a queue waits for its requests.
         disk.second_queue().put(&mark(name, start), Box::new(|_| Ok(())));
     }

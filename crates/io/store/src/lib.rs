@@ -9,6 +9,7 @@ mod real;
 mod recover;
 mod sync_time;
 
+pub use bad_sectors::note_failed_start;
 pub use fake::FakeDisk;
 pub use folder::Folder;
 pub use log::{Log, Position};

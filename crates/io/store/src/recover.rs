@@ -53,13 +53,13 @@ pub fn read_log(
     Ok(read_back(disk, version, |_, content| visit(content))?.condition)
 }
 
-/// For a node's start, which counts towards giving up a file that cannot be read.
+/// For a node's start. One that succeeds clears the marks of those that failed.
 pub fn recover(
     disk: &dyn Disk,
     version: u32,
     visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
 ) -> io::Result<Recovered> {
-    let recovered = read_back(disk, version, visit).inspect_err(|error| bad_sectors::note(disk, error))?;
+    let recovered = read_back(disk, version, visit)?;
     bad_sectors::forget(disk).map(|()| recovered)
 }
 

@@ -3,7 +3,9 @@ use std::sync::Arc;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_store::format::{VERSION, append_record};
-use tidewater_store::{Condition, FakeDisk, Log, Position, RealDisk, file_name, segment_headers};
+use tidewater_store::{
+    Condition, FakeDisk, Log, Position, RealDisk, file_name, note_failed_start, segment_headers,
+};
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
 type Record = (u64, Vec<u8>);
@@ -182,16 +184,32 @@ fn a_segment_that_cannot_be_read_is_named_and_nothing_is_lost() {
     assert_eq!((condition, found), (Condition::Whole, records));
 }
 
+/// Opens the log as a node does.
+fn start(disk: &FakeDisk, can_be_spared: bool) -> Option<Condition> {
+    let opened = Log::open(disk.handle(), |_, _: Record| {})
+        .inspect_err(|error| note_failed_start(&*disk.handle(), error, || can_be_spared));
+    disk.settle();
+    opened.ok().map(|(_, condition)| condition)
+}
+
+#[test]
+fn a_log_that_cannot_be_spared_outlasts_any_number_of_failed_starts() {
+    let (disk, files) = trimmed_log();
+    let (_, _, records) = open(disk.copy().handle());
+    disk.set_unreadable(Some(file_name(files[1])));
+    assert_eq!((0..10).find_map(|_| start(&disk, false)), None);
+    disk.set_unreadable(None);
+    let (_, condition, found) = open(disk.handle());
+    assert_eq!((condition, found), (Condition::Whole, records));
+}
+
 /// The other replicas hold what it held, so a node could start without it, as it does with a damaged one.
 #[test]
 fn a_header_that_stays_unreadable_costs_only_time() {
     let (disk, files) = trimmed_log();
     disk.set_unreadable(Some(file_name(files[0])));
-    let opened = (0..10).find_map(|_| {
-        disk.settle();
-        Log::open(disk.handle(), |_, _: Record| {}).ok()
-    });
-    let (_, condition) = opened.expect("a bad sector stops the node at each start");
+    let condition =
+        (0..10).find_map(|_| start(&disk, true)).expect("a bad sector stops the node at each start");
     assert_eq!(condition, Condition::Damaged);
 }
 
@@ -202,8 +220,7 @@ fn failures_that_pass_do_not_add_up_to_damage() {
     for failed_starts in [3, 1] {
         disk.set_unreadable(Some(file_name(files[1])));
         for _ in 0..failed_starts {
-            assert!(Log::open(disk.handle(), |_, _: Record| {}).is_err());
-            disk.settle();
+            assert_eq!(start(&disk, true), None);
         }
         disk.set_unreadable(None);
         let (_log, condition, found) = open(disk.handle());

@@ -5,11 +5,13 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::{oneshot, watch};
 
 use crate::epochs::{Epochs, is_outdated};
 use crate::guard::Guard;
+use crate::roll_call;
 use crate::stop::Stop;
 
 const MAX_REQUESTS: usize = 64;
@@ -145,6 +147,9 @@ impl Driver {
         let now = now();
         for event in events {
             match event {
+                Event::Message(from, Message::AskReady) if from.replica().is_some() => {
+                    roll_call::answer(from, &machine.status(now), &mut self.out);
+                }
                 Event::Message(from, mut message) => {
                     if !is_outdated(&message, self.epochs.lineage.epoch)
                         && self.guard.admit(from, &mut message, &mut self.out)

@@ -13,6 +13,7 @@ mod marks;
 mod metrics;
 mod remote_admin;
 mod roles;
+mod roll_call;
 mod shutdown;
 mod stop;
 mod throttles;

@@ -1,5 +1,6 @@
 //! Opens each role's machine on its disk, and runs it.
 
+use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
@@ -7,7 +8,7 @@ use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role, WorkerSpace};
 use tidewater_ordering::Primary;
-use tidewater_store::RealDisk;
+use tidewater_store::{RealDisk, note_failed_start};
 use tidewater_types::disk::Disk;
 use tidewater_types::retention::Retention;
 use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
@@ -17,7 +18,7 @@ use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::epochs::store::StoreFrom;
 use crate::shutdown::Shutdown;
-use crate::{Options, epochs, gateway, incarnation};
+use crate::{Options, epochs, gateway, incarnation, roll_call};
 
 const MOST_ARCHIVES_DIALLED: usize = 3;
 
@@ -29,15 +30,21 @@ pub(crate) fn run(
     options: Options,
 ) -> Result<()> {
     let (layout, wake) = (cluster.layout(), driver.net.waker());
-    let disk = || -> Result<Box<RealDisk>> {
-        let folder = cluster.folder.data(node);
+    let folder = cluster.folder.data(node);
+    let note_failure = |error: &io::Error, driver: &mut Driver| {
+        let can_be_spared = || roll_call::finds_a_quorum(node, &mut driver.net);
+        note_failed_start(&RealDisk::inspect(&folder), error, can_be_spared);
+    };
+    let disk = |driver: &mut Driver| -> Result<Box<RealDisk>> {
         tidewater_upgrade::upgrade_folder(node, &folder)
+            .inspect_err(|error| note_failure(error, driver))
             .with_context(|| format!("cannot open {}", folder.display()))?;
         Ok(Box::new(RealDisk::open(&folder, wake)?))
     };
     match node {
         NodeId::Primary(replica) => {
-            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)
+            let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)
+                .inspect_err(|error| note_failure(error, &mut driver))
                 .map_err(|error| driver.epochs.after_failed_open(cluster, error))?;
             if cluster.certify_first {
                 primary.certify_first();
@@ -48,16 +55,18 @@ pub(crate) fn run(
             epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
         }
         NodeId::Executor(replica) => {
-            let mut executor = executor(cluster, node, Role::Replica(replica), cluster.history, disk()?)?;
+            let mut executor =
+                executor(cluster, node, Role::Replica(replica), cluster.history, disk(&mut driver)?)?;
             if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
                 executor = executor.with_store(store, replica.0.into());
             }
             driver.run(shutdown.watch(executor))
         }
         NodeId::Worker(replica, shard) => {
-            let disk = disk()?;
+            let disk = disk(&mut driver)?;
             let watched = disk.background_queue();
-            let worker = Worker::open(replica, shard, layout, incarnation(), disk)?;
+            let worker = Worker::open(replica, shard, layout, incarnation(), disk)
+                .inspect_err(|error| note_failure(error, &mut driver))?;
             driver.run(shutdown.watch(WorkerSpace::new(worker, replica, watched, cluster.history.reserve_mb)))
         }
         NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown),
@@ -66,7 +75,7 @@ pub(crate) fn run(
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            let mut executor = executor(cluster, node, role, history, disk()?)?;
+            let mut executor = executor(cluster, node, role, history, disk(&mut driver)?)?;
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }

@@ -8,7 +8,7 @@ use std::sync::LazyLock;
 use tidewater_archive::{Archive, Kind};
 use tidewater_ordering::Record;
 use tidewater_store::format::{self, Header};
-use tidewater_store::{Condition, FakeDisk, read_log};
+use tidewater_store::{Condition, FakeDisk, note_failed_start, read_log};
 use tidewater_types::{FollowerId, Height, NodeId, ReplicaId, Shard};
 use tidewater_upgrade::upgrade;
 
@@ -115,6 +115,21 @@ fn a_damaged_log_stays_damaged() {
     let ((before, was), (after, is)) =
         (records(&disk, 3), records(&upgraded(PRIMARY, disk), format::VERSION));
     assert_eq!((was, is, after.len()), (Condition::Damaged, Condition::Damaged, before.len()));
+}
+
+#[test]
+fn a_bad_sector_that_the_upgrade_meets_is_given_up_like_any_other() {
+    for node in [PRIMARY, WORKER] {
+        for disk in [disk_with(released(node)), upgraded(node, disk_with(released(node)))] {
+            disk.set_unreadable(files(&disk).into_iter().map(|it| it.0).find(|it| it.starts_with("log-")));
+            for _ in 0..3 {
+                let error = upgrade(node, &mut *disk.handle(), &mut || disk.step()).unwrap_err();
+                note_failed_start(&*disk.handle(), &error, || true);
+                disk.settle();
+            }
+            assert_eq!(records(&upgraded(node, disk), format::VERSION).1, Condition::Damaged, "{node}");
+        }
+    }
 }
 
 #[test]

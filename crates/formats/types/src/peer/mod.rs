@@ -20,6 +20,10 @@ pub enum Message {
     Worker(ToWorker),
     Executor(ToExecutor),
     Gateway(ToGateway),
+    /// From a primary or a worker that cannot read its log, to its like on another replica.
+    AskReady,
+    /// The answer, from one that is ready. Any other says nothing.
+    Ready,
 }
 
 /// A batch up to this size rides in the cancel lane's packet. A larger one must not, since a burst of
