@@ -189,6 +189,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](bug-owners-cancel-missed-a-chain.md) |
 | The page left out recent trades, called a delisted market halted, and kept its first cluster file | [page-trades-and-markets](bug-page-trades-and-markets.md) |
 | After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](bug-pages-after-set-back.md) |
+| Read errors that passed made all seven replicas delete their logs | [passing-read-errors-deleted-every-log](bug-passing-read-errors-deleted-every-log.md) |
 | Withdrawals from a number were `too_old` at one gateway, though other replicas had them | [past-was-too-old-at-one-gateway](bug-past-was-too-old-at-one-gateway.md) |
 | Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](bug-path-of-prices-in-a-halt.md) |
 | After a gateway's freeze, a sender within its share was throttled | [pause-throttled-a-quiet-sender](bug-pause-throttled-a-quiet-sender.md) |
