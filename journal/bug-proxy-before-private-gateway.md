@@ -21,6 +21,10 @@ that traders use, and they sign only their login. So replicas must take that gat
 | Have replicas check the login's signature | Whoever holds the gateway sees those logins, and the oracle's is always open |
 | Have replicas check a signature on each message | No released program makes one |
 
+The first was then built, for new gateways only, so that running venues kept theirs. It was undone. On a new venue from an
+unchanged host list, commit 4d97630's Python SDK was refused as the operator at the listed gateway. And the cluster file
+gained keys that programs of 0.1.0 refuse, which failed `a_venue_on_loopback_gets_a_cluster_file_that_the_release_can_read`.
+
 What the trust gives away is narrow:
 
 - Through the proxy, nobody acts as the operator without the operator's signing key. A thief of that key can use it from

@@ -196,6 +196,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A gateway that is paused again and again closes its quiet JSON clients as `busy:` | [pauses-close-quiet-json-clients](bug-pauses-close-quiet-json-clients.md) |
 | A pledge outlives its loss, and pays for markets where a group is alone | [pledge-outlives-its-loss](bug-pledge-outlives-its-loss.md) |
 | Each paid pledge finds a new quarter of the fund | [pledges-pass-the-quarter](bug-pledges-pass-the-quarter.md) |
+| `private = false` left a proxy in front of a private gateway | [private-gateway-took-a-public-address](bug-private-gateway-took-a-public-address.md) |
 | On slow links, seals ignored a sound worker for longer than a fault excuses | [probation-outlasted-the-excuse](bug-probation-outlasted-the-excuse.md) |
 | Market-maker protection did not stop a block's liquidations from filling the maker | [protection-ignored-by-liquidations](bug-protection-ignored-by-liquidations.md) |
 | A proxy in front of a loopback gateway made it public, while the venue trusted it as private | [proxy-before-private-gateway](bug-proxy-before-private-gateway.md) |

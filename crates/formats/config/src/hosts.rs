@@ -68,6 +68,9 @@ impl ReplicaHosts {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayHost {
+    /// It is not in the list, and stands in for the private gateways that the list lacks.
+    #[serde(skip)]
+    pub is_added: bool,
     pub home: ReplicaId,
     pub host: String,
     pub follower: Option<FollowerId>,
@@ -139,6 +142,7 @@ impl HostList {
                 if regions.insert(replica.region) {
                     let host = replica.host.clone();
                     self.gateways.push(GatewayHost {
+                        is_added: true,
                         home,
                         host,
                         follower: None,
@@ -213,7 +217,7 @@ impl HostList {
         }
         let (gateway_numbers, follower_numbers) = self.numbers(before);
         for (it, number) in self.gateways.iter().zip(gateway_numbers) {
-            let GatewayHost { home, host, follower, private, names } = it.clone();
+            let GatewayHost { home, host, follower, private, names, .. } = it.clone();
             let (clients, http, admin) =
                 (address(&host, false)?, address(&host, false)?, address(&host, true)?);
             let follower = follower.map(|place| FollowerId(follower_numbers[usize::from(place.0)]));
@@ -241,11 +245,23 @@ impl HostList {
         Ok(cluster)
     }
 
+    /// Whether this list has turned the line of the private gateway `old` public. Its address may face the internet, so
+    /// no gateway that is added may inherit that.
+    fn makes_public(&self, before: &ClusterFile, old: &Gateway) -> bool {
+        let place = (old.clients.host(), old.home);
+        let listed = || self.gateways.iter().filter(|it| !it.is_added && (&*it.host, it.home) == place);
+        let were_public =
+            before.gateways.iter().filter(|it| !it.is_private() && (it.clients.host(), it.home) == place);
+        old.is_private() && !listed().any(GatewayHost::is_private) && listed().count() > were_public.count()
+    }
+
     /// Of the gateways and of the followers, in the order of this list.
     fn numbers(&self, before: Option<&ClusterFile>) -> (Vec<u16>, Vec<u16>) {
         let (mut gateways, mut followers, mut unused) = (Vec::new(), Vec::new(), (0, 0));
         if let Some(file) = before {
-            for (id, it) in file.gateway_ids().zip(&file.gateways) {
+            for (id, it) in
+                file.gateway_ids().zip(&file.gateways).filter(|(_, it)| !self.makes_public(file, it))
+            {
                 gateways
                     .push((id.0, Likeness::gateway(it.clients.host(), it.home, it.is_private(), &it.names)));
             }

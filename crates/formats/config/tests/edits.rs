@@ -225,6 +225,25 @@ fn a_deployed_gateway_on_loopback_may_be_behind_a_proxy() {
 }
 
 #[test]
+fn a_gateway_that_is_made_public_leaves_its_address_to_no_private_one() {
+    let replicas = ["{ region = 0, host = '127.0.0.1' }"; 7].join(", ");
+    let list = |setting: &str| {
+        format!(
+            "version = 1\nshards = 1\nround_trips_ms = [[2]]\nreplica = [{replicas}]\n\
+             gateway = [{{ home = 0, host = '127.0.0.1'{setting} }}]"
+        )
+    };
+    for trusted in ["", ", private = true"] {
+        let (dir, before) = venue(&list(trusted));
+        let (after, _) = init(&dir, &list(", private = false"), &[]).unwrap();
+        let private = Vec::from_iter(after.gateways.iter().filter(|it| it.is_private()));
+        assert_eq!(private.len(), 1);
+        assert_ne!(private[0].http, before.gateways[0].http, "a proxy in front of it now reaches this");
+        assert_eq!(init(&dir, &list(", private = false"), &[]).unwrap(), (after, Vec::new()));
+    }
+}
+
+#[test]
 #[should_panic(expected = "known issue: a proxy in front of a venue on one machine")]
 fn known_issue_init_trusts_no_gateway_unasked_on_one_machine() {
     let list = EXAMPLE.replace(", private = true", "").replace("\"10.", "\"127.");

@@ -97,7 +97,14 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
             .enumerate()
             .map(|(number, home)| {
                 let private = (options.public_gateway == Some(number)).then_some(false);
-                GatewayHost { home, host: host(), follower: None, private, names: Vec::new() }
+                GatewayHost {
+                    is_added: false,
+                    home,
+                    host: host(),
+                    follower: None,
+                    private,
+                    names: Vec::new(),
+                }
             })
             .collect(),
         followers: regions
