@@ -132,10 +132,11 @@ def a_cancel_of_many_misses_one(history: History) -> None:
 
 @breaks(replay.matching)
 def an_amendment_forgets_what_was_filled(history: History) -> None:
-    # The order that it amends must have traded before it.
+    # The order that it amends must have traded before it, and have no label to be missed as well.
+    labelled = {name_of(record.order) for _, record in history.records("Labelled")}
     first_fills: dict[int, tuple[int, bytes]] = {}
     for height, fill in history.records("Fill"):
-        if fill.value.maker.order:
+        if fill.value.maker.order and name_of(fill.value.maker.order) not in labelled:
             sender, key = name_of(fill.value.maker.order)
             first_fills.setdefault(sender, (height, key))
     record = next(
