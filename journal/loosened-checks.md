@@ -133,7 +133,7 @@ so the checks of unpaid ones are gone and no pledge counts towards solvency.
 ## Margins after an upgrade
 
 The upgrade tests compare an account with what the release said. They already took out an hour's funding from its balance,
-and now take out exactly what a frozen market holds back for that funding from its initial margin.
+and now take out exactly what a frozen market holds back for that funding from its margins.
 
 ## The browser's retry
 

@@ -132,7 +132,9 @@ impl Given {
                 }
                 (Answer::Account(mut today), Answer::Account(given)) => {
                     (today.balance.0, today.equity.0) = (today.balance.0 - funding, today.equity.0 - funding);
-                    today.initial_margin.0 -= funding_held_back(venue, &today, records).await;
+                    let [initial, maintenance] = funding_held_back(venue, &today, records).await;
+                    today.initial_margin.0 -= initial;
+                    today.maintenance_margin.0 -= maintenance;
                     today.height = given.height;
                     assert_eq!(&today, given);
                 }
@@ -143,8 +145,8 @@ impl Given {
 }
 
 /// No price comes after the upgrade, so the markets stay frozen. Initial margin then holds back the funding of an hour that
-/// has ended, on each lot that the account has or its orders could give it.
-async fn funding_held_back(venue: &Venue, account: &AccountView, records: &[Record]) -> i128 {
+/// has ended, on each lot that the account has or its orders could give it. Maintenance margin holds back any net gain.
+async fn funding_held_back(venue: &Venue, account: &AccountView, records: &[Record]) -> [i128; 2] {
     let operator = venue.sender(SenderId::OPERATOR);
     let (markets, orders) =
         (operator.markets().await.unwrap(), operator.open_orders(account.id).await.unwrap());
@@ -160,9 +162,12 @@ async fn funding_held_back(venue: &Venue, account: &AccountView, records: &[Reco
             let open = orders.iter().filter(|it| (it.market, it.side) == (market.id, side));
             (position + side.sign() * open.map(|it| i64::from(it.remaining.0)).sum::<i64>()).abs()
         });
-        owed.sum::<i128>().unsigned_abs().div_ceil(1_000_000_000) as i128 * i128::from(lots[0].max(lots[1]))
+        let (owed, position) = (owed.sum::<i128>(), i128::from(position));
+        let initial = owed.unsigned_abs().div_ceil(1_000_000_000) as i128 * i128::from(lots[0].max(lots[1]));
+        (initial, -(position.signum() * owed).div_euclid(1_000_000_000) * position.abs())
     };
-    markets.iter().map(held_back).sum()
+    let (initial, gains): (Vec<i128>, Vec<i128>) = markets.iter().map(held_back).unzip();
+    [initial.iter().sum(), gains.iter().sum::<i128>().max(0)]
 }
 
 /// Every position is the sum of its fills, and the books of the load are what their records add up to.
