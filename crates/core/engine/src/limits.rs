@@ -70,6 +70,12 @@ pub const BLOCKS_PER_TURN: usize = 8;
 /// until the blocks since have made up for it.
 pub const SETTLING_STEPS: usize = sized(262_144, 48);
 pub const QUICK_SETTLING_STEPS: usize = sized(4096, 12);
+/// The pledges that a block reads to plan for rings. Past that, money goes round once in a block.
+pub const RING_STEPS: usize = 1 << 16;
+/// How often one debtor passes money on in a plan for a ring of pledges.
+pub const RING_PASSES: u32 = 64;
+/// Rounding can keep a few units of money going round a ring. Up to this much does not keep its pledges from being final.
+pub const RING_DUST: i128 = 1_000;
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
 /// Orders removed and positions closed in delisted markets, in one block.

@@ -8,6 +8,7 @@
 //! can add to what a backer has given up, or move that to somebody else.
 
 mod release;
+mod rings;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,9 +63,13 @@ impl Pledges {
         rest.take_while(move |(it, _)| it.debtor == debtor)
     }
 
+    fn by(&self, backer: AccountId) -> impl Iterator<Item = Pledge> {
+        let rest = self.by_backer.range((backer, Pledge::first(AccountId(0)))..);
+        rest.take_while(move |it| it.0 == backer).map(|it| it.1)
+    }
+
     fn is_backer(&self, account: AccountId) -> bool {
-        let next = self.by_backer.range((account, Pledge::first(AccountId(0)))..).next();
-        next.is_some_and(|it| it.0 == account)
+        self.by(account).next().is_some()
     }
 
     fn add(&mut self, pledge: Pledge, amount: i128) {

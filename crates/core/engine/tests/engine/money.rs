@@ -7,6 +7,7 @@ mod halts;
 mod invariants;
 mod paths;
 mod pledges;
+mod rings;
 mod search;
 
 use tidewater_types::Side::{Buy, Sell};

@@ -3,6 +3,7 @@
 //! A market's *base* is what a lot was worth when the market last held nothing back, plus the funding since.
 //! It is in billionths, as funding is.
 
+mod giving_back;
 mod pledges;
 mod relief;
 
@@ -163,6 +164,7 @@ impl Watch {
         let has_stood = |id: &MarketId| self.bases[usize::from(id.0)] == bases[usize::from(id.0)];
         ensure(self.frozen.iter().all(has_stood), "a price at which nobody could trade is settled")?;
         self.check_pledges(records, &earlier)?;
+        self.check_who_is_repaid(engine, records, &earlier)?;
         if is_matching {
             self.check_giving_back(records)?;
         }

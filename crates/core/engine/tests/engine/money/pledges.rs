@@ -155,66 +155,110 @@ fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
     assert!(!holds_back(&venue, B), "a halt with too many deficits holds back an open market");
 }
 
-/// Wes has pledged for Tom's loss. A newcomer then sells, and `B` takes a path back to that price.
-fn newcomer_after(path: &[u32]) -> i128 {
-    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [9_000, 420, 3_000, 5_000]);
+/// Wes has pledged for Tom's loss. A newcomer takes over his other 100 lots, but for those that he `keeps`, and `B` takes a
+/// path back to that price. Tom's hedge then comes to nothing. Returns what the two are left with.
+fn winners_after(keeps: u32, path: &[u32]) -> [i128; 2] {
+    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [19_000, 420, 3_000, 5_000]);
     venue.trade(A, ann, tom, 100);
     venue.trade(B, tom, wes, 100);
+    venue.trade(B, ann, wes, 100);
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 6_000), (B, 8_000)]);
-    place(&mut venue, newcomer, B, Sell, 100, 8_000);
-    place(&mut venue, wes, B, Buy, 100, 8_000);
+    assert_eq!(pledged(&venue), [0, 1_580]);
+    place(&mut venue, newcomer, B, Sell, 100 - keeps, 8_000);
+    place(&mut venue, wes, B, Buy, 100 - keeps, 8_000);
     let before = Vec::from_iter(venue.engine.pledges());
     for &cents in path {
         venue.move_marks(&[(A, 6_000), (B, cents)]);
         venue.engine = restored(&venue.engine.snapshot());
+        assert_eq!(Vec::from_iter(venue.engine.pledges()), before);
     }
-    assert_eq!((venue.lots(newcomer, B), Vec::from_iter(venue.engine.pledges())), (-100, before));
+    assert_eq!([wes, newcomer].map(|it| -venue.lots(it, B)), [keeps, 100 - keeps].map(i64::from));
     venue.move_marks(&[(A, 10_000), (B, 8_000)]);
-    venue.operate(Operation::Resume { market: A });
-    fund_pays(&mut venue);
-    dollars(&venue, [newcomer])[0]
+    resume(&mut venue, &[A]);
+    dollars(&venue, [wes, newcomer])
+}
+
+/// The fund must pay nothing, and every pledge must end.
+fn resume(venue: &mut Venue, markets: &[MarketId]) {
+    markets.iter().for_each(|&market| venue.operate(Operation::Resume { market }));
+    assert_eq!((fund_pays(venue), venue.engine.pledges().count()), (0, 0));
 }
 
 #[test]
 fn jitter_moves_no_pledge_to_a_later_winner() {
-    for step in [30, 1_500] {
-        assert_eq!(newcomer_after(&[8_000 - step / 2, 8_000 - step, 8_000].repeat(10)), 5_000);
+    for (step, keeps) in [(30, 0), (30, 1), (1_500, 0), (1_500, 50)] {
+        assert_eq!(winners_after(keeps, &[8_000 - step / 2, 8_000 - step, 8_000].repeat(10)), [5_420, 5_000]);
     }
 }
 
 #[test]
 fn a_rise_and_a_fall_move_no_pledge_to_a_later_winner() {
-    assert_eq!(newcomer_after(&[9_000, 8_000]), 5_000);
+    for keeps in [0, 1, 50] {
+        assert_eq!(winners_after(keeps, &[9_000, 8_000]), [5_420, 5_000]);
+    }
 }
 
-/// Wes and Tim have pledged for Tom in `B`. Wes also holds a market that never moves.
-fn two_backers(tim_has: i128) -> (Venue, Trader) {
-    let (mut venue, [ann, tom, wes, tim]) = set_up(Rules::CURRENT, 3, [9_000, 420, 1_500, tim_has]);
+const CALM: MarketId = MarketId(2);
+
+/// Tim and Wes have pledged for Tom in `B`, and are still short there against Ann: Tim one lot, with 7 behind it, and Wes 100.
+/// Wes also holds a market that never moves. Returns Ann, Tim and Wes.
+fn two_backers() -> (Venue, [Trader; 3]) {
+    let (mut venue, [ann, tom, tim, wes]) = set_up(Rules::CURRENT, 3, [19_000, 420, 3, 1_500]);
     venue.trade(A, ann, tom, 100);
-    venue.trade(B, tom, wes, 99);
     venue.trade(B, tom, tim, 1);
-    venue.trade(MarketId(2), wes, ann, 100);
+    venue.trade(B, tom, wes, 99);
+    venue.trade(B, ann, wes, 100);
+    venue.trade(CALM, wes, ann, 100);
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 8_000), (B, 8_000)]);
-    assert_eq!(pledged(&venue), [0, 1_580]);
-    (venue, wes)
+    place(&mut venue, tim, B, Sell, 1, 8_000);
+    place(&mut venue, ann, B, Buy, 1, 8_000);
+    assert_eq!((pledged(&venue), venue.engine.pledges().count()), ([0, 1_580], 2));
+    assert_eq!([tim, wes].map(|it| venue.lots(it, B)), [-1, -100]);
+    (venue, [ann, tim, wes])
+}
+
+/// `B` has risen to 103.50, which bankrupts Tim. Wes would be bankrupt too if that rise or his pledge counted twice.
+fn assert_wes_is_made_whole(venue: &mut Venue, [_, tim, wes]: [Trader; 3], halted: &[MarketId]) {
+    let state = |venue: &Venue| (dollars(venue, [wes]), venue.lots(wes, B), venue.lots(wes, CALM));
+    let his = venue.engine.pledges().filter(|(it, _)| it.backer == Some(wes.1)).map(|it| it.1 / DOLLAR);
+    assert_eq!((state(venue), Vec::from_iter(his)), (([1_565], -100, 100), vec![1_564]));
+    resume(venue, halted);
+    assert_eq!((state(venue), venue.lots(tim, B)), (([1_500 + 99 * 20 - 350], -100, 100), 0));
 }
 
 #[test]
 fn a_rebound_costs_a_backer_nothing() {
-    let (mut venue, wes) = two_backers(3);
-    let before = venue.account(wes).equity;
+    let (mut venue, traders @ [_, tim, _]) = two_backers();
     venue.move_marks(&[(A, 8_000), (B, 10_350)]);
-    assert_eq!((venue.account(wes).equity, venue.lots(wes, MarketId(2))), (before, 100));
+    assert_eq!(venue.lots(tim, B), 0);
+    assert_wes_is_made_whole(&mut venue, traders, &[A]);
 }
 
 #[test]
 fn a_rebound_in_a_halt_counts_only_once_against_a_backer() {
-    let (mut venue, wes) = two_backers(100);
+    let (mut venue, traders) = two_backers();
     venue.operate(Operation::Halt { market: B });
-    venue.move_marks(&[(A, 8_000), (B, 10_000)]);
-    assert_eq!(venue.lots(wes, MarketId(2)), 100);
+    venue.move_marks(&[(A, 8_000), (B, 10_350)]);
+    assert_wes_is_made_whole(&mut venue, traders, &[A, B]);
+}
+
+/// A block has time for only a few of the accounts that the rebound bankrupts.
+#[test]
+fn no_backlog_gets_a_sound_backer_closed() {
+    let (mut venue, traders @ [ann, ..]) = two_backers();
+    for _ in 0..400 {
+        let short = venue.open(23 * DOLLAR);
+        place(&mut venue, short, B, Sell, 1, 8_000);
+        place(&mut venue, ann, B, Buy, 1, 8_000);
+    }
+    venue.engine.halve_budgets(5);
+    venue.move_marks(&[(A, 8_000), (B, 10_350)]);
+    assert!(venue.open_interest(B) > 400);
+    (0..50).for_each(|_| drop(venue.seal()));
+    assert_eq!(venue.open_interest(B), 100);
+    assert_wes_is_made_whole(&mut venue, traders, &[A]);
 }
 
 /// Tim's one lot keeps the resumed market unsettled for a moment, so Tom still has what he owes to Wes.
@@ -233,26 +277,6 @@ fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
     assert!(dollars(&venue, [friend])[0] <= 9_000 - 1_200, "the friend has what Wes was owed");
 }
 
-/// A block has time for only a few of the accounts that the rebound bankrupts.
-#[test]
-fn no_backlog_gets_a_sound_backer_closed() {
-    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 3, [9_000, 420, 1_500]);
-    venue.trade(A, ann, tom, 100);
-    venue.trade(B, tom, wes, 100);
-    venue.trade(MarketId(2), wes, ann, 100);
-    venue.operate(Operation::Halt { market: A });
-    venue.move_marks(&[(A, 8_000), (B, 8_000)]);
-    for _ in 0..400 {
-        let short = venue.open(23 * DOLLAR);
-        place(&mut venue, short, B, Sell, 1, 8_000);
-        place(&mut venue, ann, B, Buy, 1, 8_000);
-    }
-    venue.engine.halve_budgets(5);
-    venue.move_marks(&[(A, 8_000), (B, 10_350)]);
-    (0..50).for_each(|_| drop(venue.seal()));
-    assert_eq!(venue.lots(wes, MarketId(2)), 100);
-}
-
 /// Tom's 1,300 is all that either winner can get.
 #[test]
 fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() {
@@ -268,4 +292,28 @@ fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() 
     venue.operate(Operation::Resume { market: A });
     fund_pays(&mut venue);
     assert_eq!(dollars(&venue, [wes, cat]), [6_300, 5_000]);
+}
+
+/// Wes is hedged between two open markets. What he gives up for Tom leaves him below maintenance margin in the other.
+#[test]
+#[should_panic(expected = "known issue: a hedged backer is sold")]
+fn known_issue_a_hedged_backer_keeps_its_deposit() {
+    let left_after = |halted: &[MarketId]| {
+        let (mut venue, [ann, tom, wes, bidder]) = set_up(Rules::CURRENT, 3, [5_000, 420, 420, 5_000]);
+        let other = MarketId(2);
+        venue.trade(A, ann, tom, 100);
+        venue.trade(B, tom, wes, 100);
+        venue.trade(other, wes, ann, 100);
+        place(&mut venue, bidder, other, Buy, 100, 9_170);
+        halted.iter().for_each(|&market| venue.operate(Operation::Halt { market }));
+        venue.move_marks(&[A, B, other].map(|market| (market, 9_200)));
+        venue.seal();
+        venue.operate(Operation::Resume { market: A });
+        fund_pays(&mut venue);
+        dollars(&venue, [wes])[0]
+    };
+    assert_eq!(left_after(&[]), 420);
+    let left = left_after(&[A]);
+    assert!(left >= 380, "his pledge does not come back");
+    assert_eq!(left, 420, "known issue: a hedged backer is sold");
 }

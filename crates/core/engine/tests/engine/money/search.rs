@@ -519,6 +519,11 @@ fn no_gang_gains_by_hedges_in_a_halt() {
 }
 
 #[test]
+fn no_gang_gains_by_rings_of_pledges() {
+    assert_nothing_found(Rules::CURRENT, FEW, 4, Search::run_rings_in_a_halt);
+}
+
+#[test]
 fn no_swing_of_several_halted_markets_moves_a_deficit() {
     assert_nothing_found(Rules::CURRENT, FEW, 1, Search::run_paths_in_a_halt);
 }

@@ -1,6 +1,6 @@
 //! Markets in which nobody can trade, and the deficits that they may yet pay.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
@@ -75,9 +75,9 @@ impl Exchange {
         }
     }
 
-    fn shares_back(&self, debtor: AccountId, mut amount: i128) -> Vec<(Pledge, i128)> {
-        let mut pledges = Vec::from_iter(self.pledges.clone());
-        pledges.retain(|(it, _)| it.0 == debtor);
+    fn shares_back(&self, owed: &Pledges, debtor: AccountId, mut amount: i128) -> Pledges {
+        let mut pledges = Vec::from_iter(owed.clone());
+        pledges.retain(|&(it, left)| it.0 == debtor && left > 0);
         let rank = |it: Pledge| it.2.map_or(1, |by| if self.owner(by) == self.owner(debtor) { 2 } else { 0 });
         pledges.sort_by_key(|it| rank(it.0));
         for at in 0..pledges.len() {
@@ -86,8 +86,7 @@ impl Exchange {
             pledges[at].1 = split(amount, pledges[at].1, all);
             amount -= pledges[at].1;
         }
-        pledges.retain(|it| it.1 > 0);
-        pledges
+        pledges.into_iter().filter(|it| it.1 > 0).collect()
     }
 
     fn book(&mut self, account: AccountId, amount: i128) {
@@ -113,37 +112,56 @@ impl Exchange {
             if self.owed(debtor) == 0 {
                 continue;
             }
-            let spare = self.settled_equity(debtor).min(self.frozen_equity(debtor));
-            let mut markets = self.account(debtor).positions.keys().map(|&id| self.market(id));
-            let waits = markets.any(|it| it.is_frozen || it.is_unsettled);
-            if spare > 0 || !waits {
-                self.cancel_ring(debtor);
-            }
-            for (pledge, share) in self.shares_back(debtor, spare) {
+            for (pledge, share) in self.round(debtor) {
                 self.give_back(pledge, share);
             }
-            if !waits && !self.is_backer(debtor) {
-                self.pledges.retain(|it, _| it.0 != debtor);
+            for (pledge, share) in self.shares_back(&self.pledges, debtor, self.spare(debtor)) {
+                self.give_back(pledge, share);
+            }
+            let mut sources = BTreeSet::new();
+            for _ in self.account_ids() {
+                let leads_here = |it: &&Pledge| it.2.is_some_and(|by| by == debtor || sources.contains(&by));
+                sources = self.pledges.keys().filter(leads_here).map(|it| it.0).collect();
+            }
+            let dust = if sources.insert(debtor) { 0 } else { 1_000 };
+            let mut markets = sources.iter().flat_map(|&it| self.account(it).positions.keys());
+            let waits = markets.any(|&id| self.market(id).is_frozen || self.market(id).is_unsettled);
+            if !waits && sources.iter().map(|&it| self.spare(it)).sum::<i128>() <= dust {
+                self.pledges.retain(|it, _| !sources.contains(&it.0));
             }
         }
     }
 
-    /// Each path runs from a backer down to a pledge to `first`.
-    fn cancel_ring(&mut self, first: AccountId) {
-        let (mut paths, mut at): (Vec<Vec<Pledge>>, _) = (vec![vec![]], 0);
-        while let Some(path) = paths.get(at).cloned() {
-            let debtor = path.first().map_or(Some(first), |it| it.2);
-            for pledge in self.pledges.clone().into_keys().filter(|it| Some(it.0) == debtor) {
-                let longer = [&[pledge], &path[..]].concat();
-                if pledge.2 == Some(first) {
-                    let least = longer.iter().map(|it| self.pledges[it]).min().unwrap();
-                    return longer.into_iter().for_each(|it| self.give_back(it, least));
-                }
-                if paths[1..].iter().all(|it| it[0].2 != pledge.2) {
-                    paths.push(longer);
+    fn spare(&self, debtor: AccountId) -> i128 {
+        self.settled_equity(debtor).min(self.frozen_equity(debtor)).max(0)
+    }
+
+    /// The most that `first` can give back when it counts what returns to it, found by halving.
+    fn round(&self, first: AccountId) -> Pledges {
+        let (spare, mut best) = (self.spare(first), Pledges::new());
+        let (mut low, mut high, mut amount) = (spare, self.owed(first), self.owed(first));
+        while spare > 0 && low < high {
+            let (mut owed, mut paid, mut means) = (self.pledges.clone(), Pledges::new(), spare);
+            let (mut hands, mut payers) = (BTreeMap::from([(first, amount)]), Vec::new());
+            while !hands.is_empty() {
+                for (payer, held) in std::mem::take(&mut hands) {
+                    payers.push(payer);
+                    let is_tired = payers.iter().filter(|&&it| it == payer).count() > 64;
+                    for (pledge, share) in self.shares_back(&owed, payer, if is_tired { 0 } else { held }) {
+                        *owed.get_mut(&pledge).unwrap() -= share;
+                        *paid.entry(pledge).or_default() += share;
+                        pledge.2.into_iter().for_each(|it| *hands.entry(it).or_default() += share);
+                    }
+                    means += hands.remove(&first).unwrap_or(0);
                 }
             }
-            at += 1;
+            if amount <= means {
+                (low, best) = (amount, paid)
+            } else {
+                high = means
+            }
+            amount = (low + high + 1) / 2;
         }
+        best
     }
 }

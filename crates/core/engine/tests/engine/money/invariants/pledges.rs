@@ -1,4 +1,4 @@
-//! A pledge is just what its debtor was given, and goes back as soon as the debtor can spare it.
+//! A pledge is just what its debtor was given.
 
 use std::collections::BTreeMap;
 
@@ -31,7 +31,7 @@ impl Watch {
     }
 
     /// What the account has won, and what it has lost, by the records that `counts` picks.
-    fn gains_by(
+    pub(super) fn gains_by(
         &self,
         account: AccountId,
         records: &[Record],
@@ -62,26 +62,6 @@ impl Watch {
                 - self.gains_by(debtor, records, is_insurance)[1];
             let is_owed = growth(&|it| it.debtor == debtor) >= kept;
             ensure(is_owed, "a deficit that a frozen market may yet pay is made up for good")?;
-        }
-        Ok(())
-    }
-
-    /// In its next turn a debtor gives back all that it can spare, at both the marks and the bases. What others give back to
-    /// it may come after that turn.
-    pub(super) fn check_giving_back(&mut self, records: &[Record]) -> Verdict {
-        for debtor in self.accounts() {
-            let worth = |id: MarketId| match self.frozen.contains(&id) {
-                true => exact(self.mark(id)),
-                false => self.bases[usize::from(id.0)],
-            };
-            // That rounds each position up, where the venue rounds down.
-            let settled = || self.equity_at(debtor, worth) - self.bases.len() as i128;
-            let spare = || self.equity(debtor).min(settled()) - self.frozen_gain(debtor);
-            let keeps = sum(&self.pledges, |it| it.debtor == debtor) > 0
-                && spare() > self.gains_by(debtor, records, is_insurance)[0];
-            let delay = self.delays.remove(&debtor).unwrap_or(0) + 1;
-            self.delays.extend(keeps.then_some((debtor, delay)));
-            ensure(!keeps || delay <= self.longest_delay, "a pledge outlives its loss")?;
         }
         Ok(())
     }

@@ -145,6 +145,34 @@ impl Search {
         self.finish()
     }
 
+    /// The gang is hedged against itself in two open markets, so that its accounts come to back each other. The outsider is
+    /// the other side in a halted market, and of a few lots or many in the main one.
+    pub(super) fn run_rings_in_a_halt(&mut self) -> Verdict {
+        (self.is_exposed, self.is_quoting) = (true, false);
+        self.cover_main()?;
+        for trader in self.gang.clone() {
+            for (market, sizes) in [(MarketId(0), [-1, -500, -1_000]), (MAIN, [1, 30, 800])] {
+                let lots = self.pick(&sizes);
+                self.cross(market, [trader, self.outsider], lots, 0)?;
+            }
+        }
+        for _ in 0..self.rng.random_range(1..8) {
+            let [one, other] = self.gang.choose_multiple_array(&mut self.rng).unwrap();
+            for (market, pair) in [(MAIN, [one, other]), (MarketId(2), [other, one])] {
+                let lots = self.pick(&[500, 1_000, 1_500]);
+                self.cross(market, pair, lots, 0)?;
+            }
+        }
+        self.venue.operate(Operation::Halt { market: MarketId(0) });
+        for market in (0..3).map(MarketId) {
+            let thousandths = self.pick(&[600, 700, 700, 700]);
+            self.move_price(market, thousandths);
+        }
+        self.let_prices_act()?;
+        (0..self.pick(&[0, 0, 3])).try_for_each(|_| self.step())?;
+        self.finish()
+    }
+
     /// One market is halted and jumps, while the main one only drifts. With a deep book it then bears no deficit, and with
     /// none at most what a position loses in one step.
     pub(super) fn run_drift_in_a_halt(&mut self) -> Verdict {
