@@ -234,6 +234,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After a 504, `orderStatus` showed an older order of a reused cloid | [reused-cloid-was-not-final](bug-reused-cloid-was-not-final.md) |
 | `orderStatus` said `rejected` of a reused cloid whose newest order had filled | [reused-cloid-was-rejected](bug-reused-cloid-was-rejected.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](bug-ring-is-never-pledged.md) |
+| A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](bug-ring-repays-the-owner-first.md) |
 | With two drills in the live prefix, readers of the store took the second for the venue | [second-drill-taken-for-the-venue](bug-second-drill-taken-for-the-venue.md) |
 | Both SDKs closed the second gateway while orders rested | [second-gateway-closed-while-orders-rested](bug-second-gateway-closed-while-orders-rested.md) |
 | An order that was made smaller twice in one block lost its place in the queue | [second-reduction-loses-place](bug-second-reduction-loses-place.md) |
