@@ -13,6 +13,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An amendment's `origSz` differed between the open orders and history | [amendment-had-two-sizes](bug-amendment-had-two-sizes.md) |
 | An agent's amendment revived a queued order that the owner had cancelled | [amendment-revives-cancelled-order](bug-amendment-revives-cancelled-order.md) |
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](bug-answers-from-the-past.md) |
+| A change of region swapped an archive with a plain follower, which deleted the old blocks | [archive-swapped-by-a-region](bug-archive-swapped-by-a-region.md) |
 | On a loaded machine the long audit breaks service promises | [audit-on-a-loaded-machine](bug-audit-on-a-loaded-machine.md) |
 | The audit passed any transfer of up to a tick a lot between the two sides of a forced fill | [audit-passes-forced-fees](bug-audit-passes-forced-fees.md) |
 | The audit called a take out of turn whose stamp was later than its commit | [audit-trusted-a-stamp-past-its-commit](bug-audit-trusted-a-stamp-past-its-commit.md) |
@@ -242,6 +243,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | After a restore, an SDK's old sender could act as another key of the same client | [sender-acted-as-another-key](bug-sender-acted-as-another-key.md) |
 | No alert fired while nodes differed in `[history]`, the store or their private gateways | [settings-differ-unseen](bug-settings-differ-unseen.md) |
 | While a shard had no quorum of workers its makers' quotes were hit, and no reopening followed | [shard-without-workers-had-no-reopening](bug-shard-without-workers-had-no-reopening.md) |
+| New addresses that overlapped the old began an empty venue | [shifted-addresses](bug-shifted-addresses.md) |
 | A key that had been shut out still read every admin endpoint | [shut-out-key-reads-admin](bug-shut-out-key-reads-admin.md) |
 | On SIGTERM a gateway dropped the verdicts of a client that kept sending | [sigterm-dropped-verdicts](bug-sigterm-dropped-verdicts.md) |
 | A node that got SIGTERM as an epoch began never exited | [sigterm-forgotten-in-a-new-epoch](bug-sigterm-forgotten-in-a-new-epoch.md) |

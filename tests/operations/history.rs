@@ -46,6 +46,31 @@ impl Deployment {
         await_status(self.dir.path(), |status| status["problems"].to_string().contains(words));
     }
 
+    fn await_marks(&self) {
+        eventually("every primary's mark", || {
+            let is_marked = |number| {
+                fs::read_dir(self.folder_of(primary(number)).marks(primary(number))).unwrap().count() == 2
+            };
+            (0..7).all(is_marked)
+        });
+    }
+
+    fn assert_no_venue_begins(&self) {
+        // Seven that hear each other would have made a venue long before each has said so twenty times.
+        for _ in 0..20 {
+            let status = await_status(self.dir.path(), |it| {
+                it["problems"].to_string().contains("7 of 7 replicas are in reach")
+            });
+            assert!(
+                status["replicas"]
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .all(|it| it["height"].as_u64().unwrap_or(0) == 0)
+            );
+        }
+    }
+
     /// Follows the commands under `heading` in the manual, on the hosts of the nodes that `reach` picks.
     fn follow_manual(&mut self, heading: &str, reach: impl Fn(NodeId) -> bool) {
         let script = MANUAL.split(heading).nth(1).unwrap().split("```").nth(1).unwrap();
@@ -185,16 +210,28 @@ fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them()
     assert!(fail(&dir, "restore monday").contains("has changed since it was backed up"));
 }
 
+/// In one region, this edit is also that of deleting the first line and adding its successor, so `init` takes it.
+#[test]
+fn machines_that_get_each_others_addresses_make_no_new_venue() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    venue.await_marks();
+    venue.stop(|_| true);
+    venue.cluster = init(venue.dir.path(), [1, 2, 3, 4, 5, 6, 7]);
+    for number in (0..7).rev() {
+        for name in ["data", "marks"] {
+            let at = |number| venue.cluster.folder.host(&host(number)).path().join(name);
+            fs::rename(at(number), at(number + 1)).unwrap();
+        }
+    }
+    venue.start(|_| true, "");
+    venue.assert_no_venue_begins();
+}
+
 #[test]
 fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
     let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
-    eventually("every primary's mark", || {
-        let is_marked = |number| {
-            fs::read_dir(venue.folder_of(primary(number)).marks(primary(number))).unwrap().count() == 2
-        };
-        (0..7).all(is_marked)
-    });
+    venue.await_marks();
     venue.stop(|_| true);
     (0..7).for_each(|it| fs::rename(data(&venue, it, "data"), data(&venue, it, "unmounted")).unwrap());
     for flags in ["", " --force-start"] {
@@ -204,19 +241,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
         } else {
             "refuses to force a start"
         });
-        // Seven that hear each other would have made a venue long before each has said so twenty times.
-        for _ in 0..20 {
-            let status = await_status(venue.dir.path(), |it| {
-                it["problems"].to_string().contains("7 of 7 replicas are in reach")
-            });
-            assert!(
-                status["replicas"]
-                    .as_array()
-                    .unwrap()
-                    .iter()
-                    .all(|it| it["height"].as_u64().unwrap_or(0) == 0)
-            );
-        }
+        venue.assert_no_venue_begins();
         venue.stop(|_| true);
     }
 

@@ -50,6 +50,10 @@ impl HostList {
         if let Some(before) = &before {
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
+            revise::check_no_address_passes(&before.replicas, &list.replicas, *is_stopped)
+                .map_err(Error::at(&path))?;
+            revise::check_archives_stay(before, &cluster, &list.followers, *is_stopped)
+                .map_err(Error::at(&path))?;
             if *is_stopped {
                 revise::check_no_guess(&before.replicas, &list.replicas).map_err(Error::at(&path))?;
             } else {

@@ -6,7 +6,7 @@ use std::fmt;
 
 use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
-use crate::{Address, ClusterFile, Follower, NodeName, Replica, ReplicaHosts};
+use crate::{Address, ClusterFile, Follower, FollowerHost, NodeName, Replica, ReplicaHosts};
 
 /// What tells one gateway or follower from another in a host list.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,12 +34,15 @@ impl<'a> Likeness<'a> {
 /// keeps its own and a new machine inherits that of the one it replaces. Others count up from `unused`.
 pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: u16) -> Vec<u16> {
     let (mut left, mut numbers) = (before.to_vec(), vec![None; now.len()]);
-    let tests: [fn(&Likeness, &Likeness) -> bool; 5] = [
+    let tests: [fn(&Likeness, &Likeness) -> bool; 8] = [
         |a, b| a == b,
+        |a, b| (a.host, a.names) == (b.host, b.names) && !a.names.is_empty(),
+        |a, b| (a.host, a.place, a.is_archive) == (b.host, b.place, b.is_archive),
+        |a, b| Likeness { place: b.place, ..*a } == *b,
         |a, b| (a.host, a.place) == (b.host, b.place),
         |a, b| a.host == b.host,
         |a, b| Likeness { host: b.host, ..*a } == *b,
-        |a, b| a.place == b.place,
+        |a, b| a.place == b.place && (b.is_archive || !a.is_archive),
     ];
     for is_alike in tests {
         for (number, new) in numbers.iter_mut().zip(now).filter(|(number, _)| number.is_none()) {
@@ -57,6 +60,10 @@ pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: 
 /// Where the replica of this number stood in the host list that `file` was made from.
 fn old_place(file: &[Replica], number: usize) -> usize {
     file[number].listed.map_or(number, usize::from)
+}
+
+fn is_in_place(before: &[Replica], now: &[ReplicaHosts], number: usize) -> bool {
+    now[number].listed.map_or(number, usize::from) == old_place(before, number)
 }
 
 /// Whether the primary's machine is the same, and how many of the workers' are.
@@ -89,21 +96,82 @@ pub(crate) fn replicas_by_number(before: &[Replica], listed: &[ReplicaHosts]) ->
     places.into_iter().flatten().enumerate().map(line).collect()
 }
 
+/// Fails if a line, of `now` by number, has another place's address and may be no mere reordering. Machines may have
+/// been given one another's addresses if the venue is stopped, or if the line's region is not that address's.
+pub(crate) fn check_no_address_passes(
+    before: &[Replica],
+    now: &[ReplicaHosts],
+    is_stopped: bool,
+) -> Result<(), String> {
+    let is_doubtful = |&it: &usize| {
+        machines_kept(&before[it], &now[it]) != (false, 0)
+            && !is_in_place(before, now, it)
+            && (is_stopped || before[it].region != now[it].region)
+    };
+    match (0..now.len()).find(is_doubtful) {
+        Some(it) => Err(format!(
+            "nothing says which replica {} is, since its line has an address of replica {it} and another's place. \
+             To reorder the list, run `init` without --stopped, and change no region with it. To pass addresses \
+             between machines, run `init --stopped` with unused ones, and then again with the right ones",
+            now[it].host
+        )),
+        None => Ok(()),
+    }
+}
+
 /// For new machines that will get the old ones' data. Fails if a line, of `now` by number, has lost its machines and
 /// its place, so that it could as well be another replica's.
 pub(crate) fn check_no_guess(before: &[Replica], now: &[ReplicaHosts]) -> Result<(), String> {
     let moved: Vec<usize> =
         (0..now.len()).filter(|&it| machines_kept(&before[it], &now[it]) == (false, 0)).collect();
-    let is_in_place = |&it: &usize| now[it].listed.map_or(it, usize::from) == old_place(before, it);
+    let are_in_place = moved.iter().all(|&it| is_in_place(before, now, it));
     let is_alone = |&it: &usize| {
         let in_its_region = moved.iter().filter(|&&other| before[other].region == now[it].region);
         moved.len() == 1 || in_its_region.eq([&it])
     };
-    match moved.iter().find(|&it| !moved.iter().all(is_in_place) && !is_alone(it)) {
+    match moved.iter().find(|&it| !are_in_place && !is_alone(it)) {
         Some(&it) => Err(format!(
             "nothing says which replica {} succeeds, since the order and the addresses have both changed. Change \
              the addresses with every line in its old place, and run `init`. Then reorder the list, and run it again",
             now[it].host
+        )),
+        None => Ok(()),
+    }
+}
+
+/// An archive may have the only copy of old blocks, which a plain follower with its number would delete. So this fails
+/// if one moves, goes or becomes plain while its line in `listed` could be taken for another's.
+pub(crate) fn check_archives_stay(
+    before: &ClusterFile,
+    now: &ClusterFile,
+    listed: &[FollowerHost],
+    is_stopped: bool,
+) -> Result<(), String> {
+    if now.history.discard_beyond_mb.is_none() || now.history.everything {
+        return Ok(());
+    }
+    let lines = |file: &ClusterFile| -> BTreeMap<u16, (String, bool)> {
+        let line = |it: &Follower| (it.address.host().to_owned(), it.archive);
+        file.follower_ids().map(|id| (id.0, line(file.follower(id)))).collect()
+    };
+    let (old, new) = (lines(before), lines(now));
+    let kept = || old.iter().filter_map(|(&number, was)| Some((number, was, new.get(&number)?)));
+    let has_new_role = kept().any(|(_, (_, was_archive), (_, is_archive))| was_archive != is_archive);
+    let only_makes_plain = old.keys().eq(new.keys())
+        && kept().all(|(_, was, is @ (host, is_archive))| was == is || *host == was.0 && !is_archive);
+    // Where addresses have shifted, a line that seems to have stayed stands on the wrong side of one that has moved.
+    let place = |number| listed.iter().position(|it| (it.host.clone(), it.archive) == new[&number]);
+    let has_shifted = |moved: u16| {
+        let is_out_of_order = |it: u16| it.cmp(&moved) == place(moved).cmp(&place(it));
+        is_stopped && new.contains_key(&moved) && kept().any(|(it, was, is)| was == is && is_out_of_order(it))
+    };
+    let mut changed =
+        old.iter().filter(|&(number, was @ (_, is_archive))| *is_archive && new.get(number) != Some(was));
+    match changed.find(|&(&number, _)| !only_makes_plain && (has_new_role || has_shifted(number))) {
+        Some((number, (host, _))) => Err(format!(
+            "nothing says what becomes of the archive follower-{number} on {host}, which may be alone in having old \
+             blocks. Change one follower at a time, running `init` after each, and give an address to another only \
+             once it is free. With --stopped, list the followers in the order of their numbers"
         )),
         None => Ok(()),
     }

@@ -317,3 +317,82 @@ fn a_follower_that_moves_keeps_its_number_when_another_is_deleted() {
     assert!(!after.contains(node("follower-0")));
     assert_eq!(after.host(node("follower-1")), "10.0.0.41");
 }
+
+const STOPPED: Edit = Edit { replaced: Vec::new(), is_stopped: true };
+
+/// Of a venue that discards old blocks. A line is a region, the end of an address, and whether it is an archive.
+fn with_followers(lines: &[(u8, u8, bool)]) -> String {
+    let table = |(region, host, archive): &(u8, u8, bool)| {
+        format!("[[follower]]\nregion = {region}\nhost = '10.0.0.{host}'\narchive = {archive}\n")
+    };
+    let (top, _) = EXAMPLE.split_once("follower = [").unwrap();
+    format!("{top}{}[history]\ndiscard_beyond_mb = 1000", lines.iter().map(table).collect::<String>())
+}
+
+fn archives(cluster: &ClusterFile) -> Vec<u16> {
+    cluster.follower_ids().filter(|&id| cluster.follower(id).archive).map(|id| id.0).collect()
+}
+
+#[test]
+fn an_archive_keeps_its_number_when_regions_on_its_host_change() {
+    for (old, new) in [([0, 0], [1, 1]), ([0, 1], [1, 0]), ([0, 1], [1, 2]), ([0, 1], [2, 0])] {
+        let (dir, _) = venue(&with_followers(&[(old[0], 40, true), (old[1], 40, false)]));
+        let edited = with_followers(&[(new[1], 40, false), (new[0], 40, true)]);
+        assert_eq!(archives(&init(&dir, &edited, &[]).unwrap().0), [0], "{old:?} {new:?}");
+    }
+}
+
+#[test]
+fn an_archive_becomes_a_plain_follower_only_by_an_edit_that_says_nothing_else() {
+    let (dir, before) = venue(&with_followers(&[(0, 40, true), (0, 41, false)]));
+    for doubtful in [
+        &[(0, 40, false), (0, 41, true)][..],
+        &[(0, 40, false), (0, 41, false), (0, 42, true)],
+        &[(0, 39, true), (0, 40, false)],
+        &[(0, 41, true), (0, 42, false)],
+        &[(0, 40, false)],
+    ] {
+        let error = init(&dir, &with_followers(doubtful), &[]).unwrap_err();
+        assert!(error.contains("the archive follower-0"), "{error}");
+        assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
+    }
+    let archives_after = |lines: &[_]| archives(&init(&dir, &with_followers(lines), &[]).unwrap().0);
+    assert_eq!(archives_after(&[(0, 40, true), (0, 41, true), (0, 42, false)]), [0, 1]);
+    assert_eq!(archives_after(&[(0, 40, false), (0, 41, true), (0, 42, false)]), [1]);
+    let plain = with_followers(&[(0, 40, false), (0, 43, false), (0, 42, false)]);
+    assert!(!init(&dir, &plain, &[]).unwrap().0.contains(node("follower-1")));
+}
+
+#[test]
+fn archives_do_not_swap_numbers_when_their_addresses_shift() {
+    let (dir, _) = venue(&with_followers(&[(0, 40, true), (0, 41, true)]));
+    let error = edit(&dir, &with_followers(&[(0, 41, true), (0, 42, true)]), &STOPPED).unwrap_err();
+    assert!(error.contains("the archive follower-0"), "{error}");
+    let (moved, _) = edit(&dir, &with_followers(&[(0, 50, true), (0, 51, true)]), &STOPPED).unwrap();
+    assert_eq!(moved.host(node("follower-1")), "10.0.0.51");
+}
+
+#[test]
+fn addresses_that_pass_from_one_replica_to_another_renumber_none() {
+    let list = |regions: [u8; 7], hosts: [u8; 7]| {
+        let table = |(region, host)| format!("[[replica]]\nregion = {region}\nhost = '10.0.0.{host}'\n");
+        let top = "version = 1\nshards = 1\nround_trips_ms = [[0, 16, 20], [16, 0, 24], [20, 24, 0]]\n";
+        let tables: String = regions.into_iter().zip(hosts).map(table).collect();
+        format!("{top}{tables}[[gateway]]\nhome = 0\nhost = '10.0.0.30'")
+    };
+    let (spread, running) = ([0, 0, 0, 1, 1, 2, 2], Edit::default());
+    for (regions, flags) in [(spread, &STOPPED), (spread, &running), ([0; 7], &STOPPED)] {
+        for hosts in [[11, 12, 13, 14, 15, 16, 17], [9, 10, 11, 12, 13, 14, 15], [11, 12, 13, 14, 15, 16, 10]]
+        {
+            let (dir, before) = venue(&list(regions, [10, 11, 12, 13, 14, 15, 16]));
+            let error = edit(&dir, &list(regions, hosts), flags).unwrap_err();
+            assert!(error.contains("nothing says which replica"), "{error}");
+            assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
+
+            edit(&dir, &list(regions, hosts.map(|it| it + 100)), &STOPPED).unwrap();
+            let (after, _) = edit(&dir, &list(regions, hosts), &STOPPED).unwrap();
+            let primaries = after.replicas.iter().map(|it| it.primary.host().to_owned());
+            assert!(primaries.eq(hosts.map(|it| format!("10.0.0.{it}"))));
+        }
+    }
+}

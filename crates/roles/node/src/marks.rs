@@ -6,9 +6,9 @@ use std::io;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use tidewater_config::Folder;
+use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::epoch::Lineage;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use crate::data::{get_name, set_name};
 
@@ -26,6 +26,14 @@ impl Marks {
             NodeId::Executor(replica) => NodeId::Primary(replica),
             node => node,
         }))
+    }
+
+    /// Whether this machine has traded as a primary that is now on another host, as when it has been given another
+    /// replica's address. The venue is then not new, though `node` may have neither data nor marks here.
+    pub(crate) fn has_traded_as_another(cluster: &ClusterFile, node: NodeId) -> bool {
+        let mut others =
+            ReplicaId::all().map(NodeId::Primary).filter(|&it| cluster.host(it) != cluster.host(node));
+        others.any(|it| Self::of(&cluster.folder, it).lineage().is_ok_and(Lineage::is_born))
     }
 
     pub(crate) fn lineage(&self) -> Result<Lineage> {
