@@ -152,7 +152,12 @@ async fn a_socket_is_told_the_truth_through_an_outage_and_a_stop() {
         // The gateway had already noticed.
         assert_says(&told, "unavailable");
     }
-    assert_eq!(following.receive().await["channel"], "error");
+    // A last block may have been on its way, and the channel has then begun before the outage shows.
+    let mut heard = following.receive().await;
+    if heard["channel"] == "subscriptionResponse" {
+        heard = following.receive().await;
+    }
+    assert_eq!(heard["channel"], "error");
     primaries().for_each(|primary| venue.cluster.resume(primary).unwrap());
 
     // The subscription begins where it was asked for, however late it is confirmed.
