@@ -317,3 +317,25 @@ fn known_issue_a_hedged_backer_keeps_its_deposit() {
     assert!(left >= 380, "his pledge does not come back");
     assert_eq!(left, 420, "known issue: a hedged backer is sold");
 }
+
+/// The same, but Wes's other market drifts on over a deep book, and Tom's hedge comes to nothing.
+#[test]
+fn a_pledge_is_no_margin_for_its_backer() {
+    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 3, [50_000, 420, 420]);
+    let other = MarketId(2);
+    set_cover(&mut venue, other, 1_000);
+    venue.trade(A, ann, tom, 100);
+    venue.trade(B, tom, wes, 100);
+    venue.trade(other, wes, ann, 100);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[A, B, other].map(|market| (market, 9_200)));
+    assert_eq!(pledged(&venue), [0, 380]);
+    for cents in [9_170, 9_140, 9_110] {
+        place(&mut venue, ann, other, Buy, 100, cents - 1);
+        venue.move_marks(&[(other, cents)]);
+        venue.run(ann.0, Action::CancelAll { account: None, market: None, agent: None });
+    }
+    venue.move_marks(&[(A, 10_000)]);
+    venue.operate(Operation::Resume { market: A });
+    assert_eq!((fund_pays(&mut venue).max(0), venue.lots(wes, other)), (0, 0));
+}
