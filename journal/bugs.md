@@ -124,6 +124,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](bug-halt-stalls-every-block.md) |
 | One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](bug-halted-market-pays-for-an-uptick.md) |
 | At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](bug-headers-feed-at-public-gateways.md) |
+| A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](bug-hedged-backer-is-sold.md) |
 | After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](bug-history-only-on-follower.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](bug-hole-in-a-log.md) |
 | Over HTTP, one public read made a connection forget its outcomes | [http-forgot-its-outcomes](bug-http-forgot-its-outcomes.md) |
