@@ -8,7 +8,7 @@ use tidewater_types::block::Record;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
 
-use super::pledges::{Pledges, sum};
+use super::pledges::{Pledges, is_insurance, sum};
 use super::{Verdict, Watch, ensure, exact};
 use crate::desk::changes;
 
@@ -50,13 +50,15 @@ impl Watch {
         self.equity(debtor).min(settled) - self.frozen_gain(debtor)
     }
 
-    /// A debtor's delay begins anew only when a payment leaves it nothing to spare.
+    /// A debtor's delay begins anew only when a payment leaves it nothing to spare. Takes come after all payments.
     pub(super) fn check_giving_back(&mut self, records: &[Record]) -> Verdict {
         let payments = payments(records);
+        let afterwards = records.rsplit(is_insurance).next().unwrap();
         for debtor in self.accounts() {
             let delay = self.delays.remove(&debtor).unwrap_or(0);
             if sum(&self.pledges, |it| it.debtor == debtor) > 0 && self.spare(debtor) > 0 {
-                let (mut spare, mut gave_all) = (self.spare(debtor), false);
+                let [won, lost] = self.gains_by(debtor, afterwards, |_| true);
+                let (mut spare, mut gave_all) = (self.spare(debtor) - won + lost, false);
                 for &(from, to, amount) in payments.iter().rev() {
                     gave_all |= from == debtor && spare <= 0;
                     spare += amount * (i128::from(from == debtor) - i128::from(to == Some(debtor)));

@@ -15,7 +15,7 @@ pub fn sum(pledges: &Pledges, counts: impl Fn(&Pledge) -> bool) -> i128 {
     pledges.iter().filter(|(pledge, _)| counts(pledge)).map(|(_, amount)| amount).sum()
 }
 
-fn is_insurance(record: &Record) -> bool {
+pub fn is_insurance(record: &Record) -> bool {
     matches!(record, Record::Balance(it) if it.cause == Cause::Insurance)
 }
 
