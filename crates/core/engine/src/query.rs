@@ -172,19 +172,19 @@ impl Engine {
         (orders.into_iter().map(|open| self.labelled(open)).collect(), more)
     }
 
-    /// Those of the sender's that have ended their old orders, and that nothing has stopped.
-    fn queued_replaces(
-        &self,
-        sender: SenderId,
-        account: AccountId,
-    ) -> Result<Vec<LabelledOrder>, QueryError> {
-        self.senders.check(sender).map_err(|_| QueryError::Forbidden)?;
-        let own = self.block.queues.iter().flatten().filter(|(entry, _)| entry.sender == sender);
-        let live = own.filter_map(|(entry, claim)| {
+    /// Those that have ended their old orders, and that nothing has stopped. Anybody's may name the account, so only its
+    /// owner's and agents' count. The operator is shown no one else's order before it has run.
+    fn queued_replaces(&self, asker: SenderId, account: AccountId) -> Result<Vec<LabelledOrder>, QueryError> {
+        self.senders.check(asker).map_err(|_| QueryError::Forbidden)?;
+        let is_shown = |sender: SenderId| {
+            sender == asker || !asker.reads_all() && !sender.reads_all() && self.may_read(sender, account)
+        };
+        let live = self.block.queues.iter().flatten().filter_map(|(entry, claim)| {
             let order =
                 entry.action.predecessor().and(entry.action.order()).filter(|it| it.account == account);
-            let Order { market, side, price, size, reduce_only, .. } = *order?;
-            let is_cancelled = self.keys.is_queued_and_cancelled(sender, entry.key);
+            let Order { market, side, price, size, reduce_only, .. } =
+                *order.filter(|_| is_shown(entry.sender))?;
+            let is_cancelled = self.keys.is_queued_and_cancelled(entry.sender, entry.key);
             self.check_uncancelled(entry, claim.committed, (account, market), is_cancelled).ok()?;
             let open = OpenOrder { order: name_of(entry), market, side, price, remaining: size, reduce_only };
             let mut shown = self.labelled(open);

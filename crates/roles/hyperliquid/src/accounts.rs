@@ -84,7 +84,7 @@ struct OpenPage {
     /// The last block that it holds in full.
     height: Height,
     resting: Vec<LabelledOrder>,
-    /// The link's modifies that have ended their old orders, and have yet to run.
+    /// The account's modifies that have ended their old orders, and have yet to run.
     queued: Vec<LabelledOrder>,
 }
 
@@ -223,10 +223,14 @@ impl Account {
 
     /// Likewise, but an order that was modified between two pages is there once.
     pub async fn open(&self) -> Result<Vec<Standing>> {
-        let (pages, channel) = (self.working_pages().await?, &self.link.channel);
+        let (mut pages, channel) = (self.working_pages().await?, &self.link.channel);
         let [OpenPage { height: first, .. }, .., OpenPage { height: last, .. }] = pages[..] else {
             return Ok(standings(pages));
         };
+        // A link cannot ask when another key's modify has run, so that one could show beside the order that it ended.
+        for page in &mut pages {
+            page.queued.retain(|it| it.open.order.sender == self.sender());
+        }
         // The history must have each of these orders. A post-only one rests before its block is sealed.
         let queued: BTreeSet<_> =
             pages.iter().flat_map(|it| &it.queued).map(|it| it.open.order.key).collect();

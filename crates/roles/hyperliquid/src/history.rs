@@ -231,7 +231,7 @@ impl Account {
 
     async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
         let order = self.open_as_read().await?.into_iter().rfind(is_named);
-        Ok(order.map(|it| (it, OrderStatus::Open, it.name.key.created())))
+        Ok(order.map(shown_open))
     }
 
     /// An order that a modify has ended says nothing of its cloid until the history has that modify too.
@@ -302,6 +302,19 @@ impl Account {
         Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
+    /// The modifies that have ended some of `orders`, are not among them, and are open. One runs a seal after its order ends.
+    async fn open_successors(&self, orders: &[OrderState]) -> Result<Vec<Shown>> {
+        let known: HashSet<_> = orders.iter().map(|it| it.order.name.key).collect();
+        let successor = |state: &OrderState| match state.order.status {
+            OrderStatus::Removed(Removal::Replaced { by }) if !is_quote(state.order.name) => Some(by),
+            _ => None,
+        };
+        let missing: HashSet<_> =
+            orders.iter().filter_map(successor).filter(|by| !known.contains(by)).collect();
+        let open = if missing.is_empty() { Vec::new() } else { self.open_as_read().await? };
+        Ok(open.into_iter().filter(|it| missing.contains(&it.name.key)).map(shown_open).collect())
+    }
+
     /// The newest change comes first.
     pub async fn past_orders(&self) -> Result<String> {
         self.link.channel.sealed().await?;
@@ -313,13 +326,17 @@ impl Account {
         }
         let mut orders = if page.more { self.changed_since(&page.rows).await? } else { Vec::new() };
         orders.splice(..0, page.rows.into_iter().map(|row| row.item));
-        orders.sort_by_key(|it| std::cmp::Reverse(it.changed));
-        let coins = self.coins(orders.iter().map(|it| it.order.order.market)).await?;
+        let mut orders: Vec<_> =
+            self.open_successors(&orders).await?.into_iter().chain(orders.into_iter().map(shown)).collect();
+        orders.sort_by_key(|&(.., changed)| std::cmp::Reverse(changed));
+        let coins = self.coins(orders.iter().map(|it| it.0.market)).await?;
         // Another key's order may have been rejected for naming no market.
-        Ok(text(
-            &orders.into_iter().filter_map(|it| self.update(&coins, &shown(it)).ok()).collect::<Vec<_>>(),
-        ))
+        Ok(text(&orders.iter().filter_map(|it| self.update(&coins, it).ok()).collect::<Vec<_>>()))
     }
+}
+
+fn shown_open(order: Standing) -> Shown {
+    (order, OrderStatus::Open, order.name.key.created())
 }
 
 pub fn shown(OrderState { order: past, label, unfilled, changed, inherited, .. }: OrderState) -> Shown {

@@ -78,7 +78,7 @@ fn a_cancel_by_label_stops_a_queued_order_whatever_its_key() {
     assert_eq!(venue.effect(ann, later), Effect::Rejected(Rejection::CancelledFirst));
 }
 
-/// The keys of the account's resting orders, and then of its owner's queued replaces, which must have their label.
+/// The keys of the account's resting orders, and then of its queued replaces, which must have their label.
 fn working(venue: &Venue, owner: SenderId, account: AccountId) -> [Vec<Key>; 2] {
     let answer = venue.engine.query(owner, &Query::WorkingOrders { account, after: None });
     let Some(Answer::WorkingOrders { orders, queued, .. }) = answer else { panic!("{answer:?}") };
@@ -107,5 +107,21 @@ fn a_replace_is_a_working_order_from_its_commit_until_something_stops_it() {
         assert_eq!(working(&venue, ann, account), [vec![], vec![fourth]]);
         venue.send(ann, stop(fourth));
         assert_eq!(working(&venue, ann, account), [vec![], vec![]]);
+        venue.seal();
+        assert_eq!(venue.effect(ann, fourth), Effect::Rejected(Rejection::CancelledFirst));
     }
+}
+
+#[test]
+fn an_agents_replace_is_a_working_order_of_the_account_and_a_strangers_is_not() {
+    let (mut venue, ann, account) = open();
+    let ((agent, _), (stranger, own)) = (venue.open(1 << 50), venue.open(1 << 50));
+    let grant = Action::Grant { account, agent, markets: Vec::new(), expires: None };
+    assert_eq!(venue.run(ann, grant), Effect::Done);
+    let [order, other] = [account, own].map(|account| order(account, Side::Buy, 1, 9_900));
+    let olds = [venue.send(agent, labelled(order)), venue.send(stranger, labelled(other))];
+    venue.seal();
+    let new = venue.send(agent, Action::Replace { old: olds[0], order });
+    venue.send(stranger, Action::Replace { old: olds[1], order });
+    assert_eq!(working(&venue, ann, account), [vec![], vec![new]]);
 }

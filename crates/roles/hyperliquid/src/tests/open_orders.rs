@@ -119,6 +119,66 @@ async fn an_order_is_not_called_cancelled_while_it_is_modified() {
     assert_eq!(while_modified(false).await, ("filled".into(), 0));
 }
 
+/// The statuses in `historicalOrders`, if the history has only order 2, which 5 has ended. Order 1 rests, and this one is
+/// queued.
+async fn history_while_queued(number: u8) -> Vec<Value> {
+    let account = account(answering(Arc::new(START.into()), move |query| match query {
+        Query::WorkingOrders { .. } => {
+            let (orders, queued) = (vec![resting(1, None)], vec![resting(number, None)]);
+            Answer::WorkingOrders { height: Height(1), orders, more: false, queued }
+        }
+        Query::Past(_) => {
+            let replaced = OrderStatus::Removed(Removal::Replaced { by: Key([5; 16]) });
+            let old = state(resting(2, None).open.order, replaced, None);
+            Answer::Past(PastAnswer::OrderStates(page(Some(old), false)))
+        }
+        query => without_past(None, false, query),
+    }))
+    .await;
+    let orders: Vec<Value> = serde_json::from_str(&account.past_orders().await.unwrap()).unwrap();
+    orders.iter().map(|it| it["status"].clone()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_history_shows_a_queued_modify_as_open() {
+    assert_eq!(history_while_queued(5).await, ["open", "canceled"]);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: the history has no open order")]
+async fn known_issue_an_order_that_is_modified_again_is_open_in_the_history() {
+    let statuses = history_while_queued(6).await;
+    assert!(statuses.contains(&"open".into()), "known issue: the history has no open order");
+}
+
+/// The open orders, if each of these pages has one that rests, and another key's modify 5 is queued.
+async fn listed_beside_another_key(pages: u8) -> Vec<u8> {
+    let account = account(answering(Arc::new(START.into()), move |query| match query {
+        Query::WorkingOrders { after, .. } => {
+            let (number, mut modify) = (after.map_or(1, |it| it.key.0[0] + 1), resting(5, None));
+            modify.open.order.sender = SenderId(LINK.0 + 1);
+            let (orders, queued) = (vec![resting(number, None)], vec![modify]);
+            Answer::WorkingOrders { height: Height(1), orders, more: number < pages, queued }
+        }
+        Query::Header { .. } => Answer::Header(BlockHeader { height: Height(2), ..BlockHeader::default() }),
+        query => without_past(None, false, query),
+    }))
+    .await;
+    account.open().await.unwrap().iter().map(|it| it.name.key.0[0]).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_keys_modify_is_open_and_is_not_waited_for() {
+    assert_eq!(listed_beside_another_key(1).await, [1, 5]);
+    assert!(listed_beside_another_key(2).await.starts_with(&[1, 2]));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: another key's modify is left out")]
+async fn known_issue_another_keys_modify_is_open_among_many_orders() {
+    assert!(listed_beside_another_key(2).await.contains(&5), "known issue: another key's modify is left out");
+}
+
 #[tokio::test(start_paused = true)]
 async fn no_open_order_is_left_out_for_its_label_or_its_key() {
     assert_eq!(listed(Some(cloid(1).0), &[], LINK).await, [1, 2, 5]);
