@@ -157,6 +157,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A mint's blocks were counted from the check of its proof, not from its arrival | [mint-counted-late](bug-mint-counted-late.md) |
 | With over 1,000 open orders, one that was modified could show twice | [modified-order-showed-twice](bug-modified-order-showed-twice.md) |
 | While an order was modified, its cloid was `canceled` and `openOrders` lacked it | [modified-order-was-called-cancelled](bug-modified-order-was-called-cancelled.md) |
+| While an order was modified, another link's `openOrders` and its own `historicalOrders` had no open order | [modified-order-was-gone-to-other-links](bug-modified-order-was-gone-to-other-links.md) |
 | A modify by cloid called an order gone that was on its way, and then rested | [modify-called-an-order-on-its-way-gone](bug-modify-called-an-order-on-its-way-gone.md) |
 | A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](bug-modify-called-open-order-gone.md) |
 | A gateway went back to a worker that the leader had not heard of yet, and a message was late | [moved-before-the-leader-knew](bug-moved-before-the-leader-knew.md) |
