@@ -13,11 +13,14 @@ pub enum Convention {
 pub type Cell<'a> = (&'a str, u64);
 
 impl Convention {
-    /// The one under which every cell is an amount. One mistyped cell must not make others a thousand times smaller,
-    /// so `25,000` is 25 only beside a cell that is surely not whole. `usual` is that of most files with this delimiter.
-    pub fn of<'a>(cells: impl Iterator<Item = Cell<'a>> + Clone, usual: Self) -> Result<Self> {
-        let (mut with_point, mut with_comma, mut doubtful, mut is_sure) = (None, None, Vec::new(), false);
-        for (text, line) in cells.clone() {
+    /// The one under which every cell is an amount. `usual` is that of most files with this delimiter.
+    ///
+    /// One mistyped cell must not change others a thousandfold. So `25,000` is 25 only on three units of [`evidence`],
+    /// of which being usual is one, and a mistyped cell gives at most one.
+    pub fn of<'a>(cells: impl Iterator<Item = Cell<'a>>, usual: Self) -> Result<Self> {
+        let (mut with_point, mut with_comma, mut doubtful, mut telling) =
+            (None, None, Vec::new(), Vec::new());
+        for (text, line) in cells {
             let shown = match (Self::DecimalPoint.read(text), Self::DecimalComma.read(text)) {
                 (Ok(one), Ok(other)) => {
                     doubtful.extend((one != other).then_some((text, line)));
@@ -28,7 +31,7 @@ impl Convention {
                 (Err(error), Err(_)) => return Err(error.context(format!("line {line}"))),
             };
             shown.get_or_insert((text, line));
-            is_sure |= last_group(text).is_none();
+            telling.push((text, line));
         }
         let convention = match (with_point, with_comma, doubtful.first()) {
             (Some((one, first)), Some((other, second)), _) => {
@@ -40,12 +43,20 @@ impl Convention {
             (None, None, Some(&cell)) => return Err(could_be_two(cell)),
             _ => Self::DecimalPoint,
         };
-        let is_odd =
-            |(text, _): &Cell| convention != usual && last_group(text).is_some_and(|it| it.len() > 2);
-        let mut suspects = doubtful.into_iter().chain(cells.filter(is_odd));
-        match suspects.find(|(text, _)| text.contains(convention.point())) {
-            Some(cell) if !is_sure => Err(could_be_two(cell)),
-            _ => Ok(convention),
+        let (point, is_usual) = (convention.point(), convention == usual);
+        let shown =
+            telling.iter().map(|(text, _)| evidence(text, point)).sum::<usize>() + usize::from(is_usual);
+        let has_thousands = |text: &str| text.contains(|it| it != point && matches!(it, '.' | ','));
+        let allows_thousands =
+            is_usual || telling.len() > 1 || telling.iter().any(|(text, _)| has_thousands(text));
+        let is_unshown = |(text, _): &Cell| if text.contains(point) { shown < 3 } else { !allows_thousands };
+        let is_odd = |(text, _): &Cell| {
+            let has_group = text.split_once(point).is_some_and(|(_, last)| matches!(last.len(), 3 | 4));
+            !is_usual && has_group && !text.starts_with('0')
+        };
+        match doubtful.into_iter().chain(telling.iter().copied().filter(is_odd)).find(is_unshown) {
+            Some(cell) => Err(could_be_two(cell)),
+            None => Ok(convention),
         }
     }
 
@@ -80,12 +91,14 @@ impl Convention {
     }
 }
 
-/// The digits after its one point or comma, if it may be a whole number with thousands and at most one slip of the hand:
-/// a digit too few or too many, as in `2,50` and `2,5000`, or a separator left out, as in `1250,000`.
-fn last_group(text: &str) -> Option<&str> {
-    let (first, last) = text.split_once(['.', ','])?;
-    let is_plain = !first.starts_with('0') && first.bytes().chain(last.bytes()).all(|it| it.is_ascii_digit());
-    (is_plain && matches!((first.len(), last.len()), (1..=3, 2..=4) | (4.., 3))).then_some(last)
+/// How well a cell that only one convention can read shows that `point` is the decimal one. It gives 2 only if no slip of
+/// the hand makes it of a whole number with thousands, as slips make `2,50` and `1,250000`. Some write `1250,000` by habit.
+fn evidence(text: &str, point: char) -> usize {
+    match text.split_once(point).map(|(first, last)| (first.len(), last.len())) {
+        Some((_, 1) | (4.., 2)) => 2,
+        Some((_, 3)) if !text.starts_with('0') => 0,
+        _ => 1,
+    }
 }
 
 fn could_be_two((text, line): Cell) -> Error {

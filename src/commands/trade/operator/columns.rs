@@ -30,7 +30,10 @@ pub fn names(cell: &str, column: &str) -> bool {
     let is_currency =
         |it| matches!(it, '$' | '£' | '¥' | '฿' | '\u{20a0}'..='\u{20cf}' | char::REPLACEMENT_CHARACTER);
     let is_harmless = |it: char| {
-        it.is_alphanumeric() || it.is_whitespace() || "_-.,:*()[]\"'\u{feff}".contains(it) || is_currency(it)
+        it.is_alphanumeric()
+            || it.is_whitespace()
+            || "_-–—/.,:*()[]\"'\u{feff}".contains(it)
+            || is_currency(it)
     };
     letters(cell) == letters(column) && (column != DEPOSIT || cell.chars().all(is_harmless))
 }
@@ -81,12 +84,11 @@ impl Columns {
         self.check_not_shifted(row, typed)
     }
 
-    /// A comma outside quotes, between the key and the deposit, pushes the deposit into the next column. Right rows have
+    /// A comma outside quotes, before the deposit and with no key between, pushes it into the next column. Right rows have
     /// numbers there too, so it takes one more sign. A deposit with two decimals is taken at its word.
     fn check_not_shifted(&self, row: &StringRecord, typed: &StringRecord) -> Result<()> {
-        let Some(deposit) = self.deposit.filter(|&it| self.has_commas_between && it > self.key + 1) else {
-            return Ok(());
-        };
+        let Some(deposit) = self.deposit.filter(|_| self.has_commas_between) else { return Ok(()) };
+        let second_halves = if deposit > self.key { self.key + 2 } else { 1 }..deposit + 1;
         let [Some(found), Some(next)] = [deposit, deposit + 1].map(|place| cell(row, Some(place))) else {
             return Ok(());
         };
@@ -98,8 +100,11 @@ impl Columns {
             follows_space(place) && !follows_space(deposit + 1) || is_one_date(&row[place - 1], &row[place])
         };
         let title = self.header[deposit + 1].to_lowercase();
+        // A key that comes later has kept its place, and `INV 1042` would be no deposit.
+        let is_under_note =
+            deposit > self.key + 1 && is_amount(next) && NOTES.iter().any(|it| title.contains(it));
         ensure!(
-            !NOTES.iter().any(|it| title.contains(it)) && !(self.key + 2..=deposit).any(is_second_half),
+            !is_under_note && !second_halves.into_iter().any(is_second_half),
             "its deposit may be {next:.80?}: put a cell that has a comma in quotes, or else write {found:.80} with two decimals"
         );
         Ok(())
@@ -152,7 +157,9 @@ impl Columns {
         };
         // A remark may follow, with digits of its own. Dates begin as cents do, so only thousands count before any word.
         let rest = without_unit(text.split(['(', ';']).next().unwrap_or(text));
-        let word = text.split_whitespace().next().filter(|_| text.contains(char::is_alphabetic));
+        let is_of_phone_number = |word: &str| word.split('-').all(|it| it.parse::<u32>().is_ok());
+        let word =
+            text.split_whitespace().next().filter(|_| !text.split_whitespace().all(is_of_phone_number));
         let is_thousands =
             |rest| rest == "000" || Convention::DecimalPoint.read(&format!("{first},{rest}")).is_ok();
         let has_thousands =

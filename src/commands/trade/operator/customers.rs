@@ -25,9 +25,10 @@ pub enum Command {
         /// the weight of the holder's share is 1, and the deposit's reference is the public key.
         ///
         /// Amounts have decimal points, or else decimal commas. One that could mean two amounts, such as 1,234 or
-        /// 25.000, is refused unless another shows which the file has. One that may be mistyped, such as 1250,000,
-        /// does not. A file is also refused if a key or an amount may be out of its column, as in `KEY,2,500.50`,
-        /// `KEY,2500,05` or `KEY,Jan 7, 2027,500`: write such a deposit with two decimals.
+        /// 25.000, is refused unless others show which the file has. It never gets three decimals on the word of one
+        /// that may be mistyped, such as 1250,000 or 2,50. A file is also refused if a key or an amount may be out of
+        /// its column, as in `KEY,2,500.50`, `KEY,2500,05` or `KEY,Jan 7, 2027,500`: write such a deposit with two
+        /// decimals.
         ///
         /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Other
         /// columns are ignored if there is a deposit column, unless their titles are like those four.

@@ -160,7 +160,7 @@ mod tests {
     }
 
     fn deposits(text: &str) -> Result<Vec<String>, String> {
-        let customers = parse(&text.replace("<a>", &key(1)).replace("<b>", &key(2)));
+        let customers = parse(&text.replace("<a>", &key(1)).replace("<b>", &key(2)).replace("<c>", &key(3)));
         Ok(customers
             .map_err(|error| format!("{error:#}"))?
             .iter()
@@ -250,10 +250,79 @@ mod tests {
             ("public_key,deposit\n<a>,\"12,50\"\n<b>,7", ["12.5", "7"]),
             ("public_key,deposit\n<a>,25.0000\n<b>,1250.125", ["25", "1250.125"]),
             ("public_key;deposit\n<a>;25,0000\n<b>;1250,125", ["25", "1250.125"]),
-            ("public_key,deposit\n<a>,25.125\n<b>,0.125", ["25.125", "0.125"]),
-            ("public_key,deposit\n<a>,25.125\n<b>,\"1,250.000\"", ["25.125", "1250"]),
+            ("public_key,deposit\n<a>,25.125\n<b>,0.5", ["25.125", "0.5"]),
+            ("public_key,deposit\n<a>,25.125\n<b>,\"1,250.00\"", ["25.125", "1250"]),
         ] {
             assert_eq!(deposits(text).unwrap(), read, "{text}");
+        }
+    }
+
+    /// Every text that one character left out, added or replaced makes of it.
+    fn slips(text: &str) -> Vec<String> {
+        let edits = (0..=text.len()).flat_map(|at| [(at, at), (at, text.len().min(at + 1))]);
+        let typed = ["", "0", "5", ".", ",", " "];
+        edits.flat_map(|(from, to)| typed.map(|it| format!("{}{it}{}", &text[..from], &text[to..]))).collect()
+    }
+
+    #[test]
+    fn no_slip_in_one_amount_makes_another_a_thousand_times_smaller() {
+        let mut wrong = Vec::new();
+        for (between, mark) in [",", ";", "\t"].into_iter().flat_map(|it| [(it, ","), (it, ".")]) {
+            let meant =
+                ["2_500", "10_000", "100_250", "1_250_000", "12_500_000"].map(|it| it.replace('_', mark));
+            for slip in meant.iter().flat_map(|it| slips(it)) {
+                let text = format!(
+                    "public_key{between}deposit\n<a>{between}\"25{mark}000\"\n<b>{between}\"{slip}\""
+                );
+                wrong.extend(deposits(&text).is_ok_and(|it| it[0] != "25000").then_some(text));
+            }
+        }
+        assert!(wrong.is_empty(), "{wrong:#?}");
+    }
+
+    #[test]
+    fn the_less_usual_convention_takes_more_to_show() {
+        assert_refused(&[
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"1250,00\"", "line 2: \"25,000\" could be"),
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"500,5\"", "line 2: \"25,000\" could be"),
+            ("public_key,deposit\n<a>,25.125\n<b>,\"2500,50\"", "line 2: \"25.125\" could be"),
+            ("public_key,deposit\n<a>,500\n<b>,\"1.250,000\"", "line 3: \"1.250,000\" could be"),
+        ]);
+        for (text, first) in [
+            ("public_key,deposit\n<a>,25.125\n<b>,100.25\n<c>,12.50", "25.125"),
+            ("public_key,deposit\n<a>,25.125\n<b>,0.125\n<c>,0.250", "25.125"),
+            ("public_key;deposit\n<a>;25,125\n<b>;100,25\n<c>;12,50", "25.125"),
+            ("public_key;deposit\n<a>;25.125\n<b>;2500.5\n<c>;12.50", "25.125"),
+            ("public_key,deposit\n<a>,\"25,000\"\n<b>,\"1,250,000\"", "25000"),
+            ("public_key\tdeposit\n<a>\t25.000\n<b>\t1.250.000", "25000"),
+            ("public_key\tdeposit\n<a>\t25.000\n<b>\t12,50\n<c>\t7,25", "25000"),
+            ("public_key,deposit\n<a>,\"25,125000\"", "25.125"),
+            ("public_key,deposit\n<a>,\"0,125\"", "0.125"),
+        ] {
+            assert_eq!(deposits(text).unwrap()[0], first, "{text}");
+        }
+    }
+
+    #[test]
+    fn a_remark_needs_no_letter_and_a_key_may_come_last() {
+        assert_refused(&[
+            ("public_key,deposit,note\n<a>,2,500 #7", "may be one amount"),
+            ("public_key,deposit,note\n<a>,2,500 - 7/1/27", "may be one amount"),
+            ("public_key,deposit,note\n<a>,2,500 7/1/27", "may be one amount"),
+            ("date,deposit,note,public_key\nJan 7, 2027,500,<a>", "its deposit may be"),
+        ]);
+    }
+
+    #[test]
+    fn an_invoices_number_or_a_dash_in_a_title_is_no_doubt() {
+        for text in [
+            "public_key,name,deposit,note\n<a>,Al,500,INV 1042",
+            "name,deposit,note,public_key\nAl,500,1042,<a>",
+            "public_key,deposit,phone\n<a>,500,555 123-4567",
+            "public_key,Deposit / $\n<a>,500",
+            "public_key,Deposit – $\n<a>,500",
+        ] {
+            assert_eq!(deposits(text).unwrap(), ["500"], "{text}");
         }
     }
 
