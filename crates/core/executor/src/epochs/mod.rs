@@ -49,6 +49,14 @@ struct Inherited {
     snapshots: Vec<(Name, u64)>,
 }
 
+impl Inherited {
+    /// Of its whole files.
+    fn names(&self) -> impl Iterator<Item = String> {
+        let pieces = self.pieces.iter().map(|(piece, _)| piece.name());
+        pieces.chain(self.snapshots.iter().map(|(name, _)| name.file()))
+    }
+}
+
 /// How far restores and forced starts have raised the epoch.
 fn undoings(engine: &Engine) -> i64 {
     i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())

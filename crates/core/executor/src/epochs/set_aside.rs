@@ -19,6 +19,9 @@ use crate::runner::Runner;
 use crate::snapshot::{Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
 
+/// A piece begins with the checksums of all its parts, so this much tells two of one name apart.
+const BYTES_TO_COMPARE: usize = 1 << 20;
+
 /// A folder that holds what this node had when an epoch ended. Every call blocks.
 pub trait SetAside: Send + Sync {
     fn files(&self) -> io::Result<Arc<dyn Files>>;
@@ -51,11 +54,14 @@ struct Own {
     undoings: i64,
     epoch_ends: Vec<Height>,
     newest_snapshot: Option<Name>,
+    unproven: Arc<BTreeSet<String>>,
 }
 
 #[derive(Default)]
 pub struct Reclaim {
     folders: Vec<Arc<Folder>>,
+    /// The files in the node's own folder that are not counted, since a restore may have undone them.
+    pub unproven: Arc<BTreeSet<String>>,
     /// The archive's size and losses at the last try, and the epoch. Another is of use only once those change.
     tried: Option<([u64; 3], u64, Epoch)>,
     trying: Option<Pending<Vec<Inherited>>>,
@@ -69,6 +75,7 @@ impl Reclaim {
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
     pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &Engine) -> bool {
         for inherited in finished(&mut self.trying).into_iter().flatten() {
+            inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
             inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
             inherited.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
             inherited.snapshots.into_iter().for_each(|(name, length)| snapshots.adopt(name, length));
@@ -84,6 +91,7 @@ impl Reclaim {
                 undoings: undoings(engine),
                 epoch_ends: engine.epoch_ends().to_vec(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
+                unproven: self.unproven.clone(),
             };
             if own.gaps.is_empty() {
                 return false;
@@ -149,9 +157,13 @@ impl Folder {
         let has_input = inherited.pieces.iter().any(|(piece, _)| piece.kind == Kind::Input);
         // The newest snapshot says how far this node's own archive has been written.
         inherited.snapshots.retain(|&(name, _)| has_input && Some(name) < own.newest_snapshot);
-        let pieces = inherited.pieces.iter().map(|(piece, _)| piece.name());
-        let names = pieces.chain(inherited.snapshots.iter().map(|(name, _)| name.file())).collect();
-        let brought: BTreeSet<String> = self.source.bring_back(names)?.into_iter().collect();
+        let mut brought = BTreeSet::from_iter(self.source.bring_back(inherited.names().collect())?);
+        let is_same = |name: &String| {
+            let [own, true_one] =
+                [&own.archive, &former.archive].map(|it| it.files.read(name, 0, BYTES_TO_COMPARE).ok());
+            own.is_some() && own == true_one
+        };
+        brought.extend(inherited.names().filter(|name| own.unproven.contains(name) && is_same(name)));
         inherited.pieces.retain(|(piece, _)| brought.contains(&piece.name()));
         inherited.snapshots.retain(|(name, _)| brought.contains(&name.file()));
         if !brought.is_empty() {

@@ -5,7 +5,7 @@
 //! together, at a fork or at the end of a strand, so a start reads a few headers of each strand and not of each piece.
 //!
 //! Nothing records a fork under rules 2. If the blocks around one are gone, any older block may be undone or true. Such
-//! *unproven* files are left where they are, and not counted.
+//! *unproven* files are left where they are, and not counted, unless a folder that was set aside shows them to be true.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
@@ -27,11 +27,15 @@ use crate::snapshot::{Name, Origin, Snapshots};
 /// A take that waits its turn runs after its deadline, so the fates of this much earlier may name an undone block.
 const LONGEST_WAIT_MS: u64 = 60_000;
 
-/// Call before anything is served, with the `runner` of the node's newest snapshot.
-pub fn set_aside_undone(runner: &Runner, history: &mut History, snapshots: &mut Snapshots) -> io::Result<()> {
+/// Call before anything is served, with the `runner` of the node's newest snapshot. Returns the unproven files.
+pub fn set_aside_undone(
+    runner: &Runner,
+    history: &mut History,
+    snapshots: &mut Snapshots,
+) -> io::Result<BTreeSet<String>> {
     let height = runner.header().height;
     if height.epoch() == Epoch(0) {
-        return Ok(());
+        return Ok(BTreeSet::new());
     }
     let files = history.background.files();
     let mut listing = files.list()?;
@@ -45,8 +49,10 @@ pub fn set_aside_undone(runner: &Runner, history: &mut History, snapshots: &mut 
         listing.retain(|(name, _)| !undone.leaves_out(name));
         history.count_only(&listing);
     }
+    let pieces = undone.unproven.difference(&undone.pieces).map(|piece| piece.name());
+    let unproven = pieces.chain(undone.unproven_snapshots.iter().map(|name| name.file())).collect();
     undone.put_aside(history);
-    Ok(())
+    Ok(unproven)
 }
 
 /// The greatest height that a piece in the folder ends with.

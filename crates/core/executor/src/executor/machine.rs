@@ -159,7 +159,8 @@ impl Machine for Executor {
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let now_us = now.mono_us;
         if !std::mem::replace(&mut self.dialled, true) {
-            set_aside_undone(&self.runner, &mut self.history, &mut self.snapshots)?;
+            self.reclaim.unproven =
+                set_aside_undone(&self.runner, &mut self.history, &mut self.snapshots)?.into();
             self.feed.dials().into_iter().for_each(|peer| out.dial(peer));
             // With the genesis on disk, `verify` needs nothing but the folder.
             if self.snapshots.is_empty() {

@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::Archive;
+use tidewater_archive::{Archive, Piece};
 use tidewater_executor::{Retention, Role, SetAside, join_epochs, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::disk::Files;
@@ -51,7 +51,7 @@ fn start_archive(world: &mut World, former: Option<FakeDisk>) {
 }
 
 fn oldest_input(world: &World, node: NodeId) -> u64 {
-    tidewater_archive::Piece::parse(&world.files(node, "input")[0]).unwrap().start
+    Piece::parse(&world.files(node, "input")[0]).unwrap().start
 }
 
 /// Only the follower still has the first block, in which that key ran.
@@ -447,6 +447,41 @@ fn known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_n
     assert_eq!(oldest, 1, "known issue: nothing records where a restore under rules 2 forked");
 }
 
+/// Restarts an archive that has lost the blocks just after a restore under rules 2, and none before it. The
+/// copy has all its files.
+fn restart_with_a_hole_at_the_fork(is_given_a_copy: bool) -> Forked {
+    let mut forked = forked(Rules::V2, 2_000);
+    let Forked { world, former, fork, .. } = &mut forked;
+    start_archive(world, Some(former.clone()));
+    world.trade_ms(45_000, 20);
+    assert!(oldest_input(world, NODE) > *fork + 1_500);
+    let own = world.kill(ARCHIVE);
+    let copy = own.copy();
+    let pieces = own.list().unwrap().into_iter().filter_map(|(name, _)| Piece::parse(&name));
+    pieces.filter(|it| it.range().contains(fork)).for_each(|it| remove(&own, &it.name()));
+    world.set_aside = is_given_a_copy.then(|| Box::new(Aside { former: copy, own: own.clone() }) as _);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.run_ms(3_000);
+    forked
+}
+
+#[test]
+fn a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_be_true() {
+    let Forked { mut world, old, undone, .. } = restart_with_a_hole_at_the_fork(true);
+    assert_eq!(served_epochs(&mut world, [1].into_iter()), [Epoch(0)]);
+    assert_eq!(world.metric(ARCHIVE, "archive_whole_from_block"), 1.0);
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert_eq!(world.fate(ARCHIVE, undone), Fate::NeverRan);
+    assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
+}
+
+#[test]
+#[should_panic(expected = "known issue: true blocks before the hole are not served")]
+fn known_issue_an_archive_with_a_hole_at_a_fork_under_rules_2_serves_what_lies_before() {
+    let served = served_epochs(&mut restart_with_a_hole_at_the_fork(false).world, [1].into_iter());
+    assert_eq!(served, [Epoch(0)], "known issue: true blocks before the hole are not served");
+}
+
 #[test]
 fn an_archive_that_was_away_for_too_long_says_where_its_hole_ends() {
     let (mut world, _) = venue_with_an_archive();
@@ -468,6 +503,6 @@ fn an_archive_that_has_records_without_their_input_is_not_whole() {
     world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
     world.run_ms(3_000);
     assert_eq!(world.metric(ARCHIVE, "archive_oldest_block"), 1.0);
-    let end = tidewater_archive::Piece::parse(&lost).unwrap().end;
+    let end = Piece::parse(&lost).unwrap().end;
     assert_eq!(world.metric(ARCHIVE, "archive_whole_from_block"), end as f64);
 }
