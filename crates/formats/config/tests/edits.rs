@@ -373,6 +373,15 @@ fn archives_do_not_swap_numbers_when_their_addresses_shift() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the archives swapped numbers")]
+fn known_issue_two_archives_that_move_at_once_keep_their_numbers_in_any_order() {
+    let (dir, _) = venue(&with_followers(&[(0, 40, true)]));
+    init(&dir, &with_followers(&[(0, 41, true), (0, 40, true)]), &[]).unwrap();
+    let (moved, _) = edit(&dir, &with_followers(&[(0, 51, true), (0, 50, true)]), &STOPPED).unwrap();
+    assert_eq!(moved.host(node("follower-0")), "10.0.0.50", "known issue: the archives swapped numbers");
+}
+
+#[test]
 fn addresses_that_pass_from_one_replica_to_another_renumber_none() {
     let list = |regions: [u8; 7], hosts: [u8; 7]| {
         let table = |(region, host)| format!("[[replica]]\nregion = {region}\nhost = '10.0.0.{host}'\n");

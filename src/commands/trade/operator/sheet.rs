@@ -304,6 +304,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: three decimals were read as thousands")]
+    fn known_issue_no_slip_makes_three_decimals_a_thousand_times_larger() {
+        let read = deposits("public_key;deposit\n<a>;25.125\n<b>;12,50");
+        assert!(!read.is_ok_and(|it| it[0] == "25125"), "known issue: three decimals were read as thousands");
+    }
+
+    #[test]
     fn a_remark_needs_no_letter_and_a_key_may_come_last() {
         assert_refused(&[
             ("public_key,deposit,note\n<a>,2,500 #7", "may be one amount"),
