@@ -86,6 +86,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `enrol` passed over an amount that began with its currency's code | [enrol-missed-a-currency-code](bug-enrol-missed-a-currency-code.md) |
 | `enrol` passed over amounts such as `US$700.00` | [enrol-missed-other-currencies](bug-enrol-missed-other-currencies.md) |
 | `enrol` credited 25.000 as 25 in a file with decimal commas | [enrol-mixes-conventions](bug-enrol-mixes-conventions.md) |
+| One mistyped amount still made `enrol` credit a thousandth of the others | [enrol-one-slip-decides](bug-enrol-one-slip-decides.md) |
 | `enrol` passed over rows and amounts, and exited 0 | [enrol-passes-over-rows](bug-enrol-passes-over-rows.md) |
 | `enrol` credited a slip's number, a year, or a thousandth of the deposit | [enrol-trusts-a-slip](bug-enrol-trusts-a-slip.md) |
 | Two histories could have one epoch, and were mixed in the store | [epoch-chosen-twice](bug-epoch-chosen-twice.md) |
@@ -126,6 +127,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](bug-headers-feed-at-public-gateways.md) |
 | A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](bug-hedged-backer-is-sold.md) |
 | After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](bug-history-only-on-follower.md) |
+| An archive with a hole just after a restore under rules 2 stops serving its older history | [hole-at-a-fork-hides-history](bug-hole-at-a-fork-hides-history.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](bug-hole-in-a-log.md) |
 | Over HTTP, one public read made a connection forget its outcomes | [http-forgot-its-outcomes](bug-http-forgot-its-outcomes.md) |
 | A cancel expired at a gateway that could not reach the workers, while two others were well | [in-doubt-went-to-the-same-gateway](bug-in-doubt-went-to-the-same-gateway.md) |
@@ -160,6 +162,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | While an order was modified, another link's `openOrders` and its own `historicalOrders` had no open order | [modified-order-was-gone-to-other-links](bug-modified-order-was-gone-to-other-links.md) |
 | A modify by cloid called an order gone that was on its way, and then rested | [modify-called-an-order-on-its-way-gone](bug-modify-called-an-order-on-its-way-gone.md) |
 | A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](bug-modify-called-open-order-gone.md) |
+| Two archives that move at once can swap numbers | [moved-archives-swap-numbers](bug-moved-archives-swap-numbers.md) |
 | A gateway went back to a worker that the leader had not heard of yet, and a message was late | [moved-before-the-leader-knew](bug-moved-before-the-leader-knew.md) |
 | `init` gave a moved follower the number of a deleted one | [moved-follower-renumbered](bug-moved-follower-renumbered.md) |
 | A new archive follower lacked old history while `status` exited 0 | [new-archive-lacked-history](bug-new-archive-lacked-history.md) |
