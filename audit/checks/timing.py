@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
-from math import ceil
+from math import ceil, inf
 from statistics import median_low
 
 from audit.checks.actions import (
@@ -14,7 +14,7 @@ from audit.checks.actions import (
     rejection_of,
 )
 from audit.client.keys import DEADLINE_MS, created_ms
-from audit.history import History, Name, name_of, show
+from audit.history import Exchange, History, Name, name_of, show
 
 TICK_MS = 2
 OUTAGE_MS, LEAST_REOPENING_MS, MOST_REOPENING_MS = 1000, 2000, 60_000
@@ -35,20 +35,40 @@ def order_deadline(history: History) -> Iterator[str]:
             yield f"{show(name)} was called late in block {height}, {due - now} ms early"
 
 
-def stamps(history: History) -> dict[Name, tuple[int, int]]:
-    """The least and the most that each certified order's stamp counts as."""
-    known = {}
-    # A gateway may have sent one copy through two workers, and each gave it a stamp.
-    repeated = {name_of(record) for _, record in history.records("Duplicate")}
+def usual_stamps(history: History) -> dict[Name, int]:
+    """Each key's first send, plus the median time from a send to a stamp."""
     sent_ms = {name: int(it[0].request.at_s * 1000) for name, it in history.copies_of.items() if it}
     delays = [it.stamp - sent_ms[name] for name, it in history.certificates() if name in sent_ms]
     usual_ms = median_low(delays or [0])
+    return {name: at_ms + usual_ms for name, at_ms in sent_ms.items()}
+
+
+def committed_twice(history: History) -> set[Name]:
+    """A gateway may have sent one copy through two workers, and each gave it a stamp."""
+    return {name_of(record) for _, record in history.records("Duplicate")}
+
+
+def _copies_in_time(history: History, name: Name) -> list[Exchange]:
+    """Leaves out those that came after the block of the outcome, and so gave it no stamp."""
+    height, copies = history.ran[name][0], history.copies_of[name]
+    late = [copy for copy in copies if copy.replies and copy.replies[0].arrived >= height]
+    sealed_s = min((copy.replies[0].at_s for copy in late), default=inf)
+    return [copy for copy in copies if copy not in late and copy.request.at_s <= sealed_s]
+
+
+def stamps(history: History) -> dict[Name, tuple[int, int]]:
+    """The least and the most that each certified order's stamp counts as."""
+    known = {}
+    repeated, usual = committed_twice(history), usual_stamps(history)
     for name, certified in history.certificates():
         action = history.ran[name][1].entry.action if name in history.ran else None
         before = history.blocks.get(certified.certificate.height - 1)
         if not (action and order_of(action) and before):
             continue
-        least, copies = certified.stamp, history.copies_of[name]
+        least, copies = certified.stamp, _copies_in_time(history, name)
+        # A stamp counts as no later than its commit, and stamps run ahead after a primary's pause.
+        # Blocks do not show when the commit was, but it took longer than a stamp usually does.
+        commit = usual.get(name, least)
         if len(copies) > 1 or name in repeated:
             # Any copy at that gateway may be the certified one. Each arrived before its own first
             # reply, and none before the first was sent.
@@ -58,11 +78,10 @@ def stamps(history: History) -> dict[Name, tuple[int, int]]:
                 least -= ceil((last_s - copies[0].request.at_s) * 1000)
             else:
                 least -= DEADLINE_MS
-        # A stamp counts as no later than its commit. Blocks do not show when that was, but it took
-        # longer than a stamp usually does. Stamps run ahead just after a primary's pause.
-        if name in sent_ms:
-            least = min(least, sent_ms[name] + usual_ms)
-        known[name] = least, max(certified.stamp, before.header.time)
+        else:
+            # The only commit is the certified one, which followed the seal before its block.
+            commit = max(commit, before.header.time)
+        known[name] = min(least, commit), max(certified.stamp, before.header.time)
     return known
 
 

@@ -229,7 +229,8 @@ def an_order_is_called_late_too_soon(history: History) -> None:
 
 def _stamp_after(history: History, first: Name, second: Name) -> None:
     known = timing.stamps(history)
-    ahead_ms = known[second][1] - known[first][0] + 2 * timing.TICK_MS + 1
+    least = min(known[first][0], timing.usual_stamps(history).get(first, known[first][0]))
+    ahead_ms = known[second][1] - least + 2 * timing.TICK_MS + 1
     dict(history.certificates())[first].stamp += ahead_ms
     for copy in history.copies_of[first]:
         for event in (copy.request, *copy.replies):
@@ -247,6 +248,20 @@ def a_later_arrival_that_was_sent_twice_is_served_first(history: History) -> Non
     turns = timing.served_in_turn(history)
     _, first, second = next(turn for turn in turns if len(history.copies_of[turn[1]]) > 1)
     _stamp_after(history, first, second)
+
+
+@breaks(timing.priority)
+def an_order_that_was_held_up_is_served_by_when_it_was_sent(history: History) -> None:
+    repeated = timing.committed_twice(history)
+    first, second = next(
+        (first, second)
+        for _, first, second in timing.served_in_turn(history)
+        if len(history.copies_of[first]) == 1 and first not in repeated
+    )
+    passed_ms = timing.stamps(history)[second][1] + timing.TICK_MS
+    seal = next(block.header for block in history.blocks.values() if block.header.time > passed_ms)
+    certified = dict(history.certificates())[first]
+    certified.stamp, certified.certificate.height = seal.time, seal.height + 1
 
 
 @breaks(timing.reopening)
