@@ -11,4 +11,4 @@
 - **Cost:** One more round trip in such a login. Released clients that are greeted before any block still wait for their next ping.
 - **Test:** `a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past`, of the gateway, and `the_first_key_has_the_venues_time`,
   of each SDK. They failed without the fix. The test of a gateway that starts in an outage had a local clock of 1970, and now has
-  the right time, 15 s after the last block's.
+  one that is 7 s slow, which is neither the venue's time nor the last block's.

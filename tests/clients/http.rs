@@ -1,7 +1,10 @@
+use std::time::{Duration, Instant};
+
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tidewater_types::action::Operation;
 use tidewater_types::client::fresh_key;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::{Key, Side, TimeInForce};
 
 use crate::support::{BOB, Http, Venue, order};
@@ -23,14 +26,8 @@ async fn a_trade_and_every_query() {
     );
 
     // A retry gets the first outcome, however its numbers are spelt. Other content is a conflict.
-    let mut duplicates = 0;
-    for _ in 0..10 {
-        let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;
-        assert_eq!((status, &retry["outcome"]), (200, &first["outcome"]));
-        duplicates += usize::from(retry["duplicate"] == true);
-    }
-    // One that is late goes to a second worker too, and may then have used its share.
-    assert!(duplicates > 0);
+    let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;
+    assert_eq!((status, &retry["outcome"]), (200, &first["outcome"]));
     let (status, reused) = alice.post("/v1/actions", submission(key, &bid("49991"))).await;
     assert_eq!((status, &reused["type"]), (409, &json!("key_reused")));
     assert_eq!(alice.get(&format!("/v1/keys/{key}")).await.1["fate"]["outcome"], first["outcome"]);
@@ -81,6 +78,27 @@ async fn a_trade_and_every_query() {
     eventually("the listing", async || alice.get("/v1/markets/A%2FB/book").await.0 == 404).await;
     venue.operate(Operation::ListMarket(Venue::market("A/B"))).await;
     eventually("the listing", async || alice.get("/v1/markets/A%2FB/book").await.0 == 200).await;
+
+    // A retry that a second worker gets too, or that other news of its key overtakes, is not called a duplicate.
+    eventually("an order whose every retry is a duplicate", async || {
+        retries_are_duplicates(&mut alice).await
+    })
+    .await;
+}
+
+/// Places an order, and retries it five times. Past its deadline any copy is a duplicate, so a slow try shows nothing.
+async fn retries_are_duplicates(http: &mut Http) -> bool {
+    let (began, key) = (Instant::now(), fresh_key());
+    let (status, first) = http.post("/v1/actions", submission(key, &bid("49000"))).await;
+    assert_eq!((status, &first["outcome"]["effect"]["type"]), (200, &json!("placed")), "{first}");
+    for _ in 0..5 {
+        let (status, retry) = http.post("/v1/actions", submission(key, &bid("49000.000"))).await;
+        assert_eq!((status, &retry["outcome"]), (200, &first["outcome"]));
+        if retry["duplicate"] != true {
+            return false;
+        }
+    }
+    began.elapsed() < Duration::from_millis(KEY_LIFETIME_MS)
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -79,7 +79,8 @@ fn a_gateway_that_starts_in_an_outage_takes_neither_the_last_block_nor_its_time_
     rig.run_ms(100);
     let challenge = rig.open(CLIENT);
     rig.log_in(CLIENT, ALICE, &challenge);
-    rig.now.wall_ms = rig.venue_ms();
+    // Neither the venue's time, which it cannot know, nor the last block's.
+    rig.now.wall_ms = rig.venue_ms() - 7_000;
     rig.send(CLIENT, Request::Ping { id: 0 });
     rig.send(
         CLIENT,
