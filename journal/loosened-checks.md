@@ -9,7 +9,7 @@ The rule is that a check may be eased only if it was wrong, and that what replac
 |---|---|---|---|
 | A gateway's silence, 6 s | No | Put back in `e677754` | Nothing |
 | 750 ms for restarted primaries | It was a narrowing, but of something that the contract lacks | [Replaced by the exact check](bug-restart-had-750-ms-more.md) | Nothing |
-| A slow disk counted four times | No | Put back in `e879f73` | The killed leader, in the random seeds |
+| A slow disk counted four times | No | Put back in `e879f73` | Nothing |
 | Resent keys left out of `priority` | The check was wrong, but too much went | Replaced in `04c0027` | Nothing |
 | A cold start's blocks as outage | No | Put back in `bd97331` | Nothing |
 | `Unavailable` for `TooOld` | Yes | Stricter than before | Nothing |
@@ -47,10 +47,8 @@ again, so it allowed gaps of sixteen delays where the contract allows four. Noth
 once (`crates/testing/sim/src/nemesis/sick.rs:145`, and `nemesis/mod.rs:315`), as `bench` does
 (`crates/testing/bench/src/facts.rs:116`).
 
-The venue does not always meet the true bound. So the random seeds never kill the leader while disks are slow
-(`sick.rs:31` passes `false`), though they do on slow links (`:34`). **That kill must be put back** once the takeover is
-fixed. Until then `known_issue_a_takeover_on_slow_disks_keeps_every_promise` shows the failure, and a count of failing
-seeds leaves it out.
+The venue did not always meet the true bound, so for a time the random seeds never killed the leader while disks were slow.
+The takeover was fixed in `1aea60d9`, and they kill it again.
 
 The factor of five at `sick.rs:94` is no such easing. That ambush really adds the delay in each direction, and up to two
 more in each for a lump. The checker is told the worst case, and judges no service promise there.
@@ -153,3 +151,30 @@ those plus its dead. It would not have seen a dead order's size come back. Now t
 those that the block kills. A planted fault brings one back, which the old check passes.
 
 They may still leave at any time before their records. The contract allows that, and a liquidation can pass them with no record.
+
+## Tests that were replaced because they failed a correct venue
+
+A model that had written none of these changes reviewed them. It found that each old test was wrong.
+
+| change | the reviewer: as strict? | since then |
+|---|---|---|
+| `6731c5ef`: the audit [caps a stamp at its commit](bug-audit-trusted-a-stamp-past-its-commit.md) | No. An order that was held up before its gateway, and served by when it was sent, passed. The plant moved the send too, which hid that | The cap of a key with one copy is no earlier than the seal before its block. A new plant leaves the send alone, and the loose check misses it |
+| `f8ffaa85`: the audit's slack for retries | Nearly. It counted copies that were sent after the outcome | A copy that came after the outcome's block gives no slack |
+| `873ca735`: a retry over HTTP | No. One `duplicate` in ten retries was enough | Some order's first five retries must all be duplicates, before its deadline |
+| `21c68e8e`: a gateway that starts in an outage | Nearly. Its own clock had been given the venue's time | Its clock is 7 s slow, so the test tells the two apart |
+| `d909ba00`: clients leave a limping gateway | Nearly. Nothing requires them to hang up | Unchanged |
+| `873ca735` and `38bc3723`: waits for fetched blocks, hosts and ports | Yes | |
+| `01d84c20` and `f0f6670e`: served epochs, and the log | Stricter, and yes | |
+
+On one record of 507 certified orders, those with over 2 ms of slack fell from 254 to 215.
+
+## Still too loose
+
+- The audit's `priority` excuses a stamp back to its send plus the usual delay, within the block that committed it, or without
+  that limit if the key had several copies. Before `6731c5ef` it did not. Certificates do not show the time of a commit. The
+  reviewer would excuse it only near a pause, but a loaded machine pauses a primary at times that no record shows.
+- The test over HTTP tries new orders until one has only duplicates, so it would pass a venue that charged for some retries.
+  The reviewer would tie each `"duplicate":false` to a count of the gateway's. But no metric counts the copies that go to a
+  worker on trial, or those that a probe or another executor's late notice settles.
+- A client may keep a limping gateway as its spare, so the tests accept 2.7 s of trading without it in place of a hang-up.
+- The simulator allows a reopening after any gap of over 1 s, [as above](#a-cold-starts-blocks).
