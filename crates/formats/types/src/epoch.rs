@@ -125,6 +125,11 @@ impl Lineage {
         theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && theirs.epoch <= voted
     }
 
+    /// How a node greets to link in this epoch without entering it. It has no data that is good there.
+    pub fn as_visitor(self) -> Self {
+        Self { since: Epoch(u16::MAX), begun: false, ..self }
+    }
+
     /// What `me` becomes on hearing of `theirs` from `peer`.
     pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
         // A gateway's key may be stolen, and a follower knows only what it was told.
@@ -134,7 +139,7 @@ impl Lineage {
         }
         let afresh = Self { since: theirs.epoch, ..theirs };
         match (me, peer) {
-            _ if theirs.epoch <= self.epoch => self,
+            _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
             (NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
                 if theirs.since <= self.epoch {

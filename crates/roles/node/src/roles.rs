@@ -33,7 +33,7 @@ pub(crate) fn run(
     let (layout, wake) = (cluster.layout(), driver.net.waker());
     let folder = cluster.folder.data(node);
     let note_failure = |error: &io::Error, driver: &mut Driver| {
-        let can_be_spared = || roll_call::finds_a_quorum(node, &mut driver.net);
+        let can_be_spared = || roll_call::finds_a_quorum(node, driver.epochs.lineage.epoch, &mut driver.net);
         note_failed_start(&RealDisk::inspect(&folder), error, can_be_spared);
     };
     let disk = |driver: &mut Driver| -> Result<Box<RealDisk>> {

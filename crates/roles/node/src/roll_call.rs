@@ -2,13 +2,17 @@
 //!
 //! It can while the same node of four other replicas is ready. A node that has given up a file is not ready again until
 //! it has caught up. So however many disks fail, at most three of the seven logs lack anything at once.
+//!
+//! If they are in a later epoch, the node only visits it to ask. Whether a primary may keep its data there depends on the
+//! log that it cannot read.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_net::{Event, Net, mono_us};
-use tidewater_types::machine::{Outbox, Status};
+use tidewater_net::{Event, Net, News, mono_us};
+use tidewater_types::epoch::Lineage;
+use tidewater_types::machine::{Outbox, Status, WRONG_CLOCKS};
 use tidewater_types::peer::Message;
-use tidewater_types::{Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::{Epoch, Micros, NodeId, QUORUM, ReplicaId};
 
 /// After this the node exits, and its next start reads the log again.
 const PATIENCE_US: Micros = 3_000_000;
@@ -16,11 +20,14 @@ const PATIENCE_US: Micros = 3_000_000;
 struct RollCall {
     peers: Vec<NodeId>,
     ready: BTreeSet<NodeId>,
+    /// Where it asks.
+    epoch: Epoch,
+    greetings: BTreeMap<NodeId, Lineage>,
 }
 
 impl RollCall {
     /// Dials the peers that `node` dials when it runs.
-    fn begin(node: NodeId, out: &mut Outbox) -> Self {
+    fn begin(node: NodeId, epoch: Epoch, out: &mut Outbox) -> Self {
         let like = |replica| match node {
             NodeId::Primary(_) => Some(NodeId::Primary(replica)),
             NodeId::Worker(_, shard) => Some(NodeId::Worker(replica, shard)),
@@ -28,7 +35,7 @@ impl RollCall {
         };
         let peers: Vec<_> = ReplicaId::all().filter_map(like).filter(|&peer| peer != node).collect();
         peers.iter().filter(|&&peer| peer < node).for_each(|&peer| out.dial(peer));
-        Self { peers, ready: BTreeSet::new() }
+        Self { peers, ready: BTreeSet::new(), epoch, greetings: BTreeMap::new() }
     }
 
     fn handle(&mut self, event: Event, out: &mut Outbox) {
@@ -40,25 +47,47 @@ impl RollCall {
         }
     }
 
+    /// Returns how to greet from now on, once four peers are in one later epoch.
+    fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Option<Lineage> {
+        if !self.peers.contains(&peer) || theirs.epoch <= self.epoch {
+            return None;
+        }
+        self.greetings.insert(peer, theirs);
+        (self.greetings.values().filter(|it| it.is_with(theirs)).count() >= QUORUM).then(|| {
+            self.epoch = theirs.epoch;
+            self.ready.clear();
+            theirs.as_visitor()
+        })
+    }
+
     fn has_a_quorum(&self) -> bool {
         self.ready.len() >= QUORUM
     }
 }
 
-/// News of epochs is left unheeded: what a primary should make of it depends on its log.
-pub(crate) fn finds_a_quorum(node: NodeId, net: &mut Net) -> bool {
-    let (deadline_us, mut out) = (mono_us() + PATIENCE_US, Outbox::default());
-    let mut call = RollCall::begin(node, &mut out);
+/// The node must not run on `net` afterwards.
+pub(crate) fn finds_a_quorum(node: NodeId, epoch: Epoch, net: &mut Net) -> bool {
+    let (mut deadline_us, mut out) = (mono_us() + PATIENCE_US, Outbox::default());
+    let mut call = RollCall::begin(node, epoch, &mut out);
     while !call.has_a_quorum() && mono_us() < deadline_us {
         net.execute(&mut out);
         let Ok(events) = net.wait(deadline_us) else { return false };
         events.for_each(|event| call.handle(event, &mut out));
+        for news in net.take_news() {
+            if let News::Lineage(peer, theirs) = news
+                && let Some(visitor) = call.hear(peer, theirs)
+            {
+                net.set_lineage(visitor);
+                deadline_us = mono_us() + PATIENCE_US;
+            }
+        }
     }
     call.has_a_quorum()
 }
 
+/// Wrong clocks say nothing of a log, and a primary speaks of them only when it waits for nothing else.
 pub(crate) fn answer(asker: NodeId, status: &Status, out: &mut Outbox) {
-    if status.waiting_for.is_none() {
+    if status.waiting_for.as_ref().is_none_or(|it| it.starts_with(WRONG_CLOCKS)) {
         out.send(asker, Message::Ready);
     }
 }
@@ -88,7 +117,7 @@ mod tests {
 
     #[test]
     fn only_four_ready_workers_of_its_shard_spare_a_workers_log() {
-        let mut call = RollCall::begin(worker(0, 0), &mut Outbox::default());
+        let mut call = RollCall::begin(worker(0, 0), Epoch(0), &mut Outbox::default());
         for peer in [1, 2, 3, 3].map(|replica| worker(replica, 0)) {
             meet(&mut call, peer, None);
         }
@@ -100,5 +129,56 @@ mod tests {
         assert!(call.has_a_quorum());
         call.handle(Event::Link { peer: worker(1, 0), up: false }, &mut Outbox::default());
         assert!(!call.has_a_quorum());
+    }
+
+    fn primary(replica: u8) -> NodeId {
+        NodeId::Primary(ReplicaId(replica))
+    }
+
+    fn in_epoch(epoch: u16) -> Lineage {
+        Lineage { epoch: Epoch(epoch), begun: true, ..Lineage::default() }
+    }
+
+    #[test]
+    fn wrong_clocks_keep_no_primary_from_answering() {
+        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+        for replica in 1..=4 {
+            meet(&mut call, primary(replica), Some(&format!("{WRONG_CLOCKS}: the venue's is 20 s behind")));
+        }
+        assert!(call.has_a_quorum());
+    }
+
+    #[test]
+    fn a_node_that_missed_an_epoch_asks_where_four_peers_are() {
+        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+        meet(&mut call, primary(6), None);
+        let others = [(primary(5), 10), (primary(6), 0), (worker(4, 0), 1)];
+        for (peer, epoch) in others.into_iter().chain([1, 2, 3, 3].map(|replica| (primary(replica), 1))) {
+            assert_eq!(call.hear(peer, in_epoch(epoch)), None, "{peer}");
+        }
+        assert_eq!(call.hear(primary(4), in_epoch(1)), Some(in_epoch(1).as_visitor()));
+        assert_eq!(call.hear(primary(4), in_epoch(1)), None);
+        (1..=3).for_each(|replica| meet(&mut call, primary(replica), None));
+        assert!(!call.has_a_quorum());
+        meet(&mut call, primary(4), None);
+        assert!(call.has_a_quorum());
+    }
+
+    /// Seven would start with its disk counted as damaged.
+    #[test]
+    #[should_panic(expected = "known issue: each waits for the other")]
+    fn known_issue_a_bad_sector_is_given_up_when_the_other_six_wait_for_it() {
+        let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
+        (1..=6).for_each(|replica| meet(&mut call, primary(replica), Some("the seventh replica")));
+        assert!(call.has_a_quorum(), "known issue: each waits for the other");
+    }
+
+    #[test]
+    fn nobody_follows_a_visitor() {
+        let (mine, visitor) = (in_epoch(0), in_epoch(1).as_visitor());
+        assert!(visitor.is_with(in_epoch(1)) && !mine.has_voted_for(Epoch(1), visitor));
+        for node in [worker(0, 0), primary(1)] {
+            assert_eq!(mine.after_hearing(node, primary(0), visitor), mine, "{node}");
+        }
     }
 }
