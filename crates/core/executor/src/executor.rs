@@ -315,6 +315,7 @@ impl Executor {
             && self.reclaim.poll(&mut self.history, &mut self.snapshots, &self.runner.engine);
         let height = self.runner.anchor.height;
         self.history.kept_from = self.archive_reader.index_needs_from;
+        self.history.index_written = self.archive_reader.index_written;
         let repairs_us = self.repairs.poll(
             &mut self.history,
             &self.snapshots,
@@ -388,7 +389,7 @@ impl Executor {
             to_follower,
         );
         if serving && !self.surge.is_surging() && !self.load.is_heavy(now_us) {
-            archive_reader.index(height, now_us);
+            archive_reader.index(height, history.awaited_of_index, now_us);
         }
         let desk_us = archive_reader.start(history, self.runner.header(), now_us);
         let lender_us = self.snapshot_server.poll(&self.snapshots, disk, context);

@@ -61,6 +61,8 @@ pub struct Index {
     has_caught_up: bool,
     /// `Progress::last` as the store has it. `None` until that has been read.
     flushed: Option<u64>,
+    /// The same, without a write that is under way.
+    written: u64,
     /// That number as it was read, until the block has been found to be still on the chain. Then 0.
     unconfirmed: u64,
     /// Where in the holes to look next.
@@ -81,6 +83,7 @@ impl Index {
             lists: Lists::new(store),
             progress: Progress::default(),
             flushed: None,
+            written: 0,
             unconfirmed: 0,
             retry_from: 0,
             flush_bytes: FLUSH_BYTES,
@@ -105,6 +108,26 @@ impl Index {
     pub fn needs_from(&self) -> u64 {
         let older = self.older.as_ref().filter(|_| !self.has_caught_up);
         older.map_or(u64::MAX, |older| self.last().max(older.last()) + 1)
+    }
+
+    /// The number of the newest block that a restart would not file again.
+    pub fn written(&self) -> u64 {
+        self.flushed.map_or(0, |_| self.written)
+    }
+
+    /// Starts to write at once, if that will bring [`Self::written`] to `number`.
+    pub fn write_through(&mut self, number: u64) {
+        if self.flushed.is_some_and(|flushed| flushed < number) && number <= self.last() {
+            let result = self.flush();
+            let _ = self.unless_damaged(result);
+        }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.progress.successions.store(&mut self.lists, self.progress.last);
+        self.lists.flush(&self.progress)?;
+        (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
+        Ok(())
     }
 
     /// Files about `budget_bytes` of blocks, and says whether it stopped only for that.
@@ -135,7 +158,9 @@ impl Index {
             (self.flushed, self.unconfirmed) = (Some(self.progress.last), self.progress.last);
         }
         self.lists.settle()?;
-        self.review_older(blocks, self.flushed.filter(|_| self.lists.is_settled()))?;
+        let written = self.flushed.filter(|_| self.lists.is_settled());
+        self.written = written.unwrap_or(self.written);
+        self.review_older(blocks, written)?;
         if self.has_undone_blocks(blocks)? || self.has_turned_up(blocks) {
             return self.start_over().map(|()| true);
         }
@@ -162,9 +187,7 @@ impl Index {
             if self.lists.pending_bytes() >= self.flush_bytes
                 || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
             {
-                self.progress.successions.store(&mut self.lists, self.progress.last);
-                self.lists.flush(&self.progress)?;
-                (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
+                self.flush()?;
             }
         }
         self.has_caught_up |= self.progress.last == blocks.newest().height.number();

@@ -50,6 +50,8 @@ use self::writer::Writer;
 
 /// Further reports are dropped, and made again by the next reader.
 const MOST_DAMAGE_REPORTS: usize = 64;
+/// How far the archive may outgrow the operator's limit while it waits for the index, which may be stuck.
+const MOST_BYTES_HELD_FOR_INDEX: u64 = 32_000_000;
 
 pub type FailedRead = (Piece, io::Error);
 
@@ -63,6 +65,10 @@ pub struct History {
     limit_bytes: Option<u64>,
     /// No block from this number on is discarded.
     pub kept_from: u64,
+    /// A restart would file later blocks again, so they wait for the index.
+    pub index_written: Option<u64>,
+    /// The last block of a piece that waits so, or 0.
+    pub awaited_of_index: u64,
     has_discarded: bool,
     damage: (SyncSender<FailedRead>, Receiver<FailedRead>),
     /// Why the node must stop, once it has met a piece of another release.
@@ -102,6 +108,8 @@ impl History {
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
             kept_from: u64::MAX,
+            index_written: None,
+            awaited_of_index: 0,
             has_discarded: false,
             may_get_more: true,
             refusal: None,
@@ -272,12 +280,19 @@ impl History {
 
     /// Obeys the operator's limit, if there is one, with the pieces that `may_go`.
     pub fn discard(&mut self, mut may_go: impl FnMut(Piece) -> bool) {
-        let kept_from = self.kept_from;
-        let mut may_go =
-            |piece: Piece| (piece.kind == Kind::Fates || piece.end <= kept_from) && may_go(piece);
-        while let Some(piece) =
-            self.limit_bytes.and_then(|limit| self.local.next_to_discard(limit, &mut may_go))
-        {
+        let Some(limit) = self.limit_bytes else { return };
+        self.awaited_of_index = 0;
+        loop {
+            let may_wait = self.local.bytes() <= limit.saturating_add(MOST_BYTES_HELD_FOR_INDEX);
+            let may_go = |piece: Piece| {
+                let (has_blocks, last) = (piece.kind != Kind::Fates, piece.end.saturating_sub(1));
+                if has_blocks && may_wait && self.index_written.is_some_and(|written| written < last) {
+                    self.awaited_of_index = last;
+                    return false;
+                }
+                (!has_blocks || last < self.kept_from) && may_go(piece)
+            };
+            let Some(piece) = self.local.next_to_discard(limit, may_go) else { return };
             self.has_discarded = true;
             self.remove(piece);
         }

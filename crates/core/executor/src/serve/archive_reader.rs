@@ -58,7 +58,9 @@ enum ReadJob {
     Chunk(NodeId, Piece, u64),
     Block(Height),
     Replay(Height),
-    Index,
+    Index {
+        awaited: u64,
+    },
 }
 
 /// What was read for a stream.
@@ -79,6 +81,7 @@ enum Done {
     Indexed {
         last: u64,
         needs_from: u64,
+        written: u64,
         has_more: bool,
     },
 }
@@ -98,6 +101,8 @@ pub struct ArchiveReader {
     indexed: u64,
     /// See [`Index::needs_from`].
     pub index_needs_from: u64,
+    /// See [`Index::written`]. `None` for an index in memory, which no restart finds.
+    pub index_written: Option<u64>,
 }
 
 impl ArchiveReader {
@@ -112,11 +117,12 @@ impl ArchiveReader {
             index_began_us: 0,
             indexed: 0,
             index_needs_from: u64::MAX,
+            index_written: None,
         }
     }
 
     pub fn replace_index(&mut self, index: Index) {
-        self.index_needs_from = index.needs_from();
+        (self.index_needs_from, self.index_written) = (index.needs_from(), Some(index.written()));
         self.index = Arc::new(Mutex::new(index));
     }
 
@@ -160,11 +166,11 @@ impl ArchiveReader {
         self.waiting.forget(Client::Node(peer));
     }
 
-    /// Gives the index a turn, if one is due.
-    pub fn index(&mut self, newest: Height, now_us: Micros) {
+    /// Gives the index a turn, if one is due. It writes the blocks up to `awaited` as soon as it has them.
+    pub fn index(&mut self, newest: Height, awaited: u64, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
             self.index_began_us = now_us;
-            self.waiting.extend(Client::Index, [ReadJob::Index]);
+            self.waiting.extend(Client::Index, [ReadJob::Index { awaited }]);
         }
     }
 
@@ -188,7 +194,8 @@ impl ArchiveReader {
                     }
                 }
                 Done::Loaded(item) => loaded.push(item),
-                Done::Indexed { last, needs_from, has_more } => {
+                Done::Indexed { last, needs_from, written, has_more } => {
+                    self.index_written = self.index_written.and(Some(written));
                     self.index_needs_from = needs_from;
                     // An index that is behind takes half of a core at most.
                     let rest_us = if has_more {
@@ -259,11 +266,16 @@ impl ReadJob {
             }
             Self::Block(height) => Done::Loaded(Loaded::Block(height, view.block(height))),
             Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
-            Self::Index => Done::Indexed {
-                has_more: index.advance(view, INDEX_STEP_BYTES),
-                last: index.last(),
-                needs_from: index.needs_from(),
-            },
+            Self::Index { awaited } => {
+                let has_more = index.advance(view, INDEX_STEP_BYTES);
+                index.write_through(awaited);
+                Done::Indexed {
+                    has_more,
+                    last: index.last(),
+                    needs_from: index.needs_from(),
+                    written: index.written(),
+                }
+            }
         }
     }
 }

@@ -70,6 +70,7 @@ pub struct World {
     /// For nodes that start from now on.
     pub backlog: Backlog,
     pub store: Option<Arc<dyn Store>>,
+    pub index: Option<crate::lasting_index::Lasting>,
     /// For the next node to start.
     pub set_aside: Option<Box<dyn SetAside>>,
     set_back_ms: u64,
@@ -100,6 +101,7 @@ impl World {
             tamper: |_, _| {},
             backlog: Backlog::default(),
             store: None,
+            index: None,
             set_aside: None,
             set_back_ms: 0,
             next,
@@ -124,6 +126,9 @@ impl World {
         machine = machine.with_backlog(self.backlog);
         if let Some(store) = self.store.clone() {
             machine = machine.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
+        }
+        if let Some(index) = self.index.clone() {
+            machine = machine.with_index(Box::new(index), 0);
         }
         if let Some(folder) = self.set_aside.take() {
             machine = machine.with_set_aside(folder);
