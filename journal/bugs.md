@@ -23,6 +23,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `backup` exited 0 on a backup that held no block | [backup-of-no-block](bug-backup-of-no-block.md) |
 | A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bug-bad-file-restarts-for-ever.md) |
 | A modify that was rejected for its tick or lot left the old order live | [bad-modify-left-old-order](bug-bad-modify-left-old-order.md) |
+| A node with a bad sector never came back if it had missed an epoch, or while clocks were wrong | [bad-sector-and-missed-epoch](bug-bad-sector-and-missed-epoch.md) |
+| Six replicas wait for a seventh that has a bad sector, and it waits for them | [bad-sector-in-the-seventh](bug-bad-sector-in-the-seventh.md) |
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bug-bad-sector-stopped-each-start.md) |
 | When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bug-bankrupt-closed-against-bankrupt.md) |
 | A flood of costly takes made shares swing by a quarter, and left the venue off its capacity | [bills-made-shares-swing](bug-bills-made-shares-swing.md) |
@@ -230,6 +232,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](bug-resorted-level-stalls.md) |
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](bug-restart-had-750-ms-more.md) |
 | After a restart, nodes uploaded to an abandoned attempt's files | [restart-joined-an-abandoned-attempt](bug-restart-joined-an-abandoned-attempt.md) |
+| With a small `discard_beyond_mb`, a restart lost listed fills and ledger lines | [restart-lost-discarded-rows](bug-restart-lost-discarded-rows.md) |
 | A gateway that was being restarted refused a busy client's last messages | [restart-refused-busy-clients](bug-restart-refused-busy-clients.md) |
 | A restarted worker admitted by default weights, and ignored `restrict` | [restarted-worker-ignored-restrict](bug-restarted-worker-ignored-restrict.md) |
 | `restore` set the live data aside before it had tried the backup | [restore-before-trying](bug-restore-before-trying.md) |
