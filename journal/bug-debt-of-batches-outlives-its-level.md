@@ -18,3 +18,4 @@ part in the 2 s after it, where it got 89%. With none of the 250 ms, two tests o
 
 **Tests,** in admission's `cheats.rs`: `a_debt_of_batches_shrinks_with_the_level` and
 `a_debt_from_one_overload_is_not_owed_in_the_next`. Both fail without the fix.
+`a_lapsing_debt_gains_at_most_one_message_when_the_level_falls` bounds what a lapse can gain.

@@ -141,6 +141,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](bug-ladder-waited-behind-a-throttle.md) |
 | A block of over 64 MiB cost a gateway its link | [large-block-cost-a-link](bug-large-block-cost-a-link.md) |
 | Large messages, sent to each replica in turn, got twice the share | [large-messages-bought-share](bug-large-messages-bought-share.md) |
+| Large cancels got in as repeats, for several times the share | [large-repeats-bought-share](bug-large-repeats-bought-share.md) |
 | A feed update that took over a second to arrive was never delivered | [large-update-never-arrived](bug-large-update-never-arrived.md) |
 | Large weights turned admission off | [large-weights-lifted-the-capacity](bug-large-weights-lifted-the-capacity.md) |
 | A gateway went back to an executor that was cut off and three blocks behind | [last-resort-was-cut-off](bug-last-resort-was-cut-off.md) |

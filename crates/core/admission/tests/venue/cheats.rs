@@ -303,3 +303,22 @@ fn a_debt_from_one_overload_is_not_owed_in_the_next() {
     let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 12_500..14_000);
     assert!(per_s >= 36.0, "{per_s} a second, where a share is 40");
 }
+
+/// The share falls from about 120 a second to 21 just after the first message. Only that one is paid for at the old level.
+#[test]
+fn a_lapsing_debt_gains_at_most_one_message_when_the_level_falls() {
+    let loads =
+        [Load::new(3..7, 1_600.0, CANCELS), Load::new(10..30, 2_000.0, CANCELS).during(3_100..u64::MAX)];
+    let mut cluster = Cluster::new(CONTINENTAL, 500, &loads);
+    let batch = Offer::new(HolderId(2), SenderId(2), Class::Cancel, 200);
+    let mut admitted_ms = Vec::new();
+    for ms in (3_000..28_000).step_by(250) {
+        cluster.run_until(ms);
+        admitted_ms.extend(cluster.admit((ReplicaId(0), Shard(0)), batch).then_some(ms));
+    }
+    let gaps_ms: Vec<_> = admitted_ms.windows(2).map(|it| it[1] - it[0]).collect();
+    assert!(
+        gaps_ms.len() >= 2 && gaps_ms[0] >= 1_500 && gaps_ms[1..].iter().all(|&gap_ms| gap_ms >= 8_500),
+        "admitted at {admitted_ms:?} ms"
+    );
+}

@@ -5,7 +5,7 @@ use tidewater_types::peer::Bill;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
-use crate::cluster::{CONTINENTAL, Cluster, Worker};
+use crate::cluster::{CONTINENTAL, Cluster, TOPOLOGIES, Worker};
 use crate::load::*;
 
 const HOME: Worker = (ReplicaId(0), Shard(0));
@@ -90,6 +90,45 @@ fn a_gateways_repeats_use_no_share_and_buy_a_flooder_none() {
         [2..3, 4..5].map(|it| cluster.record.admitted_per_s(it, Class::Cancel, 2_000..6_000));
     let flooder = flooder + f64::from(repeated) / 4.0;
     assert!(flooder < 1.1 * other, "{flooder} a second against {other}");
+}
+
+/// Each message also goes to a spare, before or after that has heard of it. The first worker may never judge it.
+#[test]
+fn repeats_of_large_messages_buy_no_second_share() {
+    for (is_judged_at_home, repeat_ms) in [(true, 0), (true, 80), (false, 80)] {
+        let mut cluster = Cluster::new(CONTINENTAL, 500, &[Load::new(2..11, 1_800.0, CANCELS)]);
+        let repeat = Offer { is_repeat: true, waited_us: 1_000 * repeat_ms, ..cancel(20, 200) };
+        let mut admitted = 0;
+        for turn in 2..22 {
+            cluster.run_until(1_000 * turn);
+            let at_home = is_judged_at_home && cluster.admit(HOME, cancel(20, 200));
+            cluster.run_until(1_000 * turn + u64::from(repeat_ms));
+            let at_spare = cluster.admit((ReplicaId(1 + (turn % 6) as u8), HOME.1), repeat);
+            admitted += u32::from(at_home || at_spare);
+        }
+        assert!(
+            (3..=6).contains(&admitted),
+            "{admitted} were admitted, where a share pays for 5: {is_judged_at_home}, {repeat_ms} ms"
+        );
+    }
+}
+
+/// The first worker admits it and fails. The share is 55 a second, so the largest leaves a debt of over 3 s.
+#[test]
+fn a_message_of_any_size_that_one_worker_admitted_is_taken_by_the_next() {
+    for topology in TOPOLOGIES {
+        let mut cluster = Cluster::new(topology, 500, &[Load::new(2..11, 1_800.0, CANCELS)]);
+        let cases = [1, 3, 20, 60, 200].into_iter().flat_map(|cost| [0, 30, 300, 1_500].map(|ms| (cost, ms)));
+        cluster.run_until(3_000);
+        for (holder, (cost, after_ms)) in (20..).step_by(2).zip(cases) {
+            assert!(cluster.admit(HOME, cancel(holder, cost)));
+            cluster.run_until(cluster.now_ms + u64::from(after_ms));
+            let repeat = Offer { is_repeat: true, waited_us: 1_000 * after_ms, ..cancel(holder, cost) };
+            for spare in [1, 5].map(|replica| (ReplicaId(replica), HOME.1)) {
+                assert!(cluster.admit(spare, repeat), "{cost} after {after_ms} ms on {topology:?}");
+            }
+        }
+    }
 }
 
 /// A refused copy counts at its list price, so a second after its last bill such a holder is within its floor again, and
