@@ -223,6 +223,10 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
             fs::rename(at(number), at(number + 1)).unwrap();
         }
     }
+    // The last is a new machine, which knows nothing of the venue.
+    for name in ["data", "marks"] {
+        fs::remove_dir_all(venue.cluster.folder.host(&host(7)).path().join(name)).unwrap();
+    }
     venue.start(|_| true, "");
     venue.assert_no_venue_begins();
 }

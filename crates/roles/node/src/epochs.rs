@@ -51,6 +51,14 @@ impl Epochs {
             lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
         }
         data.iter().try_for_each(|data| data.enter(lineage))?;
+        // Its greeting then tells the others, so that a new machine among them begins no venue either.
+        if matches!(nodes[0], NodeId::Primary(_))
+            && !lineage.is_born()
+            && Marks::has_traded_as_another(cluster, nodes[0])
+        {
+            lineage.begun = true;
+            marks.set_lineage(lineage).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        }
         let shared = Arc::new(Mutex::new(lineage));
         Ok(nodes
             .iter()

@@ -17,7 +17,6 @@ use tidewater_worker::Worker;
 use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::epochs::store::StoreFrom;
-use crate::marks::Marks;
 use crate::shutdown::Shutdown;
 use crate::{Options, epochs, gateway, incarnation, roll_call};
 
@@ -50,7 +49,7 @@ pub(crate) fn run(
             if cluster.certify_first {
                 primary.certify_first();
             }
-            if cluster.has_replaced_every_replica() || Marks::has_traded_as_another(cluster, node) {
+            if cluster.has_replaced_every_replica() {
                 primary.note_history(Epoch(0));
             }
             epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
