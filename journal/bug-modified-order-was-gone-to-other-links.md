@@ -5,10 +5,10 @@
   calls, and ccxt's `fetch_orders` on the order's own link had no open order in 19 of 128.
 - **Cause:** `WorkingOrders` gave only the asker's queued replaces, beside the whole account's resting orders.
   `historicalOrders` read only the history, which has the old order's end before it has the new order.
-- **Fix:** The query gives the queued replaces of the account's owner and agents. Where the history has an order that was
+- **Fix:** The query gives the queued replaces of the account's owner and agents, [if the asker may see
+  them](bug-agent-saw-the-owners-take.md). Where the history has an order that was
   replaced and lacks its successor, `historicalOrders` adds that from the open orders.
-- **Cost:** `historicalOrders` then reads the open orders too. The limit of 4,000 queued modifies is now the account's. An
-  agent sees another's replace on their account before it has run.
+- **Cost:** `historicalOrders` then reads the open orders too. The limit of 4,000 queued modifies is now the account's.
 - **Still open:** With over 1,000 open orders, another key's queued modify is left out. A link cannot ask when that has run,
   so it could not keep the old order from showing beside it. And `historicalOrders` lacks a successor that ends between its
   two reads, as when it is modified again. No fix of either was tried.

@@ -10,6 +10,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An acknowledged order survived a cancel-all that was sent after its ack | [acknowledged-order-survives-cancel-all](bug-acknowledged-order-survives-cancel-all.md) |
 | A minted key with 10,000 connections kept its owner from logging in to revoke it | [agent-locked-its-owner-out](bug-agent-locked-its-owner-out.md) |
 | An agent could build a position of any size past its grant's limit | [agent-passes-position-limit](bug-agent-passes-position-limit.md) |
+| An agent could see the owner's take before it ran | [agent-saw-the-owners-take](bug-agent-saw-the-owners-take.md) |
 | An amendment's `origSz` differed between the open orders and history | [amendment-had-two-sizes](bug-amendment-had-two-sizes.md) |
 | An agent's amendment revived a queued order that the owner had cancelled | [amendment-revives-cancelled-order](bug-amendment-revives-cancelled-order.md) |
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](bug-answers-from-the-past.md) |
@@ -124,6 +125,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The `Goodbye` after a logout had none of the documented prefixes | [goodbye-prefix](bug-goodbye-prefix.md) |
 | Narrowing a grant made replicas diverge, and a cold start rewrote that block | [grant-cost-diverges](bug-grant-cost-diverges.md) |
 | A halt held back an open market that had no cover | [halt-holds-back-open-markets](bug-halt-holds-back-open-markets.md) |
+| A halt can move a deficit from an owner's other accounts to an outsider | [halt-moves-an-owners-deficit](bug-halt-moves-an-owners-deficit.md) |
 | One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](bug-halt-stalls-every-block.md) |
 | One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](bug-halted-market-pays-for-an-uptick.md) |
 | At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](bug-headers-feed-at-public-gateways.md) |

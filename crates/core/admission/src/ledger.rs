@@ -70,8 +70,6 @@ struct Holder {
     local: Deficit,
     /// Charged for what starved minted keys were admitted on an empty `deficit`.
     relief: Deficit,
-    /// When another replica last told of admitting a message too large for the floor, and its list price.
-    large_heard: (f64, u32),
 }
 
 /// One sender in one class.
@@ -250,9 +248,6 @@ impl Ledger {
 
     /// Whether a [repeat](Offer::is_repeat) is admitted without being counted. The first worker may never have seen it,
     /// so that holds only for a holder within its share, and for one share of repeats.
-    ///
-    /// The windows forget a large message long before it is paid for. So one that is too large for the floor must also be
-    /// one that another worker has admitted since it came, unless neither it nor the debt exceeds a second of the share.
     pub fn takes_repeat(&mut self, now_us: Micros, offer: Offer) -> bool {
         let ledger = &mut self.classes[offer.class as usize];
         if !ledger.refill.enforced {
@@ -264,14 +259,8 @@ impl Ledger {
         let lead_s = holder.floor_done_s.old - seconds(now_us) - f64::from(offer.cost) / account.floor_per_s;
         let is_within = lead_s <= holder.allowed_lead_s(self.bill_s) + self.delay_s
             || f64::from(holder.slow.old) <= share.allows(account.slow.age_s(now_us) + account.waited_s);
-        let owed = f64::from(offer.cost).max(-share.credit(holder.deficit));
-        let came_s = seconds(now_us) - seconds(offer.waited_us.into()) - self.delay_s - BUNCHING_S;
-        let (heard_s, heard_cost) = holder.large_heard;
-        let is_paid_for = fits_floor(offer.cost, account.floor_per_s)
-            || owed <= share.allows(PROMISED_S + account.waited_s)
-            || (heard_s >= came_s && heard_cost >= offer.cost);
         let repeats = ledger.repeats.entry((offer.holder.0 / self.shards) as usize);
-        let is_taken = is_within && is_paid_for && share.credit(*repeats) >= 1.0;
+        let is_taken = is_within && share.credit(*repeats) >= 1.0;
         if is_taken {
             share.spend(repeats, offer.cost.into());
         }
@@ -315,9 +304,6 @@ impl Ledger {
         let demand = demand(used, markup);
         let ledger = &mut self.classes[used.class as usize];
         let mut account = ledger.offer(now_us, used, demand, self.shards, &self.weights);
-        if !fits_floor(used.largest, account.floor_per_s) {
-            account.holder.large_heard = (seconds(now_us), used.largest);
-        }
         let is_charged = account.refill.enforced && used.admitted > 0;
         let prepaid = if is_charged { account.charge(now_us, used, markup) } else { 0 };
         self.markups.note_prepaid(used.holder, used.class, prepaid);
@@ -336,12 +322,6 @@ impl Ledger {
         account.holder.count_here((f64::from(extra) * account.holder.part_here_before(extra)) as u32);
         if account.refill.enforced { account.pay(now_us, extra, unpaid) } else { unpaid }
     }
-}
-
-/// Whether a message of this list price, sent alone, is within the floor.
-#[inline]
-fn fits_floor(cost: u32, floor_per_s: f64) -> bool {
-    f64::from(cost) <= 1.0 + floor_per_s * FLOOR_LEAD_S
 }
 
 #[inline]

@@ -173,11 +173,14 @@ impl Engine {
     }
 
     /// Those that have ended their old orders, and that nothing has stopped. Anybody's may name the account, so only its
-    /// owner's and agents' count. The operator is shown no one else's order before it has run.
+    /// owner's and agents' count. Whoever sees a take can pull its quotes first, so only the owner sees another holder's.
     fn queued_replaces(&self, asker: SenderId, account: AccountId) -> Result<Vec<LabelledOrder>, QueryError> {
         self.senders.check(asker).map_err(|_| QueryError::Forbidden)?;
+        let is_owner = self.ledger.owner(account).is_ok_and(|owner| owner == asker);
         let is_shown = |sender: SenderId| {
-            sender == asker || !asker.reads_all() && !sender.reads_all() && self.may_read(sender, account)
+            let is_trusted = is_owner || self.senders.holder(sender) == self.senders.holder(asker);
+            sender == asker
+                || is_trusted && !asker.reads_all() && !sender.reads_all() && self.may_read(sender, account)
         };
         let live = self.block.queues.iter().flatten().filter_map(|(entry, claim)| {
             let order =

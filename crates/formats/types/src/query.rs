@@ -76,7 +76,8 @@ pub enum Query {
     Signers,
     /// The asker's cost and share in each class, and the capacity in force.
     Usage,
-    /// As `LabelledOrders`, with the account's replaces that have ended their old orders, and wait for a seal.
+    /// As `LabelledOrders`, with the account's replaces that have ended their old orders, and wait for a seal. An
+    /// agent gets only those of its own holder.
     WorkingOrders {
         account: AccountId,
         after: Option<OrderRef>,

@@ -311,6 +311,13 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "known issue: a cut amount was credited")]
+    fn known_issue_a_cut_amount_before_digits_is_refused() {
+        let read = deposits("public_key,deposit,note\n<a>,2,500 2027-01-07");
+        assert!(read.is_err(), "known issue: a cut amount was credited");
+    }
+
+    #[test]
     fn a_remark_needs_no_letter_and_a_key_may_come_last() {
         assert_refused(&[
             ("public_key,deposit,note\n<a>,2,500 #7", "may be one amount"),

@@ -125,3 +125,23 @@ fn an_agents_replace_is_a_working_order_of_the_account_and_a_strangers_is_not() 
     venue.send(stranger, Action::Replace { old: olds[1], order });
     assert_eq!(working(&venue, ann, account), [vec![], vec![new]]);
 }
+
+/// Cancels run first, so an agent that saw another firm's take could pull its own quotes out of the way.
+#[test]
+fn an_agent_sees_the_queued_replaces_of_its_own_holder_alone() {
+    let (mut venue, ann, account) = open();
+    let (firm, _) = venue.open(1 << 50);
+    let public_key = PublicKey::of_link(b"token");
+    venue.run(ann, Action::MintAgent { public_key, proof: Box::new([0; 64]) });
+    let link = venue.engine.identify(&public_key).unwrap().sender;
+    for agent in [firm, link] {
+        let grant = Action::Grant { account, agent, markets: Vec::new(), expires: None };
+        assert_eq!(venue.run(ann, grant), Effect::Done);
+    }
+    let order = order(account, Side::Buy, 1, 9_900);
+    let old = venue.send(ann, labelled(order));
+    venue.seal();
+    let new = venue.send(ann, Action::Replace { old, order });
+    assert_eq!(working(&venue, link, account), [vec![], vec![new]]);
+    assert_eq!(working(&venue, firm, account), [vec![], vec![]]);
+}
