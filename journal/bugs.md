@@ -64,6 +64,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](bug-dead-orders-set-funding.md) |
 | Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](bug-dead-queries-blocked-reads.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](bug-deadlines-followed-the-local-clock.md) |
+| A leader that hears nobody, and limps, is not replaced | [deaf-leader-that-limps](bug-deaf-leader-that-limps.md) |
 | A debt run up by batches left its holder without cancels | [debt-of-batches-outlives-its-level](bug-debt-of-batches-outlives-its-level.md) |
 | A debt run up at a high level left its holder without cancels at a low one | [debt-outlived-its-level](bug-debt-outlived-its-level.md) |
 | A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](bug-debtor-loses-its-debt-to-a-friend.md) |

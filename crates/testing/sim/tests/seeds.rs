@@ -125,6 +125,17 @@ fn a_restart_of_everything_on_slow_machines_keeps_every_promise() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::RestartEverything, seed));
 }
 
+/// In this seed the leader hears nobody, and runs for 5 ms in every 35.
+#[test]
+#[should_panic(expected = "known issue: the leader held on")]
+fn known_issue_a_deaf_leader_that_limps_is_replaced() {
+    let outcome = run(55_123);
+    match &outcome.failure {
+        Some(it) if it.starts_with("unserved") => panic!("known issue: the leader held on"),
+        other => assert!(other.is_none(), "{outcome}"),
+    }
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in [0, 2, 5, 11, 12, 13] {
