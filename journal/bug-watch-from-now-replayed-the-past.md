@@ -7,10 +7,13 @@
 - **Fix:** They take it from a block that was sealed after the call began, by the gateway's clock. A first fix asked only
   for a new block since the hello, and another test showed that a gateway which was cut off later passed that. `height`
   waits for a gateway that knows of a block.
-  A second fix gave up after the client's patience, and began after the newest block that was shown. That replayed the
-  blocks since a long cut. Passing over them by their times [loses those that an outage held up](bug-from-now-skipped-a-block.md).
-  So the call now waits until it is shown a new block.
-- **Cost:** Subscribing from now waits for one block, and so through an outage. A caller that gives a height does not wait.
-- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up`. For a long cut,
-  Python's `test_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` and Rust's
-  `a_subscription_that_begins_in_an_outage_waits_it_out_and_then_skips_no_block`.
+- **Cost:** Subscribing from now waits for one block. With no quorum it waits for the client's patience, and then
+  starts after the newest block that was shown. So a cut of all the client's gateways that outlasts its patience still
+  replays the blocks since the cut.
+- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up`.
+  `test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` shows what is left. At first no fix could have
+  passed it, since it gave the SDK no turn after the cut healed. It now serves the blocks and their headers, and asserts on
+  the first that is delivered. Passing over blocks by their times passes it, but
+  [loses those that an outage held up](bug-from-now-skipped-a-block.md), which is worse.
+- **Also tried:** Waiting for a new block, however long that takes, passes that test. But the call then hangs through any outage,
+  past the client's patience, and so did the program that first showed this bug. That was undone.

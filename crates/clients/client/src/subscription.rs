@@ -23,8 +23,7 @@ pub struct Subscription {
 }
 
 impl Sender {
-    /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot. For any other topic
-    /// the call waits for a new block, through any outage.
+    /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot.
     pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
         let cursor = match (from, topic) {
@@ -45,32 +44,28 @@ impl Sender {
     }
 
     /// A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old block as
-    /// its newest, but its clock runs on.
+    /// its newest, but its clock runs on. If no other is shown in time, this gives that one.
     ///
-    /// Once a gateway has shown any block, this waits through an outage. Nothing else tells the blocks that were sealed
-    /// during a cut from those that an outage has held up, which keep their times.
+    /// Those after it must not be passed over by their times: a block that an outage holds up keeps its time.
     async fn present(&self) -> Result<Height, Error> {
-        let (link, mut backoff) = (&self.client().link, Backoff::new());
-        let mut asked = link.patiently(async { Ok(self.gateway_time().await) }).await?;
-        loop {
-            match self.header(None).await {
-                Ok(header) if header.time >= asked => return Ok(header.height),
-                Ok(_) | Err(Error::Unreachable(_)) => backoff.wait().await,
-                Err(error) => return Err(error),
+        let (link, mut highest, mut asked) = (&self.client().link, Height(0), UnixMillis::MAX);
+        let asking = async {
+            let mut backoff = Backoff::new();
+            loop {
+                if let Some((height @ Height(1..), time)) = link.connection(None).await.ping().await {
+                    // The clock may be set back meanwhile.
+                    (highest, asked) = (highest.max(height), asked.min(time));
+                    let header = self.header(None).await?;
+                    if header.time >= asked {
+                        return Ok(header.height);
+                    }
+                }
+                backoff.wait().await;
             }
-            // The clock may be set back meanwhile.
-            asked = asked.min(self.gateway_time().await);
-        }
-    }
-
-    /// By a gateway that knows of a block.
-    async fn gateway_time(&self) -> UnixMillis {
-        let mut backoff = Backoff::new();
-        loop {
-            if let Some((Height(1..), time)) = self.client().link.connection(None).await.ping().await {
-                return time;
-            }
-            backoff.wait().await;
+        };
+        match link.patiently(asking).await {
+            Err(Error::Unreachable(_)) if highest > Height(0) => Ok(highest),
+            height => height,
         }
     }
 }

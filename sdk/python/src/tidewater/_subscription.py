@@ -1,7 +1,6 @@
 """Streams that carry on from their cursor, at any gateway, with no gap or repeat."""
 
 import asyncio
-import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from typing import Any, Generic, Self, TypeAlias, TypeVar, cast
@@ -17,32 +16,26 @@ U = TypeVar("U")
 _ReadHeader: TypeAlias = Callable[[int | None], Awaitable[Header]]
 
 
-async def _gateway_time_ms(link: Link) -> int:
-    """By a gateway that knows of a block."""
-    backoff = Backoff()
-    while True:
-        pong = await (await link.connection()).call({"type": "ping"})
-        if isinstance(pong, wire.Pong) and pong.height > 0:
-            return pong.time_ms
-        await asyncio.sleep(backoff.next_wait_s())
-
-
 async def _present(link: Link, read_header: _ReadHeader) -> int:
     """A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old
-    block as its newest, but its clock runs on.
+    block as its newest, but its clock runs on. If no other is shown in time, this gives that one.
 
-    Once a gateway has shown any block, this waits through an outage. Nothing else tells the blocks that were
-    sealed during a cut from those that an outage has held up, which keep their times."""
-    backoff = Backoff()
-    async with link.patiently():
-        asked_ms = await _gateway_time_ms(link)
-    while True:
-        with contextlib.suppress(Unreachable):
-            if (header := await read_header(None)).time_ms >= asked_ms:
-                return header.height
-        await asyncio.sleep(backoff.next_wait_s())
-        # The clock may be set back meanwhile. This raises if the client has been closed.
-        asked_ms = min(asked_ms, await _gateway_time_ms(link))
+    Those after it must not be passed over by their times: a block that an outage holds up keeps its time."""
+    backoff, highest, asked_ms = Backoff(), 0, 1 << 64
+    try:
+        async with link.patiently():
+            while True:
+                pong = await (await link.connection()).call({"type": "ping"})
+                if isinstance(pong, wire.Pong) and pong.height > 0:
+                    # The clock may be set back meanwhile.
+                    highest, asked_ms = max(highest, pong.height), min(asked_ms, pong.time_ms)
+                    if (header := await read_header(None)).time_ms >= asked_ms:
+                        return header.height
+                await asyncio.sleep(backoff.next_wait_s())
+    except Unreachable:
+        if highest == 0:
+            raise
+        return highest
 
 
 class Subscription(Generic[U]):

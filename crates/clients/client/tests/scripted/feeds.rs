@@ -4,10 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_types::Height;
-use tidewater_types::client::Reply;
-use tidewater_types::query::QueryError;
+use tidewater_types::block::BlockHeader;
+use tidewater_types::client::{Reply, Request};
+use tidewater_types::query::{Answer, QueryError};
 
-use crate::gateway::{HEIGHT, Venue};
+use crate::gateway::{HEIGHT, Venue, local_ms};
 use crate::second::resting;
 use crate::{CANCEL, TRADES, feed, subscribed};
 
@@ -34,22 +35,30 @@ async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
 }
 
 #[tokio::test]
-async fn a_subscription_that_begins_in_an_outage_waits_it_out_and_then_skips_no_block() {
+async fn a_subscription_that_begins_in_an_outage_skips_no_block() {
     let mut venue = Venue::of(1, 0).await;
     venue.options.patience = Duration::from_secs(5);
     let (sender, mut peer) = venue.login().await;
     peer.is_stuck.store(true, Relaxed);
-    let healing = async {
-        tokio::time::sleep(Duration::from_secs(6)).await;
-        peer.height.store(110, Relaxed);
-        peer.is_stuck.store(false, Relaxed);
+    let before = local_ms() - 1;
+    let mut trades = sender.subscribe(TRADES, None).await.unwrap();
+    let script = async {
+        let (id, from) = subscribed(&mut peer).await;
+        assert_eq!(from, Some(Height(101)));
+        (101..=104).for_each(|height| peer.reply(feed(id, height)));
+        // As of blocks that the outage has held up.
+        for time in [before, before, local_ms()] {
+            let Request::Query { id, .. } = peer.request().await else { panic!("no query") };
+            peer.reply(Reply::Answer {
+                id,
+                answer: Answer::Header(BlockHeader { time, ..Default::default() }),
+            });
+        }
+        std::future::pending().await
     };
-    let (trades, ()) = tokio::join!(sender.subscribe(TRADES, None), healing);
-    let (mut trades, (id, from)) = (trades.unwrap(), subscribed(&mut peer).await);
-    assert_eq!(from, Some(Height(111)));
-    for height in 111..=113 {
-        peer.reply(feed(id, height));
-        assert_eq!(trades.next().await.unwrap().0, Height(height));
+    tokio::select! {
+        heights = async { [trades.next().await.unwrap().0.0, trades.next().await.unwrap().0.0] } => assert_eq!(heights, [101, 102]),
+        () = script => {}
     }
 }
 
