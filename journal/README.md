@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and what went wrong.
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
 
-[bugs.md](bugs.md) lists the bugs, each of which has an entry of its own.
+[bugs/](bugs/README.md) lists the bugs, each of which has an entry of its own.
 
 ## Ordering and recovery
 

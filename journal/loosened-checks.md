@@ -8,7 +8,7 @@ The rule is that a check may be eased only if it was wrong, and that what replac
 | check | was easing it justified? | today | to put back |
 |---|---|---|---|
 | A gateway's silence, 6 s | No | Put back in `e677754` | Nothing |
-| 750 ms for restarted primaries | It was a narrowing, but of something that the contract lacks | [Replaced by the exact check](bug-restart-had-750-ms-more.md) | Nothing |
+| 750 ms for restarted primaries | It was a narrowing, but of something that the contract lacks | [Replaced by the exact check](bugs/ordering/restart-had-750-ms-more.md) | Nothing |
 | A slow disk counted four times | No | Put back in `e879f73` | Nothing |
 | Resent keys left out of `priority` | The check was wrong, but too much went | Replaced in `04c0027` | Nothing |
 | A cold start's blocks as outage | No | Put back in `bd97331` | Nothing |
@@ -38,7 +38,7 @@ may then make no block for 900, and pass. One that needs over 1 s to load its sn
 record when the fourth primary says that it has caught up, and allow the usual gap from then. The bound of 1 s on the
 whole start should stay beside it, since the manual promises that and a node's own word could otherwise excuse anything.
 The allowance must not be raised to make `fault-kill-all` pass. It has since been
-[replaced by that check](bug-restart-had-750-ms-more.md).
+[replaced by that check](bugs/ordering/restart-had-750-ms-more.md).
 
 ## A slow disk in the simulator
 
@@ -101,7 +101,7 @@ that it holds as it ends (`crates/testing/sim/src/network.rs:90`).
 ## A gateway's trials, and its door
 
 `a_venue_that_stays_slower…` was given longer blocks and three times the copies. It is as it was, and
-[the gateway meets it](bug-slow-region-kept.md).
+[the gateway meets it](bugs/ordering/slow-region-kept.md).
 
 `a_caller_is_closed…` had its gateway moved from 100 ms to 600 s behind. The old test was wrong: a gateway that greets
 nobody at 100 ms lets one client keep all others out. But nothing then pinned the door at 100 ms.
@@ -114,19 +114,19 @@ An independent review, by a model that had not written it, found that `a1c8439` 
 since a market's last fill, and `check_relief` trust the engine's new pledges. Its scenario for wobbles had been narrowed to
 one market after it failed, and the expected failure for several would have hidden other failures.
 
-Those pledges are [gone](bug-path-of-prices-in-a-halt.md). `check_pledges` again allows only a block's own move, and bounds
+Those pledges are [gone](bugs/money/path-of-prices-in-a-halt.md). `check_pledges` again allows only a block's own move, and bounds
 a pledge by its deficit. `check_relief` excuses no gains, and counts only pledges that are bounded in that way. All halted
 markets swing again, in an ordinary test that compares every account with one jump.
 
 A later review found two more. `check_giving_back` was met by any fall of what is owed. It now demands the whole spare amount, and was
 seen to fail against an engine that gives back half. The comparison with one jump allowed each account a tick on all open lots, which hid
-seed 78,468. It now allows nothing. Since [nobody is spared](bug-rebound-repays-another-market.md), every pledge is paid as it is made,
+seed 78,468. It now allows nothing. Since [nobody is spared](bugs/money/rebound-repays-another-market.md), every pledge is paid as it is made,
 so the checks of unpaid ones are gone and no pledge counts towards solvency.
 
 ## The finder's use of the executors
 
 `assert_settled` asked for over 95% of the executors' speed, and now asks for over 88%. The capacity is
-[held a tenth below that speed](bug-full-machines-had-no-slack.md) on purpose. The contract's floor is 80%.
+[held a tenth below that speed](bugs/admission/full-machines-had-no-slack.md) on purpose. The contract's floor is 80%.
 
 ## Margins after an upgrade
 
@@ -158,7 +158,7 @@ A model that had written none of these changes reviewed them. It found that each
 
 | change | the reviewer: as strict? | since then |
 |---|---|---|
-| `6731c5ef`: the audit [caps a stamp at its commit](bug-audit-trusted-a-stamp-past-its-commit.md) | No. An order that was held up before its gateway, and served by when it was sent, passed. The plant moved the send too, which hid that | The cap of a key with one copy is no earlier than the seal before its block. A new plant leaves the send alone, and the loose check misses it |
+| `6731c5ef`: the audit [caps a stamp at its commit](bugs/testing/audit-trusted-a-stamp-past-its-commit.md) | No. An order that was held up before its gateway, and served by when it was sent, passed. The plant moved the send too, which hid that | The cap of a key with one copy is no earlier than the seal before its block. A new plant leaves the send alone, and the loose check misses it |
 | `f8ffaa85`: the audit's slack for retries | Nearly. It counted copies that were sent after the outcome | A copy that came after the outcome's block gives no slack |
 | `873ca735`: a retry over HTTP | No. One `duplicate` in ten retries was enough | Some order's first five retries must all be duplicates, before its deadline |
 | `21c68e8e`: a gateway that starts in an outage | Nearly. Its own clock had been given the venue's time | Its clock is 7 s slow, so the test tells the two apart |

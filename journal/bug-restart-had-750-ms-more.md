@@ -1,28 +1,0 @@
-# The checker and the manual gave restarted primaries 750 ms that the contract does not
-
-**Found by** an independent comparison of the manual with the contract, by a model that had written neither.
-
-**How it showed.** A cold start could make no block for 1 s and pass `stalled`, whose limit is 250 ms. The page of promises
-also left out or weakened some fifteen other clauses.
-
-**Cause.** The allowance stood in for the time that a replica needs to catch up, which a run's record does not show.
-
-**Fix.** It is gone from both, and the page has the other clauses. No random seed of the simulator had used it, since none
-that judges service loses the quorum. So a new test restarts four and seven replicas. Of 48 such runs, the longest gap was
-144 to 246 ms.
-
-That erred the other way: it counted replicas that were still loading, where the contract counts those that are caught up. So the
-checker now has the rule that [a review](loosened-checks.md#restarted-primaries) prescribed. `bench` and the simulator record when a
-restart began, and when the fourth primary said that it waited for nothing. If that restart brought the quorum back, the usual gap
-counts from then, and the whole start gets at most 1 s. A run with no such record gets only the usual gap. `bench` asks every
-10 ms, and takes the time of the answer.
-
-Six replicas wait half a second for the seventh, whose disk may be the one that shows two others to be old. None has caught up
-meanwhile, and the whole start takes 0.8 s, so that is no longer a known issue.
-
-**Still open.** A start that takes over 1 s breaks `stalled`: between continents, or with a large state to load. The audit's
-`cold_start` holds the whole start to 1 s, and its `stalled` leaves cold starts out.
-
-**Tests.** `the_longest_gap_depends_on_the_topology_and_on_what_failed`, of the checker. In the simulator's `cold_start.rs`,
-`a_cold_start_by_all_seven_stalls_nothing`, `a_cold_start_by_six_stalls_nothing_once_four_have_caught_up`, and
-`known_issue_a_cold_start_between_continents_stalls_nothing` for what is open.

@@ -1,0 +1,21 @@
+# Bugs: the SDKs and the command line
+
+| what went wrong | entry |
+|---|---|
+| The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](browser-example-placed-twice.md) |
+| The browser example said "Not placed" of an order that rested | [browser-example-said-not-placed](browser-example-said-not-placed.md) |
+| After an outage the `candle` channel had a gap, and trades had the wrong time | [channels-after-an-outage](channels-after-an-outage.md) |
+| Hyperliquid's private channels skipped the blocks by which a gateway's follower lagged | [channels-skipped-blocks](channels-skipped-blocks.md) |
+| `tidewater fate` said that a resting quote never ran and never will | [fate-of-a-quote](fate-of-a-quote.md) |
+| After a swap of gateways, a feed stayed on the spare, and was silent for 10 s when that froze | [feed-stayed-on-the-spare-gateway](feed-stayed-on-the-spare-gateway.md) |
+| A subscription "from now" that began in an outage skipped a block of fills | [from-now-skipped-a-block](from-now-skipped-a-block.md) |
+| A cancel expired at a gateway that could not reach the workers, while two others were well | [in-doubt-went-to-the-same-gateway](in-doubt-went-to-the-same-gateway.md) |
+| One `approveAgent` hung the Python SDK's `watch_blocks` for ever | [python-could-not-read-a-block](python-could-not-read-a-block.md) |
+| With over 1,000 quotes, a list of open orders lacked whole ladders, or had them twice | [requoted-ladders-missing-or-twice](requoted-ladders-missing-or-twice.md) |
+| The documented retry with `--key` exited 1 for a message that had run | [retry-with-key-was-another-message](retry-with-key-was-another-message.md) |
+| Both SDKs closed the second gateway while orders rested | [second-gateway-closed-while-orders-rested](second-gateway-closed-while-orders-rested.md) |
+| Small false answers of the command line, the JSON API and the SDKs | [small-things-in-the-clients](small-things-in-the-clients.md) |
+| A private subscription that was made in an outage never began | [subscription-in-an-outage](subscription-in-an-outage.md) |
+| After a short network cut, subscriptions failed for good | [subscriptions-failed-after-a-cut](subscriptions-failed-after-a-cut.md) |
+| A client stayed with two gateways that had no blocks, while a third was well | [two-gateways-with-no-blocks](two-gateways-with-no-blocks.md) |
+| A subscription "from now" replayed the venue's whole past | [watch-from-now-replayed-the-past](watch-from-now-replayed-the-past.md) |

@@ -1,0 +1,28 @@
+# Bugs: clocks and reopening
+
+| what went wrong | entry |
+|---|---|
+| After a cold start on slow clocks, cancel-alls are rejected while orders run | [cancel-alls-rejected-after-a-cold-start](cancel-alls-rejected-after-a-cold-start.md) |
+| After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](cancel-many-after-set-back.md) |
+| `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](deadlines-followed-the-local-clock.md) |
+| After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](dropped-anchors-set-the-clock-back.md) |
+| A key that ran before its time ran again after `set-clock` | [early-key-ran-twice](early-key-ran-twice.md) |
+| After the clock was set back, paging `userFillsByTime` skipped every later fill | [fills-by-time-after-set-back](fills-by-time-after-set-back.md) |
+| After `set-clock` put the clock back, one old reading kept a gateway hours ahead | [gateway-believed-one-reading](gateway-believed-one-reading.md) |
+| Putting the hosts' clocks back by a few seconds stopped trading | [gateway-clock-stayed-ahead](gateway-clock-stayed-ahead.md) |
+| After `set-clock`, a restarted gateway could hear the old time from an executor | [gateway-heard-the-old-clock](gateway-heard-the-old-clock.md) |
+| A gateway that started during an outage took the last block for the present | [gateway-started-in-an-outage](gateway-started-in-an-outage.md) |
+| A key that was made during an outage was called expired, and ran after `set-clock` | [key-of-an-outage-ran-after-expiry](key-of-an-outage-ran-after-expiry.md) |
+| After `set-clock`, a cold start had no reopening | [no-reopening-while-easing](no-reopening-while-easing.md) |
+| One replica that heard late held every take back, and at 1 s made most of them `late` | [one-late-clock-held-every-take](one-late-clock-held-every-take.md) |
+| A link that was slow one way put a gateway's clock ahead of the venue's | [one-way-delay-put-a-gateway-ahead](one-way-delay-put-a-gateway-ahead.md) |
+| Some outages had no reopening, and stale quotes were hit at once | [outage-without-a-reopening](outage-without-a-reopening.md) |
+| After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](pages-after-set-back.md) |
+| A second `set-clock` to an earlier time was undone at once | [second-set-back-was-undone](second-set-back-was-undone.md) |
+| While a shard had no quorum of workers its makers' quotes were hit, and no reopening followed | [shard-without-workers-had-no-reopening](shard-without-workers-had-no-reopening.md) |
+| The simulator's operator kept the true time after the venue's clock went back | [simulated-operator-kept-true-time](simulated-operator-kept-true-time.md) |
+| No reopening followed a stall of every executor | [stalled-executors-had-no-reopening](stalled-executors-had-no-reopening.md) |
+| After a restore that undid a clock that was ahead, the store was taken for a drill's | [store-refused-after-a-fast-clock](store-refused-after-a-fast-clock.md) |
+| After two set-backs, `set-clock` could not go below the first one's time | [third-set-back-was-undone](third-set-back-was-undone.md) |
+| After the clock was set back, `trace` and the operator's `fate` said that keys which ran never had | [trace-after-set-back](trace-after-set-back.md) |
+| `set-clock` expired just after a restore | [wall-clock-told-after-a-restore](wall-clock-told-after-a-restore.md) |

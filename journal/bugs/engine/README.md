@@ -1,0 +1,21 @@
+# Bugs: orders, keys and sweeps
+
+| what went wrong | entry |
+|---|---|
+| An acknowledged order survived a cancel-all that was sent after its ack | [acknowledged-order-survives-cancel-all](acknowledged-order-survives-cancel-all.md) |
+| An agent could build a position of any size past its grant's limit | [agent-passes-position-limit](agent-passes-position-limit.md) |
+| Cancel-alls that found nothing stopped the venue for 3 s | [cancel-all-scans](cancel-all-scans.md) |
+| A cancel-all stopped orders that were sent after its outcome | [cancel-all-trusted-stamps](cancel-all-trusted-stamps.md) |
+| A cancel was told that a key would never run, and the key withdrew money | [cancel-of-a-withdrawal](cancel-of-a-withdrawal.md) |
+| `tidewater cancel KEY KEY` exited 0 and left an agent's orders live | [cancel-of-several-keys](cancel-of-several-keys.md) |
+| A Hyperliquid cancel could run after its `expiresAfter` | [cancel-ran-after-it-expired](cancel-ran-after-it-expired.md) |
+| A fast chain of amendments outlived its cancel | [chain-outlived-its-cancel](chain-outlived-its-cancel.md) |
+| Clearing four million dead orders took longer than the time allowed for it, and everyone's cancels waited | [clearing-outran-the-executors](clearing-outran-the-executors.md) |
+| A replaced key could log in again and withdraw | [ended-keys-still-ran](ended-keys-still-ran.md) |
+| Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](ended-orders-still-counted.md) |
+| Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](false-key-reused-in-a-new-market.md) |
+| One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](future-cancel-all-bars-orders.md) |
+| An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](owners-cancel-missed-a-chain.md) |
+| 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](resorted-level-stalls.md) |
+| A take, or a second sweep, cleared a large sweep's dead orders all at once | [sweeps-cleared-at-once](sweeps-cleared-at-once.md) |
+| A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |

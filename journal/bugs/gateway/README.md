@@ -1,0 +1,32 @@
+# Bugs: gateways, feeds and queries
+
+| what went wrong | entry |
+|---|---|
+| A minted key with 10,000 connections kept its owner from logging in to revoke it | [agent-locked-its-owner-out](agent-locked-its-owner-out.md) |
+| A gateway that was cut off answered queries from the past | [answers-from-the-past](answers-from-the-past.md) |
+| Retiring one key stopped a large client's cancels | [cancel-waited-for-all-logins](cancel-waited-for-all-logins.md) |
+| Cancels waited so long for a frozen worker that a timing test could fail by chance | [cancels-waited-for-a-frozen-worker](cancels-waited-for-a-frozen-worker.md) |
+| Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](dead-queries-blocked-reads.md) |
+| Outcomes came without their details when a gateway changed its executor | [details-lost-in-a-failover](details-lost-in-a-failover.md) |
+| `operator disconnect` missed a gateway whose links were down for a moment | [disconnect-was-lost](disconnect-was-lost.md) |
+| A client that sent a mint and hung up halved the rate of blocks | [dropped-mint-slowed-takes](dropped-mint-slowed-takes.md) |
+| A feed was refused for an account, grant or market that the client had just been given | [feed-refused-by-a-follower](feed-refused-by-a-follower.md) |
+| The `Goodbye` after a logout had none of the documented prefixes | [goodbye-prefix](goodbye-prefix.md) |
+| At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](headers-feed-at-public-gateways.md) |
+| Over HTTP, one public read made a connection forget its outcomes | [http-forgot-its-outcomes](http-forgot-its-outcomes.md) |
+| A block of over 64 MiB cost a gateway its link | [large-block-cost-a-link](large-block-cost-a-link.md) |
+| A feed update that took over a second to arrive was never delivered | [large-update-never-arrived](large-update-never-arrived.md) |
+| A gateway went back to an executor that was cut off and three blocks behind | [last-resort-was-cut-off](last-resort-was-cut-off.md) |
+| A gateway stayed with a limping executor for longer than a fault excuses | [limping-executor-left-too-late](limping-executor-left-too-late.md) |
+| When an epoch began, outcomes named a block that never existed | [outcome-names-no-block](outcome-names-no-block.md) |
+| A gateway that is paused again and again closes its quiet JSON clients as `busy:` | [pauses-close-quiet-json-clients](pauses-close-quiet-json-clients.md) |
+| A query lacked an outcome that a look-up had just given | [query-missed-a-looked-up-outcome](query-missed-a-looked-up-outcome.md) |
+| A replaced key logged in at a gateway that had just woken from a freeze | [replaced-key-logged-in-after-a-freeze](replaced-key-logged-in-after-a-freeze.md) |
+| A gateway that was being restarted refused a busy client's last messages | [restart-refused-busy-clients](restart-refused-busy-clients.md) |
+| After a restore, an SDK's old sender could act as another key of the same client | [sender-acted-as-another-key](sender-acted-as-another-key.md) |
+| On SIGTERM a gateway dropped the verdicts of a client that kept sending | [sigterm-dropped-verdicts](sigterm-dropped-verdicts.md) |
+| A stopping gateway did not answer orders posted over Hyperliquid's socket | [stop-dropped-socket-replies](stop-dropped-socket-replies.md) |
+| A stopped gateway never answered an order with a `cloid` that was in doubt | [stopped-gateway-left-an-order-unanswered](stopped-gateway-left-an-order-unanswered.md) |
+| A gateway that was stopped with no quorum exited without a `Goodbye` | [stopped-with-no-goodbye](stopped-with-no-goodbye.md) |
+| A gateway's trial moved it to a spare that was slower than the worker that it left | [trial-chose-a-slower-spare](trial-chose-a-slower-spare.md) |
+| One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](visitor-starved-a-feed.md) |

@@ -1,0 +1,51 @@
+# Bugs: the archive, backups and epochs
+
+| what went wrong | entry |
+|---|---|
+| `backup` copied what a replaced replica had left on the host | [backup-of-a-replica-that-had-left](backup-of-a-replica-that-had-left.md) |
+| The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](backup-of-lagging-replica.md) |
+| `backup` exited 0 on a backup that held no block | [backup-of-no-block](backup-of-no-block.md) |
+| A node with a bad sector never came back if it had missed an epoch, or while clocks were wrong | [bad-sector-and-missed-epoch](bad-sector-and-missed-epoch.md) |
+| An old archive's files brought undone deposits and withdrawals back | [copied-pieces-of-an-undone-chain](copied-pieces-of-an-undone-chain.md) |
+| One damaged piece of input in the store left a lost venue with no backup | [damaged-input-blocked-a-backup](damaged-input-blocked-a-backup.md) |
+| Damage to both a piece's version and its table stopped its node for good | [damaged-version-and-table](damaged-version-and-table.md) |
+| One flipped bit in a piece's version stopped its replica for good | [damaged-version-stops-a-replica](damaged-version-stops-a-replica.md) |
+| A node discarded a piece whose copy in the store was damaged or gone | [discarded-on-a-listing](discarded-on-a-listing.md) |
+| Two histories could have one epoch, and were mixed in the store | [epoch-chosen-twice](epoch-chosen-twice.md) |
+| Any new epoch made an archive follower drop its history | [epoch-dropped-history](epoch-dropped-history.md) |
+| The `fills` query and `export` went on across a restore, and skipped fills | [fills-across-a-restore](fills-across-a-restore.md) |
+| Fills beyond 2,000 in one block could not be read through Hyperliquid's API | [fills-of-a-large-block](fills-of-a-large-block.md) |
+| A gateway stayed with a follower that was seconds behind | [follower-fell-behind-by-degrees](follower-fell-behind-by-degrees.md) |
+| One forced start could begin two epochs | [forced-start-began-two-epochs](forced-start-began-two-epochs.md) |
+| After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](history-only-on-follower.md) |
+| An archive with a hole just after a restore under rules 2 stops serving its older history | [hole-at-a-fork-hides-history](hole-at-a-fork-hides-history.md) |
+| An interrupted `backup` verified, and `restore` dropped its logs in silence | [interrupted-backup](interrupted-backup.md) |
+| 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](many-gaps-hid-older-history.md) |
+| A new archive follower lacked old history while `status` exited 0 | [new-archive-lacked-history](new-archive-lacked-history.md) |
+| Restoring a backup of 0.1.0 without logs kept undone blocks, and never archived the real ones | [old-backup-kept-undone-blocks](old-backup-kept-undone-blocks.md) |
+| One damaged file in the store kept a lost venue from being restored | [one-damaged-file-blocked-a-restore](one-damaged-file-blocked-a-restore.md) |
+| One block whose input nobody had stopped the index for good | [one-lost-input-stopped-index](one-lost-input-stopped-index.md) |
+| With `discard_beyond_mb`, one old order made the whole order history fail | [orders-after-discard](orders-after-discard.md) |
+| A damaged piece that its neighbours overlapped was never removed | [overlapped-piece-never-removed](overlapped-piece-never-removed.md) |
+| Withdrawals from a number were `too_old` at one gateway, though other replicas had them | [past-was-too-old-at-one-gateway](past-was-too-old-at-one-gateway.md) |
+| A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](read-only-backup.md) |
+| A node that had jumped fetched records before their fates, and could report a whole archive without them | [records-fetched-before-fates](records-fetched-before-fates.md) |
+| After a restart, nodes uploaded to an abandoned attempt's files | [restart-joined-an-abandoned-attempt](restart-joined-an-abandoned-attempt.md) |
+| With a small `discard_beyond_mb`, a restart lost listed fills and ledger lines | [restart-lost-discarded-rows](restart-lost-discarded-rows.md) |
+| `restore` set the live data aside before it had tried the backup | [restore-before-trying](restore-before-trying.md) |
+| On a host with a `secrets/` folder, `restore` chose an epoch of its own | [restore-planned-on-a-host](restore-planned-on-a-host.md) |
+| With two drills in the live prefix, readers of the store took the second for the venue | [second-drill-taken-for-the-venue](second-drill-taken-for-the-venue.md) |
+| A node that got SIGTERM as an epoch began never exited | [sigterm-forgotten-in-a-new-epoch](sigterm-forgotten-in-a-new-epoch.md) |
+| The backup of a cleanly stopped replica verified, and the venue never started from it | [stopped-replica-never-restored](stopped-replica-never-restored.md) |
+| While the store was down, a new archive counted as whole | [store-down-looked-whole](store-down-looked-whole.md) |
+| After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](store-forgot-older-epochs.md) |
+| After an epoch, a new archive never got the older history that the store held | [store-older-epochs-not-fetched](store-older-epochs-not-fetched.md) |
+| `backup --from` of a live store mixed pages of different moments | [torn-listing](torn-listing.md) |
+| Damage to a piece's version and the byte after it stops that replica at every start | [two-damaged-bytes-stop-a-replica](two-damaged-bytes-stop-a-replica.md) |
+| Replacing an archive after a restore served undone blocks | [two-histories-in-one-folder](two-histories-in-one-folder.md) |
+| With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](unreached-limit-lost-history.md) |
+| A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](unreadable-snapshots-deleted.md) |
+| `verify` passed for a height that a restore had undone | [verify-ignored-epochs](verify-ignored-epochs.md) |
+| `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](verify-passed-on-damage.md) |
+| `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](verify-while-discarding.md) |
+| The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](withdrawals-loop.md) |

@@ -1,0 +1,53 @@
+# Bugs: Hyperliquid's API
+
+| what went wrong | entry |
+|---|---|
+| One `clearinghouseState` mixed two marks | [account-at-two-marks](account-at-two-marks.md) |
+| An agent could see the owner's take before it ran | [agent-saw-the-owners-take](agent-saw-the-owners-take.md) |
+| An amendment's `origSz` differed between the open orders and history | [amendment-had-two-sizes](amendment-had-two-sizes.md) |
+| An agent's amendment revived a queued order that the owner had cancelled | [amendment-revives-cancelled-order](amendment-revives-cancelled-order.md) |
+| A modify that was rejected for its tick or lot left the old order live | [bad-modify-left-old-order](bad-modify-left-old-order.md) |
+| A builder's fee was accepted, and never charged | [builders-fee-was-never-charged](builders-fee-was-never-charged.md) |
+| A backfill of candles through ccxt skipped all but the last 1,000 | [candle-backfill-skipped](candle-backfill-skipped.md) |
+| Gateways gave different days and candles, with no mark, if one index lacked blocks | [candles-over-a-gap](candles-over-a-gap.md) |
+| An amendment that completed its order at once was listed as `lapsed` | [complete-amendment-was-lapsed](complete-amendment-was-lapsed.md) |
+| ccxt showed a delisted market as active | [delisted-market-was-active](delisted-market-was-active.md) |
+| `disconnect` left a link's WebSocket open | [disconnect-left-link-socket](disconnect-left-link-socket.md) |
+| At a fine tick, ccxt's `edit_order` rested beyond the limit that was meant | [edit-of-ccxts-passed-its-limit](edit-of-ccxts-passed-its-limit.md) |
+| A resent request was told that it had expired, and then ran | [expired-request-then-ran](expired-request-then-ran.md) |
+| A ccxt limit order filled 3.8% beyond its limit in a market with a fine tick | [fine-tick-rounded-by-ccxt](fine-tick-rounded-by-ccxt.md) |
+| `/info` ignored `dex` and `aggregateByTime` | [info-options-ignored](info-options-ignored.md) |
+| `orderStatus` called a filled order rejected after a modify that came too late | [late-modify-hid-a-fill](late-modify-hid-a-fill.md) |
+| In Hyperliquid's books, a level's `n` was always 1 | [level-counted-one-order](level-counted-one-order.md) |
+| A second change of leverage put off the first cut's maintenance margin | [leverage-notice-restarts](leverage-notice-restarts.md) |
+| After the clock was set back, a link's requests were called expired | [link-clock-after-set-back](link-clock-after-set-back.md) |
+| Hyperliquid's clients saw no liquidation, no penalty and no liquidation price | [liquidation-looked-like-a-trade](liquidation-looked-like-a-trade.md) |
+| At a fine tick the SDK's `market_close` could not close, and an exact `Ioc` limit missed | [market-close-could-not-close](market-close-could-not-close.md) |
+| With over 1,000 open orders, one that was modified could show twice | [modified-order-showed-twice](modified-order-showed-twice.md) |
+| While an order was modified, its cloid was `canceled` and `openOrders` lacked it | [modified-order-was-called-cancelled](modified-order-was-called-cancelled.md) |
+| While an order was modified, another link's `openOrders` and its own `historicalOrders` had no open order | [modified-order-was-gone-to-other-links](modified-order-was-gone-to-other-links.md) |
+| A modify by cloid called an order gone that was on its way, and then rested | [modify-called-an-order-on-its-way-gone](modify-called-an-order-on-its-way-gone.md) |
+| A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](modify-called-open-order-gone.md) |
+| Hyperliquid's open orders lacked those that share a label | [open-orders-lacked-shared-labels](open-orders-lacked-shared-labels.md) |
+| `orderStatus` by cloid said `unknownOid` of an order that was in doubt, and then ran | [order-in-doubt-was-unknown](order-in-doubt-was-unknown.md) |
+| Hyperliquid's API lost sight of an open order whose block had been discarded | [order-outlasted-its-block](order-outlasted-its-block.md) |
+| `orderStatus` lost a busy account's orders within half a minute | [order-status-lost-orders](order-status-lost-orders.md) |
+| `orderStatus` gave the wrong size of a reduce-only order that was cut | [order-status-of-a-cut-order](order-status-of-a-cut-order.md) |
+| `orderUpdates` said `filled` of a reduce-only order that rested | [order-updates-cut-twice](order-updates-cut-twice.md) |
+| `orderUpdates` dropped thousands of cancels of a large sweep that came while it was set up | [order-updates-missed-a-sweep](order-updates-missed-a-sweep.md) |
+| `orderUpdates` missed the end of an order that filled or was cancelled while the channel was set up | [order-updates-missed-an-end](order-updates-missed-an-end.md) |
+| `orderUpdates` was silent for over a minute if it began just after a large cancel-all | [order-updates-stalled-after-a-sweep](order-updates-stalled-after-a-sweep.md) |
+| A request that had run was called refused when it was sent again after the upgrade | [resend-across-the-upgrade-was-refused](resend-across-the-upgrade-was-refused.md) |
+| A resent `batchModify` by cloid reported modifies that had run as failed | [resent-modify-called-failed](resent-modify-called-failed.md) |
+| After a 504, `orderStatus` showed an older order of a reused cloid | [reused-cloid-was-not-final](reused-cloid-was-not-final.md) |
+| `orderStatus` said `rejected` of a reused cloid whose newest order had filled | [reused-cloid-was-rejected](reused-cloid-was-rejected.md) |
+| An order that was made smaller twice in one block lost its place in the queue | [second-reduction-loses-place](second-reduction-loses-place.md) |
+| A `/` in a symbol hid that market's orders, position and fills from ccxt | [slash-hid-a-market](slash-hid-a-market.md) |
+| An order in doubt was reported as turned down over Hyperliquid's socket | [socket-post-in-doubt](socket-post-in-doubt.md) |
+| An order's history said that it ended when it was placed | [status-time-was-of-placing](status-time-was-of-placing.md) |
+| A lower-case symbol stalled the whole WebSocket | [symbol-in-another-case-stalled-the-socket](symbol-in-another-case-stalled-the-socket.md) |
+| One `tid` named different trades in different places | [trade-ids-differed](trade-ids-differed.md) |
+| Two overlapping modifies by cloid cancelled their order | [two-modifies-cancelled-their-order](two-modifies-cancelled-their-order.md) |
+| Two Hyperliquid requests shared one order, and both were told that it filled | [two-requests-shared-an-order](two-requests-shared-an-order.md) |
+| One signed order ran twice if a resend differed in an unsigned field | [unsigned-field-ran-an-order-twice](unsigned-field-ran-an-order-twice.md) |
+| After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](upgrade-changed-a-coins-unit.md) |

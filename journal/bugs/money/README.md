@@ -1,0 +1,36 @@
+# Bugs: margin, liquidation and deficits
+
+| what went wrong | entry |
+|---|---|
+| When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bankrupt-closed-against-bankrupt.md) |
+| A trader could give its equity away before the hour's funding reached it | [closing-ahead-of-funding](closing-ahead-of-funding.md) |
+| Orders that were already cancelled set the funding rate | [dead-orders-set-funding](dead-orders-set-funding.md) |
+| A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](debtor-loses-its-debt-to-a-friend.md) |
+| When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](delayed-deleveraging.md) |
+| Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](deleveraging-past-the-move.md) |
+| Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](doubt-stops-at-the-fourth-market.md) |
+| Profit in doubt was counted as nothing when money moved for good, so sound accounts were paid by outsiders | [doubt-taken-for-a-deficit](doubt-taken-for-a-deficit.md) |
+| A deficit in a halted market is paid by a market that never jumped | [drift-in-a-halt-drains-cover](drift-in-a-halt-drains-cover.md) |
+| After the clock was set back, an hour's funding could pass its cap | [funding-past-its-cap](funding-past-its-cap.md) |
+| A gain in a halted market made an account look safe just before it was liquidated | [gain-in-a-halt-hid-a-liquidation](gain-in-a-halt-hid-a-liquidation.md) |
+| A halt held back an open market that had no cover | [halt-holds-back-open-markets](halt-holds-back-open-markets.md) |
+| A halt can move a deficit from an owner's other accounts to an outsider | [halt-moves-an-owners-deficit](halt-moves-an-owners-deficit.md) |
+| One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](halt-stalls-every-block.md) |
+| One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](halted-market-pays-for-an-uptick.md) |
+| A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](hedged-backer-is-sold.md) |
+| Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
+| One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
+| Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](path-of-prices-in-a-halt.md) |
+| A pledge outlives its loss, and pays for markets where a group is alone | [pledge-outlives-its-loss](pledge-outlives-its-loss.md) |
+| Each paid pledge finds a new quarter of the fund | [pledges-pass-the-quarter](pledges-pass-the-quarter.md) |
+| Market-maker protection did not stop a block's liquidations from filling the maker | [protection-ignored-by-liquidations](protection-ignored-by-liquidations.md) |
+| A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](rebound-blames-the-wrong-market.md) |
+| A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](rebound-closes-a-sound-backer.md) |
+| A rebound in one market repaid another market's backer | [rebound-repays-another-market](rebound-repays-another-market.md) |
+| Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |
+| A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
+| A slow fall in a halt used up the pledges with 3,000 bankrupt accounts | [slow-fall-uses-up-the-pledges](slow-fall-uses-up-the-pledges.md) |
+| Two accounts worth 53 stopped opening trades in an open market, for as long as another was halted | [small-account-freezes-open-markets](small-account-freezes-open-markets.md) |
+| A small deficit goes back and forth between two hedged accounts, and holds their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
+| Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](two-owners-on-opposite-sides.md) |
+| A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |

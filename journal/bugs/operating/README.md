@@ -1,0 +1,46 @@
+# Bugs: the operator's tools
+
+| what went wrong | entry |
+|---|---|
+| A host that missed a change of the number of workers exited in a loop | [absent-host-after-resharding](absent-host-after-resharding.md) |
+| A change of region swapped an archive with a plain follower, which deleted the old blocks | [archive-swapped-by-a-region](archive-swapped-by-a-region.md) |
+| A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bad-file-restarts-for-ever.md) |
+| `enrol` credited 2 for a deposit typed as `2,500.50` | [enrol-cuts-a-deposit](enrol-cuts-a-deposit.md) |
+| `enrol` exited 0 although a holder's weight was not the file's | [enrol-ignores-weight](enrol-ignores-weight.md) |
+| `enrol` passed over an amount that began with its currency's code | [enrol-missed-a-currency-code](enrol-missed-a-currency-code.md) |
+| `enrol` passed over amounts such as `US$700.00` | [enrol-missed-other-currencies](enrol-missed-other-currencies.md) |
+| `enrol` credited 25.000 as 25 in a file with decimal commas | [enrol-mixes-conventions](enrol-mixes-conventions.md) |
+| One mistyped amount still made `enrol` credit a thousandth of the others | [enrol-one-slip-decides](enrol-one-slip-decides.md) |
+| `enrol` passed over rows and amounts, and exited 0 | [enrol-passes-over-rows](enrol-passes-over-rows.md) |
+| `enrol` credited a slip's number, a year, or a thousandth of the deposit | [enrol-trusts-a-slip](enrol-trusts-a-slip.md) |
+| Deleting a gateway from the cluster file left it in, and shut out another | [gateway-deleted-by-hand](gateway-deleted-by-hand.md) |
+| A key file named by a number sent `open-account`'s money to another customer | [key-file-named-by-number](key-file-named-by-number.md) |
+| Deleting one of two like nodes on a host made `init` remove the other | [like-nodes-swapped](like-nodes-swapped.md) |
+| `operator log` named the new key for deposits that the old one had made under rules 2 | [log-named-the-wrong-key](log-named-the-wrong-key.md) |
+| After the upgrade, `operator log` left out all that the operator had done under 0.1.0 | [log-omitted-the-release](log-omitted-the-release.md) |
+| Two archives that move at once can swap numbers | [moved-archives-swap-numbers](moved-archives-swap-numbers.md) |
+| A gateway went back to a worker that the leader had not heard of yet, and a message was late | [moved-before-the-leader-knew](moved-before-the-leader-knew.md) |
+| `init` gave a moved follower the number of a deleted one | [moved-follower-renumbered](moved-follower-renumbered.md) |
+| `replace-key` said that it had kept the old key, and the file was empty | [old-key-kept-as-an-empty-file](old-key-kept-as-an-empty-file.md) |
+| When none of the oracle's JSON prices could be read, only the first was named | [only-first-bad-price-named](only-first-bad-price-named.md) |
+| The page left out recent trades, called a delisted market halted, and kept its first cluster file | [page-trades-and-markets](page-trades-and-markets.md) |
+| `private = false` left a proxy in front of a private gateway | [private-gateway-took-a-public-address](private-gateway-took-a-public-address.md) |
+| A proxy in front of a loopback gateway made it public, while the venue trusted it as private | [proxy-before-private-gateway](proxy-before-private-gateway.md) |
+| A gateway went on showing a deleted public certificate, and never read a key that `chown` had made readable | [public-certificate-not-read-again](public-certificate-not-read-again.md) |
+| The thief of a removed gateway's key can pose as a gateway to clients | [removed-gateway-poses-to-clients](removed-gateway-poses-to-clients.md) |
+| A removed gateway went on reading through a follower | [removed-gateway-reads-follower](removed-gateway-reads-follower.md) |
+| After a reordering, new addresses gave replicas other numbers | [reordered-list-renumbered](reordered-list-renumbered.md) |
+| `replace-key operator` destroyed the key that every earlier backup needs | [replace-key-destroys-old-key](replace-key-destroys-old-key.md) |
+| `replace-key` trusted a left-over file, and could destroy the only operator key | [replace-key-left-over-file](replace-key-left-over-file.md) |
+| `replace-key NAME` could hand one customer's account to another's key file | [replace-key-took-another-account](replace-key-took-another-account.md) |
+| Editing the host list renumbered the replicas, and an empty venue began in the old one's place | [replicas-renumbered](replicas-renumbered.md) |
+| No alert fired while nodes differed in `[history]`, the store or their private gateways | [settings-differ-unseen](settings-differ-unseen.md) |
+| New addresses that overlapped the old began an empty venue | [shifted-addresses](shifted-addresses.md) |
+| A key that had been shut out still read every admin endpoint | [shut-out-key-reads-admin](shut-out-key-reads-admin.md) |
+| Replacing machines with `status` green at each step lost the archive | [status-before-archive](status-before-archive.md) |
+| `status` and the page said "Orders can run" with four workers of a shard down | [status-ignores-workers](status-ignores-workers.md) |
+| `status` exited 0 while the only archive had a hole | [status-passed-a-hole](status-passed-a-hole.md) |
+| `status` exited 0 while the only archive lacked some blocks' input | [status-passed-records-without-input](status-passed-records-without-input.md) |
+| `trace` left out the take that filled an order, and said that a quote which traded never ran | [trace-leaves-out-takes](trace-leaves-out-takes.md) |
+| `trace` showed another sender's message that had the same key | [trace-mixed-senders](trace-mixed-senders.md) |
+| A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |

@@ -1,0 +1,9 @@
+# Bugs: the checkers and the simulator
+
+| what went wrong | entry |
+|---|---|
+| On a loaded machine the long audit breaks service promises | [audit-on-a-loaded-machine](audit-on-a-loaded-machine.md) |
+| The audit passed any transfer of up to a tick a lot between the two sides of a forced fill | [audit-passes-forced-fees](audit-passes-forced-fees.md) |
+| The audit called a take out of turn whose stamp was later than its commit | [audit-trusted-a-stamp-past-its-commit](audit-trusted-a-stamp-past-its-commit.md) |
+| On slow links, seals ignored a sound worker for longer than a fault excuses | [probation-outlasted-the-excuse](probation-outlasted-the-excuse.md) |
+| After a restart, `stalled` excused the election and the wait for workers | [stalled-excused-the-election](stalled-excused-the-election.md) |
