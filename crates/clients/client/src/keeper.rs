@@ -1,5 +1,5 @@
 //! Keeps a first gateway connected, and a second while orders rest or the first is in doubt.
-//! [`Pair`](tidewater_types::failover::Pair) decides when to ping them and when to leave one.
+//! [`Pair`](tidewater_policy::failover::Pair) decides when to ping them and when to leave one.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -8,7 +8,7 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tidewater_types::failover::{Line, Step};
+use tidewater_policy::failover::{Line, Step};
 use tidewater_types::{Height, UnixMillis};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;

@@ -5,8 +5,8 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use tidewater_policy::failover::{Advice, Pair};
 use tidewater_types::client::NOT_REGISTERED;
-use tidewater_types::failover::{Advice, Pair};
 use tidewater_types::{Action, Class, Effect, Entry, Micros, SenderId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};

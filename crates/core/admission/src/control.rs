@@ -1,8 +1,8 @@
 //! The control step: from the venue's demand, decides which classes to limit and at what level.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::failover::LONGEST_WAIT_US;
 use tidewater_types::Micros;
-use tidewater_types::failover::LONGEST_WAIT_US;
 use tidewater_types::venue::Policy;
 
 use crate::gossip::Demand;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_types::bucket::Bucket;
+use tidewater_policy::bucket::Bucket;
 use tidewater_types::peer::Throttle;
 use tidewater_types::{Class, HolderId, Micros};
 

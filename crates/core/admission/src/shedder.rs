@@ -5,7 +5,7 @@
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;
-use tidewater_types::bucket::Bucket;
+use tidewater_policy::bucket::Bucket;
 use tidewater_types::peer::{Ration, Shed, Throttle};
 use tidewater_types::{Class, Key, Micros, SenderId};
 

@@ -1,8 +1,8 @@
 //! How long a gateway's messages were held up on their way to this worker: on a link that stalled, or unread while
 //! the worker was paused. The two clocks have nothing in common, so each message is compared with the quickest lately.
 
+use tidewater_policy::failover::LONGEST_WAIT_US;
 use tidewater_types::Micros;
-use tidewater_types::failover::LONGEST_WAIT_US;
 
 use crate::window::Pair;
 

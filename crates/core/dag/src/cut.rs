@@ -9,9 +9,9 @@
 //! previous cut, once that is certified. Whatever lay beyond was never acknowledged, and gateways send those
 //! copies again.
 
+use tidewater_policy::planted::Bug;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Standing};
-use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{QUORUM, REPLICAS};

@@ -18,13 +18,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::planted::Bug;
+use tidewater_policy::watermarks::WatermarkTracker;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{Anchor, Cut, WorkerTips};
-use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
 use tidewater_types::stamp::TICK_MS;
 use tidewater_types::vertex::{Vertex, Watermark};
-use tidewater_types::watermarks::WatermarkTracker;
 use tidewater_types::{Height, Incarnation, Micros, REPLICAS, UnixMillis};
 
 use crate::cut::Linked;

@@ -8,10 +8,10 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::failover::UsualWait;
+use tidewater_policy::failover::UsualWait;
+use tidewater_policy::timers::Timers;
 use tidewater_types::machine::Status;
 use tidewater_types::peer::{Replay, Stored, ToExecutor};
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Micros, NodeId};
 

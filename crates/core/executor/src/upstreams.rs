@@ -4,8 +4,8 @@
 //! Followers are compared with followers, and executors with executors. An executor is always a hop ahead, so the
 //! tree would otherwise drift onto the executors.
 
-use tidewater_types::failover::{Executors, LONGEST_WAIT_US, Peers};
-use tidewater_types::timers::Timers;
+use tidewater_policy::failover::{Executors, LONGEST_WAIT_US, Peers};
+use tidewater_policy::timers::Timers;
 use tidewater_types::{Height, Micros, NodeId};
 
 use crate::feed::Context;

@@ -19,12 +19,12 @@ use std::collections::VecDeque;
 use std::mem;
 
 use tidewater_admission::{Offer, Shedder};
+use tidewater_policy::failover::Failure;
+use tidewater_policy::planted::Bug;
 use tidewater_types::client::{Reply, Verdict};
-use tidewater_types::failover::Failure;
 use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Decline, Notice, Throttle};
-use tidewater_types::planted::Bug;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::mem;
 
-use tidewater_types::failover::{CopyBudget, Peers};
+use tidewater_policy::failover::{CopyBudget, Peers};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Class, Height, Micros, NodeId};

@@ -5,6 +5,7 @@ mod cluster;
 use std::sync::Arc;
 use std::vec;
 
+use tidewater_policy::timers::Timers;
 use tidewater_types::client::{
     CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
     split_frame,
@@ -13,7 +14,6 @@ use tidewater_types::login::LinkTerms;
 use tidewater_types::login::Login;
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::{
     Action, Entry, FollowerId, GatewayId, Height, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,

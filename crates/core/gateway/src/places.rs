@@ -1,7 +1,7 @@
 //! A limited set of places, such as connections or subscriptions, shared so that no holder shuts out another, and no
 //! minted key its owner.
 
-use tidewater_types::occupancy::Occupancy;
+use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, SenderId};
 

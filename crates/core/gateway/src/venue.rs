@@ -1,9 +1,9 @@
 //! What a gateway knows of the venue: its height, its clock, and whether it is making blocks.
 
-use tidewater_types::failover::{LONGEST_WAIT_US, UsualWait};
+use tidewater_policy::failover::{LONGEST_WAIT_US, UsualWait};
+use tidewater_policy::timers::Timers;
 use tidewater_types::followed_clock::Reading;
 use tidewater_types::machine::Now;
-use tidewater_types::timers::Timers;
 use tidewater_types::{Epoch, Height, Micros, UnixMillis};
 
 use crate::clock::Clock;

@@ -11,13 +11,13 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::planted::Bug;
 use tidewater_store::{Condition, Log, Position};
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
-use tidewater_types::planted::Bug;
 
 /// What a primary's log holds.
 #[derive(BorshSerialize, BorshDeserialize)]

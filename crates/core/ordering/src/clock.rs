@@ -8,10 +8,10 @@
 //! own vertices. A link that is slower one way than the other shifts its replica's stamps by half the
 //! difference.
 
+use tidewater_policy::planted::Bug;
 use tidewater_types::followed_clock::STEER_ONE_IN;
 use tidewater_types::machine::{Now, WRONG_CLOCKS};
 use tidewater_types::peer::ClockOrder;
-use tidewater_types::planted::Bug;
 use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
 
 use crate::view::View;

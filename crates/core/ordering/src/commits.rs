@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
+use tidewater_policy::timers::Timers;
 use tidewater_types::Micros;
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 
 use crate::chain::Chain;

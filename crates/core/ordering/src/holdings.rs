@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_dag::{quorum_reaches, receipt};
+use tidewater_policy::planted::Bug;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Term};
 use tidewater_types::peer::{LaneProgress, Receipt};
-use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Watermark;
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};

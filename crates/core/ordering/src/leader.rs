@@ -5,10 +5,10 @@ use std::sync::Arc;
 
 use tidewater_admission::{CapacityFinder, Load};
 use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
+use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
-use tidewater_types::planted::Bug;
-use tidewater_types::timers::Timers;
 use tidewater_types::vertex::{Pressure, Vertex};
 use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
 

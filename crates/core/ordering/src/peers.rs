@@ -5,11 +5,11 @@ use std::ops::Deref;
 use std::sync::Arc;
 
 use tidewater_dag::quorum_reaches;
+use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::dag::{Link, Standing, Term};
 use tidewater_types::delta::Differ;
 use tidewater_types::machine::Now;
-use tidewater_types::planted::Bug;
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};

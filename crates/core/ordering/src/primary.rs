@@ -6,13 +6,13 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_policy::planted::Bug;
 use tidewater_types::batch::Batch;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
-use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Incarnation, Micros, NodeId, ReplicaId, Shard};

@@ -13,9 +13,9 @@
 //! are told where the chain begins only once snapshots are known to reach there.
 
 use tidewater_dag::quorum_reaches;
+use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::Micros;
-use tidewater_types::planted::Bug;
-use tidewater_types::timers::Timers;
 
 use crate::primary::Primary;
 use crate::view::View;

@@ -3,9 +3,9 @@
 //! They take one ballot and one member for each replica, however many there are, so that the model
 //! checker can run them at a small size. The comments speak of seven.
 
+use tidewater_policy::planted::Bug;
 use tidewater_types::Incarnation;
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
-use tidewater_types::planted::Bug;
 
 /// The part of a vertex that is counted. All of it was on the author's disk before it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

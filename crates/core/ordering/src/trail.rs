@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::timers::Timers;
+use tidewater_policy::timers::Timers;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{REPLICAS, ReplicaId};
 

@@ -1,8 +1,8 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
+use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::dag::{Standing, Start};
-use tidewater_types::planted::Bug;
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};

@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::planted::Bug;
+use tidewater_policy::reorder::{ReorderBuffer, weight};
 use tidewater_store::{Log, Position, format, read_log};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Progress, Receipt};
-use tidewater_types::planted::Bug;
-use tidewater_types::reorder::{ReorderBuffer, weight};
 use tidewater_types::{Height, Micros};
 
 /// Batches that have arrived ahead of a gap.

@@ -1,9 +1,9 @@
 //! Whether gateways should send to this worker, judged by what its primary reports.
 
+use tidewater_policy::timers::Timers;
 use tidewater_types::Micros;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::peer::Progress;
-use tidewater_types::timers::Timers;
 
 use crate::author::Author;
 

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_policy::timers::Timers;
+use tidewater_policy::watermarks::WatermarkTracker;
 use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::seal::Rules;
 use tidewater_types::stamp::Stamp;
-use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Watermark;
-use tidewater_types::watermarks::WatermarkTracker;
 use tidewater_types::{GatewayId, Height, Micros, NodeId, UnixMillis};
 
 const TELL_CLOCK_EVERY_US: Micros = 200_000;

@@ -4,14 +4,14 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use tidewater_admission::{Lateness, Transit};
+use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
     Decline, LaneProgress, Message, Progress, Receipt, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
 };
-use tidewater_types::planted::Bug;
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 

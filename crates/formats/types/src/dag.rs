@@ -154,7 +154,7 @@ pub struct Constants {
     pub overlap: bool,
     /// Whether a seal may pass what is held back in the heavy lanes, since the venue is overloaded.
     pub passes_heavy: bool,
-    /// These are as in [`Timers`](crate::timers::Timers).
+    /// These are as in `tidewater_policy::timers::Timers`.
     pub lane_patience_us: Micros,
     pub shortest_block_us: Micros,
     pub idle_block_us: Micros,

@@ -17,9 +17,9 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_policy::planted::Bug;
 use tidewater_types::codec;
 use tidewater_types::disk::SECTOR_BYTES;
-use tidewater_types::planted::Bug;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
 pub const VERSION: u32 = 5;

@@ -5,8 +5,8 @@ use std::any::Any;
 use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
+use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::HolderId;
-use tidewater_types::occupancy::Occupancy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 

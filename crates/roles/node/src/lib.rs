@@ -26,7 +26,7 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
 use tidewater_config::{ClusterFile, tls};
-use tidewater_types::timers::Timers;
+use tidewater_policy::timers::Timers;
 use tidewater_types::{Incarnation, NodeId};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;

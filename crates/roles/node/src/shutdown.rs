@@ -12,9 +12,9 @@ use std::time::Duration;
 use anyhow::Result;
 use signal_hook::{consts::SIGTERM, flag};
 use tidewater_net::{Wake, mono_us};
+use tidewater_policy::timers::Timers;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
-use tidewater_types::timers::Timers;
 use tidewater_types::{Micros, NodeId};
 use tokio::signal::unix::{SignalKind, signal};
 

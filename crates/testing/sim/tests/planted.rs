@@ -23,8 +23,8 @@
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
+use tidewater_policy::planted::Bug;
 use tidewater_sim::{Ambush, run_ambush};
-use tidewater_types::planted::Bug;
 
 /// Each ambush catches its bug in a good part of its seeds, so no reshuffling of them hides one.
 const SEEDS: u64 = 48;

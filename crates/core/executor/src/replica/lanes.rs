@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use tidewater_policy::reorder::{BrokenChain, ReorderBuffer, weight};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::dag::Cut;
-use tidewater_types::reorder::{BrokenChain, ReorderBuffer, weight};
 use tidewater_types::{Micros, Shard};
 
 /// Past this, batches that nobody asked for are dropped.

@@ -1,8 +1,8 @@
 //! Limits the part of the executor's thread that readers get. A machine cannot time its own work, so
 //! costs are estimates.
 
+use tidewater_policy::bucket::Bucket;
 use tidewater_types::Micros;
-use tidewater_types::bucket::Bucket;
 
 /// Work may take one part in this many of the time.
 const SHARE: Micros = 5;

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use tidewater_archive::Piece;
 use tidewater_engine::{Engine, FrozenAudit};
 use tidewater_past::{Blocks, Index};
+use tidewater_policy::turns::Turns;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::disk::Disk;
@@ -15,7 +16,6 @@ use tidewater_types::orders::QuoteSlot;
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Notice, Repair, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::past::{PastAnswer, PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::turns::Turns;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 

@@ -9,11 +9,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_policy::turns::Turns;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::turns::Turns;
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, SenderId};
 

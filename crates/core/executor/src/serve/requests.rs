@@ -4,9 +4,9 @@
 //! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`ArchiveReader`].
 //! Gateways take turns at keys, and holders at [`Queries`].
 
+use tidewater_policy::turns::Turns;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
-use tidewater_types::turns::Turns;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 

@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, Bytes};
-use tidewater_types::failover::UsualWait;
+use tidewater_policy::failover::UsualWait;
 use tidewater_types::peer::{StateOffer, ToExecutor};
 use tidewater_types::{Micros, NodeId};
 

@@ -2,10 +2,10 @@
 
 use std::mem;
 
+use tidewater_policy::planted::Bug;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::planted::Bug;
 use tidewater_types::{Micros, Refusal};
 
 use super::{Context, Copies};

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use tidewater_types::turns::Turns;
+use tidewater_policy::turns::Turns;
 use tidewater_types::{HolderId, Micros};
 
 use super::{Context, Feeds, SubscriptionId};

@@ -1,5 +1,5 @@
 //! Which worker of each shard, which executor and which follower a gateway is using. All are judged by the
-//! rule of [`tidewater_types::failover`].
+//! rule of [`tidewater_policy::failover`].
 //!
 //! Times here are for `continental`. A gateway keeps links to four replicas, so every quorum includes one of
 //! them: its home, a neighbour, and one in each other region. It dials the other three when it has no good
@@ -22,8 +22,8 @@
 mod trial;
 mod workers;
 
-use tidewater_types::failover::{Executors, Peers};
-use tidewater_types::timers::Timers;
+use tidewater_policy::failover::{Executors, Peers};
+use tidewater_policy::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{FollowerId, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 pub use workers::Workers;

@@ -8,7 +8,7 @@
 
 use std::mem;
 
-use tidewater_types::failover::{LIMP_US, Peers, Probation, outdoes};
+use tidewater_policy::failover::{LIMP_US, Peers, Probation, outdoes};
 use tidewater_types::peer::Notice;
 use tidewater_types::{Entry, Fate, Key, Micros, REPLICAS, SenderId};
 

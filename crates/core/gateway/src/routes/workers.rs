@@ -9,9 +9,9 @@
 
 use std::collections::VecDeque;
 
-use tidewater_types::failover::{Change, Executors, Peers, UsualWait};
+use tidewater_policy::failover::{Change, Executors, Peers, UsualWait};
+use tidewater_policy::timers::Timers;
 use tidewater_types::machine::Outbox;
-use tidewater_types::timers::Timers;
 use tidewater_types::{Class, Height, Micros, NodeId, UnixMillis};
 
 use super::trial::Trials;

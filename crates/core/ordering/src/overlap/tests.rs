@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use tidewater_policy::timers::Timers;
 use tidewater_store::FakeDisk;
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start};
-use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
 use tidewater_types::{Incarnation, REPLICAS, ReplicaId, Shard};

@@ -18,8 +18,8 @@ use mio::net::TcpListener;
 use mio::{Interest, Token};
 use rustls::ServerConfig;
 use tidewater_net::{Poller, Readiness, TlsStream, give_way, mono_us};
+use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::Micros;
-use tidewater_types::occupancy::Occupancy;
 
 const HANDSHAKE_TIMEOUT_US: Micros = 10_000_000;
 /// Callers whose first message has not come whole, and callers that have been answered.

@@ -1,7 +1,7 @@
 //! The ambushes that stop blocks in ways which the times of their seals could hide.
 
 use rand::Rng;
-use tidewater_types::timers::Timers;
+use tidewater_policy::timers::Timers;
 use tidewater_types::{Height, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use super::{Disk, Nemesis, Target};

@@ -5,8 +5,8 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use tidewater_check::history::CopyId;
+use tidewater_policy::failover::{Advice, Line as Role, Pair, Probation, Step};
 use tidewater_types::client::Request;
-use tidewater_types::failover::{Advice, Line as Role, Pair, Probation, Step};
 use tidewater_types::{Height, Micros};
 
 use super::Connections;

@@ -1,7 +1,7 @@
 //! A client with two gateways, on a clock of whole milliseconds.
 
+use tidewater_policy::failover::{Advice, Line, Pair, Probation, Race, Step, UsualWait};
 use tidewater_types::Height;
-use tidewater_types::failover::{Advice, Line, Pair, Probation, Race, Step, UsualWait};
 
 const MS: u64 = 1_000;
 const FAULT_MS: u64 = 5_000;

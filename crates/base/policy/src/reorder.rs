@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::batch::{Batch, Tip};
+use tidewater_types::batch::{Batch, Tip};
 
 /// The batches of one lane that wait for those before them. Its owner bounds [`Self::bytes`].
 #[derive(Default)]

@@ -4,9 +4,9 @@
 use std::mem;
 
 use super::Probation;
-use crate::machine::Outbox;
 use crate::timers::Timers;
-use crate::{Micros, NodeId};
+use tidewater_types::machine::Outbox;
+use tidewater_types::{Micros, NodeId};
 
 /// A nearer node must have been good for this long before traffic goes back to it.
 const STEADY_US: Micros = Probation::FIRST_US;

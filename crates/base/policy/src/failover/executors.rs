@@ -4,9 +4,9 @@
 use std::collections::VecDeque;
 
 use super::{LIMP_US, LONGEST_WAIT_US, Race, UsualWait, outdoes};
-use crate::machine::Outbox;
-use crate::peer::ToExecutor;
-use crate::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
 
 use super::peers::{Change, Peers};
 

@@ -7,8 +7,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::seal::Rules;
-use crate::{Height, Micros};
+use tidewater_types::seal::Rules;
+use tidewater_types::{Height, Micros};
 
 /// A fault excuses lateness for one second, and most of that may pass before a member keeps up again.
 const LONGEST_PROBATION_US: Micros = 300_000;

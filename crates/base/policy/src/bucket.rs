@@ -1,6 +1,6 @@
 //! A leaky bucket, kept as the time at which it will be empty.
 
-use crate::Micros;
+use tidewater_types::Micros;
 
 const NANOS_PER_US: u64 = 1_000;
 

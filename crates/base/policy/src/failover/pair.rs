@@ -13,7 +13,7 @@
 //! answers pings late.
 
 use super::{CopyBudget, LIMP_US, UsualWait, outdoes};
-use crate::{Height, Micros};
+use tidewater_types::{Height, Micros};
 
 const FIRST_GUESS_US: Micros = 50_000;
 const LEAST_PATIENCE_US: Micros = 30_000;

@@ -3,8 +3,8 @@
 //! All follow from two inputs: the batch interval, and the longest round trip. Where the venue measures
 //! itself to be slower than its cluster file says, it makes the table again from the measured round trip.
 
-use crate::Micros;
-use crate::venue::Layout;
+use tidewater_types::Micros;
+use tidewater_types::venue::Layout;
 
 /// A worker gives a gateway up this much sooner than a seal would give that worker up.
 const GATEWAY_MARGIN_US: Micros = 20_000;

@@ -1,10 +1,10 @@
 //! Giving up on a peer, and coming back to it.
 
-use tidewater_types::failover::{Executors, Peers};
+use tidewater_policy::failover::{Executors, Peers};
+use tidewater_policy::timers::Timers;
+use tidewater_policy::watermarks::WatermarkTracker;
 use tidewater_types::machine::Outbox;
 use tidewater_types::seal::Rules;
-use tidewater_types::timers::Timers;
-use tidewater_types::watermarks::WatermarkTracker;
 use tidewater_types::{Height, Micros, NodeId, ReplicaId};
 
 const MS: Micros = 1_000;

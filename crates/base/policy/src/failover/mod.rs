@@ -22,7 +22,7 @@ pub use executors::Executors;
 pub use pair::{Advice, Line, Pair, Step};
 pub use peers::{Change, Failure, Peers};
 
-use crate::{Height, Micros};
+use tidewater_types::{Height, Micros};
 
 /// Differences of less than this are noise: a thread wakes that late now and then.
 const NOISE_US: Micros = 8_000;
