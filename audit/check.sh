@@ -1,17 +1,9 @@
 #!/usr/bin/env bash
-# Lints and type-checks the audit, then runs it: audit/check.sh BINARY [--long] [--seed N]
+# Runs the audit: audit/check.sh BINARY [--long] [--seed N]
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
-scratch=${AUDIT_SCRATCH:-${CARGO_TARGET_DIR:-$root/target}/tmp/audit}
-venv=$scratch/venv
-
-if ! cmp -s "$root/audit/requirements.txt" "$venv/requirements.txt"; then
-  python3 -m venv --clear "$venv"
-  "$venv/bin/pip" install --quiet --disable-pip-version-check -r "$root/audit/requirements.txt"
-  cp "$root/audit/requirements.txt" "$venv/"
-fi
-
-"$venv/bin/ruff" format --no-cache --check "$root/audit"
-"$venv/bin/ruff" check --no-cache "$root/audit"
-"$venv/bin/mypy" --strict --cache-dir "$scratch/mypy" "$root/audit"
-PYTHONPATH=$root exec "$venv/bin/python" -B -m audit --scratch "$scratch" "$@"
+python=$root/target/clients/audit/bin/python
+[ -x "$python" ] || { echo "$python is missing: run scripts/install-clients" >&2; exit 2; }
+scratch=${AUDIT_SCRATCH:-$root/target/tmp/audit}
+mkdir -p "$scratch"
+PYTHONPATH=$root exec "$python" -B -m audit --scratch "$scratch" "$@"

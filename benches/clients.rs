@@ -1,7 +1,7 @@
 //! Times each way of reaching a venue, on small and large inputs: `cargo bench --bench clients`.
 //!
 //! The venue is on loopback with no injected delay, so the differences between columns are the cost of
-//! the interfaces. Times are medians. The Python column needs `sdk/python/check.sh` to have been run.
+//! the interfaces. Times are medians. The Python column needs `scripts/install-clients` to have been run.
 
 #[path = "clients/hyperliquid.rs"]
 mod hyperliquid;
@@ -226,12 +226,12 @@ async fn http(table: &mut Table, venue: &Venue) {
 
 async fn python(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
     let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
-    let mut command = tokio::process::Command::new(sdk.join(".venv/bin/python"));
+    let mut command = tokio::process::Command::new(sdk.join("../../target/clients/sdk/bin/python"));
     command
         .arg(sdk.join("benches/timing.py"))
         .arg(venue.path())
         .args([first, last].map(|height| height.to_string()));
-    let output = command.output().await.expect("run sdk/python/check.sh first");
+    let output = command.output().await.expect("run scripts/install-clients first");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     table.add(CPU_ROW, "n/a".into());
     for line in String::from_utf8(output.stdout).unwrap().lines() {

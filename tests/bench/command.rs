@@ -5,7 +5,7 @@ use std::time::Duration;
 use tidewater_cluster::{LocalCluster, Options};
 
 use crate::keys::scheduled;
-use crate::{Bench, count, executable, said, whole_machine};
+use crate::{Bench, count, executable, room_for_a_venue, said};
 
 const SMALL: &str = r#"name = "small"
 seed = 2
@@ -48,7 +48,7 @@ fn a_run_that_cannot_start_leaves_the_last_report_and_makes_no_other() {
 
 #[test]
 fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
-    let _machine = whole_machine();
+    let _turn = room_for_a_venue();
     let bench = Bench::new(SMALL);
     let options = Options { executable: Some(executable().into()), ..Options::default() };
     let cluster = LocalCluster::start(&bench.path("venue"), &options).unwrap();
@@ -83,7 +83,7 @@ fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
 
 #[test]
 fn the_demo_ends_with_seven_equal_hashes() {
-    let _machine = whole_machine();
+    let _turn = room_for_a_venue();
     let said = said(&Command::new(executable()).arg("demo").output().unwrap());
     assert!(said.ends_with("All seven state hashes agree.\n"), "{said}");
 }

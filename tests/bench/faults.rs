@@ -5,7 +5,7 @@ use tidewater_check::History;
 use tidewater_check::history::Event;
 use tidewater_types::Action;
 
-use crate::{Bench, count, whole_machine};
+use crate::{Bench, count, room_for_a_venue};
 
 const LOAD: &str = r#"
 name = "faults"
@@ -31,7 +31,7 @@ senders_per_connection = 2
 "#;
 
 fn survive(seconds: u32, events: &[&str]) -> Value {
-    let _machine = whole_machine();
+    let _turn = room_for_a_venue();
     let list: Vec<String> = events.iter().map(|event| format!("{{ {event} }}")).collect();
     let report =
         Bench::new(&format!("seconds = {seconds}\nevent = [{}]\n{LOAD}", list.join(", "))).run_safely(&[]);
@@ -76,7 +76,7 @@ fn slow_and_half_broken_parts_are_felt_and_break_no_safety_promise() {
 
 #[test]
 fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
-    let _machine = whole_machine();
+    let _turn = room_for_a_venue();
     let bench = Bench::new(
         r#"name = "deaf"
         seed = 1

@@ -7,7 +7,7 @@ use tidewater_types::block::{Block, Record, Removal};
 use tidewater_types::{Action, Effect, Rejection};
 use tidewater_workload::{Member, Population, Schedule, Workload};
 
-use crate::{Bench, count, whole_machine};
+use crate::{Bench, count, room_for_a_venue};
 
 const EVERY_KEY: &str = r#"
 name = "every-key"
@@ -113,7 +113,7 @@ pub fn scheduled(text: &str, seed: u64) -> BTreeMap<String, u64> {
 
 #[test]
 fn every_key_and_event_does_what_it_says() {
-    let _machine = whole_machine();
+    let _turn = room_for_a_venue();
     let bench = Bench::new(EVERY_KEY);
     let report = bench.run_safely(&["--history", "history", "--seed", "9", "--html", "page.html"]);
     let mut scheduled = scheduled(EVERY_KEY, 9);

@@ -4,14 +4,17 @@
 mod command;
 mod faults;
 mod keys;
+#[path = "../room/mod.rs"]
+mod room;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 
 use serde_json::Value;
 use tempfile::TempDir;
+
+use crate::room::room_for_a_venue;
 
 const SAFETY: [&str; 12] = [
     "lost",
@@ -68,12 +71,6 @@ impl Bench {
 
 fn executable() -> &'static Path {
     Path::new(env!("CARGO_BIN_EXE_tidewater"))
-}
-
-/// A cluster is some thirty processes, and two cores hold only one.
-fn whole_machine() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 fn said(output: &Output) -> String {

@@ -4,18 +4,14 @@ use std::path::Path;
 
 use tokio::process::Command;
 
-use crate::python::succeeds;
+use crate::python::{installed, succeeds};
 use crate::support::{BOB, Venue};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generated_python_and_typescript_clients_trade_with_each_other() {
-    let check = || {
-        let mut check = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/generated/check.sh"));
-        check.arg(Path::new(env!("CARGO_TARGET_TMPDIR")).join("generated"));
-        check
-    };
-    succeeds(&mut check()).await;
+    let mut check = Command::new(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/generated/check.sh"));
+    check.arg(installed("generators"));
     let venue = Venue::start().await;
-    succeeds(check().arg(venue.cluster.file().gateways[0].http.to_string()).arg(venue.path())).await;
+    succeeds(check.arg(venue.cluster.file().gateways[0].http.to_string()).arg(venue.path())).await;
     assert_eq!(venue.login("bob", 0).await.account(BOB).await.unwrap().positions[0].size, 3);
 }

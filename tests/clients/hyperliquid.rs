@@ -10,14 +10,14 @@ use tidewater_types::{Action, GatewayId, NodeId, ReplicaId};
 use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::python::succeeds;
+use crate::python::{installed, succeeds};
 use crate::support::{ALICE, Http, Venue, WebSocket, link};
 use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn its_sdk_and_ccxt_trade_unmodified() {
     let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/hyperliquid");
-    let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("hyperliquid");
+    let environment = installed("hyperliquid");
     let python = |arguments: &str| {
         let mut python = Command::new(environment.join("bin/python"));
         python
@@ -27,10 +27,6 @@ async fn its_sdk_and_ccxt_trade_unmodified() {
             .kill_on_drop(true);
         python
     };
-    if !environment.join("bin/pip").exists() {
-        succeeds(Command::new("python3").args(["-m", "venv"]).arg(&environment)).await;
-    }
-    succeeds(&mut python("-m pip install --quiet --disable-pip-version-check -r requirements.txt")).await;
 
     let venue = Venue::start().await;
     for files in ["--ignore test_markets.py", "test_markets.py"] {

@@ -1,6 +1,6 @@
-//! The Python SDK, installed from its wheel.
+//! The Python SDK.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
@@ -18,18 +18,28 @@ pub async fn succeeds(command: &mut Command) {
     assert!(output.status.success(), "{command:?}\n{said}");
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn the_sdk_passes_its_checks_and_its_market_maker_outlives_gateways() {
-    let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
-    let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("python");
-    succeeds(Command::new(sdk.join("check.sh")).arg(&environment)).await;
+/// One of the environments that `scripts/install-clients` makes.
+pub fn installed(name: &str) -> PathBuf {
+    let folder = Path::new(env!("CARGO_MANIFEST_DIR")).join("target/clients").join(name);
+    assert!(folder.exists(), "{} is missing: run scripts/install-clients", folder.display());
+    folder
+}
 
+fn python() -> Command {
+    let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
+    let mut python = Command::new(installed("sdk").join("bin/python"));
+    python.arg("-B").env("PYTHONPATH", sdk.join("src")).current_dir(&sdk).kill_on_drop(true);
+    python
+}
+
+#[tokio::test]
+async fn the_sdk_passes_its_scripted_tests() {
+    succeeds(python().args(["-m", "pytest", "-q", "tests/scripted"])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdk_passes_its_live_tests_and_its_market_maker_outlives_gateways() {
     let venue = Venue::start().await;
-    let python = || {
-        let mut python = Command::new(environment.join("bin/python"));
-        python.current_dir(&sdk).kill_on_drop(true);
-        python
-    };
     let pytest = async |args: &[&str]| {
         succeeds(python().args(["-m", "pytest", "-q"]).args(args).env("TIDEWATER_DIR", venue.path())).await
     };

@@ -1,16 +1,13 @@
 #!/bin/sh
 # Generates a Python client and a TypeScript client from the OpenAPI description that a gateway serves, and places an
-# order with each. Usage: check.sh WORK-DIR GATEWAY VENUE-DIR. With WORK-DIR alone, it only installs the generators.
+# order with each. Usage: check.sh GENERATORS-DIR GATEWAY VENUE-DIR.
 set -eu
-mkdir -p "$1"
-cp "$(dirname "$0")"/* "$1"
-cd "$1"
-export PIP_DISABLE_PIP_VERSION_CHECK=1 PATH="$PWD/venv/bin:$PWD/node_modules/.bin:$PATH"
-if [ $# = 1 ]; then
-    [ -x venv/bin/pip ] || python3 -m venv venv
-    venv/bin/pip install --quiet -r requirements.txt
-    exec npm install --silent --no-audit --no-fund
-fi
+work=$(mktemp -d)
+trap 'rm -rf "$work"' EXIT
+cp "$(dirname "$0")"/* "$work"
+cd "$work"
+ln -s "$1/node_modules" .
+export PATH="$1/bin:$1/node_modules/.bin:$PATH"
 
 curl --silent --show-error --noproxy '*' --cacert "$3/ca.pem" "https://$2/v1/openapi.json" >openapi.json
 openapi-python-client generate --path openapi.json --meta none --output-path venue --overwrite --fail-on-warning

@@ -8,7 +8,7 @@ use tidewater_types::{FollowerId, NodeId};
 use crate::deployment::{Deployment, host};
 use crate::mock_store;
 use crate::support::{
-    PATIENCE, Running, all_agree, await_status, command, eventually, one_venue_at_a_time, succeed,
+    PATIENCE, Running, all_agree, await_status, command, eventually, room_for_a_venue, succeed,
 };
 
 const OLD: NodeId = NodeId::Follower(FollowerId(0));
@@ -31,7 +31,7 @@ impl Deployment {
 
 #[test]
 fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     let is_primary = |node| matches!(node, NodeId::Primary(_));
     venue.edit_list("snapshot_every_ms = 2000", "snapshot_every_ms = 2000, discard_beyond_mb = 1");
@@ -69,7 +69,7 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
 
 #[test]
 fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     let empty = tempfile::tempdir().unwrap();
     let (endpoint, requests) = mock_store::serve(empty.path().into());
     let store = Some(Store { url: mock_store::URL.into(), endpoint, region: "us-east-1".into() });

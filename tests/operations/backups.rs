@@ -14,7 +14,7 @@ use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::mock_store;
-use crate::support::{all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed};
+use crate::support::{all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed};
 
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(4));
 const WORKERS: [NodeId; 2] = [NodeId::Worker(ReplicaId(4), Shard(0)), NodeId::Worker(ReplicaId(4), Shard(1))];
@@ -65,7 +65,7 @@ impl Deployment {
 
 #[test]
 fn a_replica_that_was_stopped_in_any_order_starts_the_venue_even_from_a_read_only_backup() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let [first, second] = WORKERS;
     // That does not make it the operator's folder.
     [PRIMARY, NodeId::Primary(ReplicaId(0))]
@@ -95,7 +95,7 @@ fn a_replica_that_was_stopped_in_any_order_starts_the_venue_even_from_a_read_onl
 
 #[test]
 fn with_any_one_file_damaged_or_gone_a_backup_is_refused_or_restores_all_that_verified() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     venue.stop_in_turn([WORKERS[0], PRIMARY, WORKERS[1]]);
     venue.stop(|_| true);
     let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
@@ -134,7 +134,7 @@ fn with_any_one_file_damaged_or_gone_a_backup_is_refused_or_restores_all_that_ve
 
 #[test]
 fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     venue.stop_in_turn([PRIMARY, WORKERS[0], WORKERS[1]]);
     venue.stop(in_replicas(&[0, 1, 2, 3, 5, 6]));
     let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
@@ -161,7 +161,7 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
 
 #[test]
 fn a_store_with_a_damaged_file_still_gives_a_backup() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     succeed(venue.folder_of(PRIMARY).path(), "backup ../../stored");
     venue.stop(|_| true);
@@ -199,7 +199,7 @@ fn a_store_with_a_damaged_file_still_gives_a_backup() {
 
 /// The epochs of restores that are each planned from a saved cluster file, with these words.
 fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     succeed(venue.folder_of(PRIMARY).path(), "backup ../../monday");
     venue.stop(|_| true);
@@ -261,7 +261,7 @@ fn a_host_that_is_used_again_backs_up_the_node_that_it_has_now() {
 
 #[test]
 fn a_replica_that_never_caught_up_makes_no_backup() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     let host = venue.folder_of(PRIMARY);
     venue.stop(|_| true);
     fs::remove_dir_all(host.path().join("data")).unwrap();
@@ -285,7 +285,7 @@ fn a_replica_that_never_caught_up_makes_no_backup() {
 
 #[test]
 fn a_backup_leaves_out_the_log_of_a_worker_that_has_been_replaced() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     venue.stop_in_turn([WORKERS[0], WORKERS[1], PRIMARY]);
     let host = venue.folder_of(PRIMARY);
     let mut cluster = ClusterFile::load(&host.cluster_file()).unwrap();

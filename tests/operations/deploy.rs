@@ -11,7 +11,7 @@ use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed,
+    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
 };
 
 const LOAD: &str = r#"
@@ -31,7 +31,7 @@ region = 0
 
 #[test]
 fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     assert!(fail(venue.dir.path(), "markets --as alice").contains("alice.key"), "there are no built-in keys");
     venue.stop(in_replicas(&[1]));
     venue.set_capacity(111_000);
@@ -47,7 +47,7 @@ fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {
 
 #[test]
 fn a_rolling_restart_under_load_breaks_no_safety_promise() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     let dir = venue.dir.path().to_owned();
     fs::write(dir.join("load.toml"), LOAD).unwrap();
     succeed(&dir, "bench load.toml --step setup --cluster .");
@@ -82,7 +82,7 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
 
 #[test]
 fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     venue.set_capacity(333_000);
     await_status(venue.dir.path(), |status| status["capacity_per_s"] == 333_000.0 && all_agree(status));
     venue.stop(|node| node.replica().is_some());
@@ -109,7 +109,7 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
 
 #[test]
 fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
-    let (_turn, venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, venue) = (room_for_a_venue(), Deployment::new());
     let exported: String = venue.cluster.processes().map(|node| venue.admin(node, "metrics").1).collect();
     let text = [include_str!("../../deploy/alerts.yml"), include_str!("../../docs/operations.md")].concat();
     let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
@@ -130,7 +130,7 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
 
 #[test]
 fn a_node_refuses_a_folder_that_is_in_use_or_not_its_own() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::new());
     let [first, second] = [0, 1].map(|shard| NodeId::Worker(ReplicaId(0), Shard(shard)));
     let folder = venue.folder_of(first);
     assert!(fail(folder.path(), "node worker-0-0").contains("another process is running worker-0-0"));
@@ -149,7 +149,7 @@ fn pipe_with_no_reader() -> PipeWriter {
 
 #[test]
 fn output_that_nobody_reads_changes_no_exit_code() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
     for (words, code) in [
         ("sim --seed 3 --trace", 0),
@@ -167,7 +167,7 @@ fn output_that_nobody_reads_changes_no_exit_code() {
 
 #[test]
 fn a_node_outlives_a_log_that_cannot_be_written() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let cluster = init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
     let mut venue = Deployment { nodes: BTreeMap::new(), cluster, dir };
     let full_disk = || File::options().write(true).open("/dev/full").unwrap();
@@ -184,7 +184,7 @@ fn a_node_outlives_a_log_that_cannot_be_written() {
 
 #[test]
 fn status_reaches_a_node_whose_admin_address_is_another_hosts_loopback_and_strangers_do_not() {
-    let _turn = one_venue_at_a_time();
+    let _turn = room_for_a_venue();
     let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (mut cluster, mut stranger) =
         (init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), init(other.path(), [0, 1, 2, 3, 4, 5, 6]));

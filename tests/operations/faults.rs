@@ -5,13 +5,13 @@ use tidewater_cluster::{Direction, Disk, Harm, LocalCluster, Options, Target};
 use tidewater_config::Topology;
 use tidewater_types::NodeId;
 
-use crate::support::{BINARY, PATIENCE, all_agree, await_status, eventually, one_venue_at_a_time, succeed};
+use crate::support::{BINARY, PATIENCE, all_agree, await_status, eventually, room_for_a_venue, succeed};
 
 type Undo = Box<dyn FnOnce(&LocalCluster)>;
 
 #[test]
 fn the_leader_is_killed_paused_and_cut_off() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let options = Options {
         topology: Topology::Continental,
         followers: 1,
@@ -54,7 +54,7 @@ fn the_leader_is_killed_paused_and_cut_off() {
 
 #[test]
 fn on_sigterm_a_leader_hands_over_and_every_role_exits_cleanly() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let options = Options { followers: 1, executable: Some(BINARY.into()), ..Options::default() };
     let venue = LocalCluster::start(dir.path(), &options).unwrap();
     venue.wait_ready(PATIENCE).unwrap();

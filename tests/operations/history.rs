@@ -11,7 +11,7 @@ use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed, verifies_up_to,
+    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed, verifies_up_to,
 };
 
 const MANUAL: &str = include_str!("../../docs/recovery.md");
@@ -115,7 +115,7 @@ fn gives_up(folder: &Path, node: NodeId) -> String {
 
 #[test]
 fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     venue.follow_manual("## Back up", in_replicas(&[4]));
     let mut watch = command(&dir, "watch account --as ann --account 0");
@@ -171,7 +171,7 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
 
 #[test]
 fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     await_status(&dir, all_agree);
     venue.stop(|node| node == primary(4));
@@ -213,7 +213,7 @@ fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them()
 /// In one region, this edit is also that of deleting the first line and adding its successor, so `init` takes it.
 #[test]
 fn machines_that_get_each_others_addresses_make_no_new_venue() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     venue.await_marks();
     venue.stop(|_| true);
     venue.cluster = init(venue.dir.path(), [1, 2, 3, 4, 5, 6, 7]);
@@ -233,7 +233,7 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
 
 #[test]
 fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
     venue.await_marks();
     venue.stop(|_| true);
@@ -264,7 +264,7 @@ fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
 
 #[test]
 fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let (dir, retired) = (venue.dir.path().to_owned(), venue.folder_of(primary(6)));
     venue.stop(in_replicas(&[6]));
     venue.cluster = init(&dir, [0, 1, 2, 3, 4, 5, 60]);
@@ -314,7 +314,7 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
 
 #[test]
 fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let (dir, library) = (venue.dir.path().to_owned(), venue.dir.path().join("clock.so"));
     let source = concat!(env!("CARGO_MANIFEST_DIR"), "/audit/rig/clock.c");
     assert!(

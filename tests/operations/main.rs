@@ -9,6 +9,8 @@ mod files;
 mod history;
 mod mock_store;
 mod power;
+#[path = "../room/mod.rs"]
+mod room;
 mod shards;
 mod store;
 mod support;

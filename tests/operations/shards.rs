@@ -6,9 +6,7 @@ use tidewater_config::ClusterFile;
 use tidewater_types::{NodeId, ReplicaId};
 
 use crate::deployment::{Deployment, in_replicas};
-use crate::support::{
-    all_agree, await_status, eventually, fail, one_venue_at_a_time, succeed, verifies_up_to,
-};
+use crate::support::{all_agree, await_status, eventually, fail, room_for_a_venue, succeed, verifies_up_to};
 
 const FIRST: NodeId = NodeId::Primary(ReplicaId(0));
 const LAST: NodeId = NodeId::Primary(ReplicaId(6));
@@ -42,7 +40,7 @@ fn change_shards(venue: &mut Deployment, shards: u8, absent: Option<NodeId>) {
 
 #[test]
 fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     venue.deposit(20);
     change_shards(&mut venue, 4, None);

@@ -11,7 +11,7 @@ use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use crate::deployment::host;
-use crate::support::{Running, all_agree, await_status, command, eventually, get, one_venue_at_a_time};
+use crate::support::{Running, all_agree, await_status, command, eventually, get, room_for_a_venue};
 
 const URL: &str = "s3://record/exchange";
 const KEY_ID: &str = "tidewater";
@@ -112,8 +112,7 @@ fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
 #[test]
 #[ignore = "needs SeaweedFS's `weed` on the PATH"]
 fn trading_outlasts_the_store_and_the_store_then_verifies_from_the_first_block() {
-    let (_turn, dir, data) =
-        (one_venue_at_a_time(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (_turn, dir, data) = (room_for_a_venue(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let (dir, server) = (dir.path(), Server::new(data.path(), 1));
     let mut up = Running(server.command(dir, "up --topology local").stdout(Stdio::piped()).spawn().unwrap());
     assert!(

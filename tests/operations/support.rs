@@ -1,19 +1,14 @@
 use std::path::Path;
 use std::process::{Child, Command, Output};
-use std::sync::{Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
+pub use crate::room::room_for_a_venue;
+
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 pub const PATIENCE: Duration = Duration::from_secs(120);
-
-/// A small machine has room for one venue at a time.
-pub fn one_venue_at_a_time() -> MutexGuard<'static, ()> {
-    static MACHINE: Mutex<()> = Mutex::new(());
-    MACHINE.lock().unwrap_or_else(PoisonError::into_inner)
-}
 
 pub fn command(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(BINARY);

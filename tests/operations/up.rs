@@ -8,7 +8,7 @@ use procfs::process::{Process, all_processes};
 use serde_json::Value;
 
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, get, one_venue_at_a_time, succeed,
+    Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
 };
 
 /// Starts the venue, and returns it with the guide that it printed.
@@ -28,7 +28,7 @@ fn children(parent: &Running) -> Vec<Process> {
 
 #[test]
 fn the_printed_commands_trade_and_the_next_run_carries_on() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
     let (mut first, guide) = up(dir, "--topology metro --still");
     await_status(dir, all_agree);
@@ -65,7 +65,7 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
 
 #[test]
 fn a_restore_that_undoes_the_replacement_of_the_demos_keys_costs_nobody_its_account() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
     let interrupt = |mut venue: Running| {
         kill(Pid::from_raw(venue.0.id().cast_signed()), Signal::SIGINT).unwrap();
@@ -91,7 +91,7 @@ fn a_restore_that_undoes_the_replacement_of_the_demos_keys_costs_nobody_its_acco
 
 #[test]
 fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let (launcher, guide) = up(dir.path(), "--still");
     let page = guide.iter().find_map(|line| line.strip_prefix("operator's page")).unwrap().trim();
     let json =
@@ -109,7 +109,7 @@ fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher()
 
 #[test]
 fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
-    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let (_venue, _) = up(dir.path(), "--topology local");
     let json = |words: &str| {
         serde_json::from_str::<Value>(&succeed(dir.path(), &format!("{words} --json"))).unwrap()

@@ -5,6 +5,8 @@ mod folders;
 mod given;
 mod power_cut;
 mod restored;
+#[path = "../room/mod.rs"]
+mod room;
 mod rules_2;
 mod venue;
 

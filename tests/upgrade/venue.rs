@@ -15,12 +15,11 @@ use tidewater_types::block::Block;
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
 use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
-use tokio::sync::Mutex;
+
+use crate::room::room_for_a_venue;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 const PATIENCE: Duration = Duration::from_secs(90);
-
-static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
 
 pub struct Venue {
     senders: BTreeMap<SenderId, Sender>,
@@ -50,7 +49,7 @@ fn reports(file: &ClusterFile) -> Vec<Report> {
 impl Venue {
     /// As `tidewater up` starts it, with a cluster file and certificates made afresh.
     pub async fn start(folder: &Path) -> Self {
-        let (turn, executable) = (ONE_AT_A_TIME.lock().await, Some(BINARY.into()));
+        let (turn, executable) = (room_for_a_venue(), Some(BINARY.into()));
         let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
         let cluster = LocalCluster::start(folder, &options).unwrap();
         cluster.wait_ready(PATIENCE).unwrap();
@@ -59,7 +58,7 @@ impl Venue {
 
     /// As on real hosts, with the cluster file and the certificates of the release.
     pub async fn start_nodes(folder: &Path) -> Self {
-        let (turn, path) = (ONE_AT_A_TIME.lock().await, folder.join("cluster.toml"));
+        let (turn, path) = (room_for_a_venue(), folder.join("cluster.toml"));
         // Its ports are fixed, so it gets a loopback address of its own.
         let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();

@@ -1,6 +1,8 @@
 //! A real venue, and plain clients of its JSON API. The benchmark of the clients uses them too.
 
 mod link;
+#[path = "../../room/mod.rs"]
+mod room;
 mod venue;
 mod web;
 

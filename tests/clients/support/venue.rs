@@ -10,23 +10,21 @@ use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
-use tokio::sync::{Mutex, MutexGuard};
 use tokio::task::JoinSet;
+
+use super::room::{Room, room_for_a_venue};
 
 pub const ALICE: AccountId = AccountId(0);
 pub const BOB: AccountId = AccountId(1);
 /// BTC-PERP's price. Its tick is 1 and its lot is 0.001.
 pub const MARK: u32 = 50_000;
 
-/// One venue is 28 processes, which is all that a small machine can carry.
-static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
-
 pub struct Venue {
     pub operator: Sender,
     _oracle: JoinSet<()>,
     pub cluster: LocalCluster,
     folder: TempDir,
-    _turn: MutexGuard<'static, ()>,
+    _turn: Room,
 }
 
 impl Venue {
@@ -35,7 +33,7 @@ impl Venue {
     }
 
     pub async fn start_with(options: tidewater_cluster::Options) -> Self {
-        let (turn, folder) = (ONE_AT_A_TIME.lock().await, tempfile::tempdir().unwrap());
+        let (turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
         let executable = Some(env!("CARGO_BIN_EXE_tidewater").into());
         let options = tidewater_cluster::Options { executable, ..options };
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
