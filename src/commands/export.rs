@@ -7,9 +7,8 @@ use anyhow::{Context, ensure};
 use indicatif::ProgressIterator;
 use tidewater_archive::{Archive, Kind};
 use tidewater_executor::Replayer;
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::Height;
 use tidewater_types::units::Catalog;
-use tidewater_types::{Height, SenderId};
 
 use super::archive::Blocks;
 use super::table::{print, remark};
@@ -54,8 +53,5 @@ fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
 /// The markets in the newest snapshot, and the number of its block.
 fn markets(archive: &Archive) -> anyhow::Result<(Catalog, u64)> {
     let replayer = Replayer::newest(&*archive.files)?;
-    let Some(Answer::Markets(markets)) = replayer.engine().query(SenderId::OPERATOR, &Query::Markets) else {
-        unreachable!("anyone may list the markets")
-    };
-    Ok((markets.into_iter().map(|market| market.spec).collect(), replayer.engine().header().height.number()))
+    Ok((replayer.engine().markets().into_iter().collect(), replayer.engine().header().height.number()))
 }

@@ -19,6 +19,7 @@ mod cut;
 mod history;
 mod seal;
 mod sequencer;
+mod upgrade;
 mod verify;
 
 pub use certificate::{Certificate, Certificates, certificates_of_block};

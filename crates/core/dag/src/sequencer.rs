@@ -15,6 +15,7 @@ use tidewater_types::{Epoch, Height, Micros, QUORUM, REPLICAS, ReplicaId, UnixMi
 
 use crate::cut::{Linked, certified, is_proved, moved};
 use crate::seal::Watermarks;
+use crate::upgrade::Upgrade;
 
 /// All that is left to the leader. Its anchor shows what it chose.
 pub struct Choices<'a> {
@@ -25,36 +26,6 @@ pub struct Choices<'a> {
     /// How far it would take each cancel lane, which is as far as its replica holds it, and each heavy lane, which is
     /// as far as the executors have room for. The other lanes are not read.
     pub cancels: &'a Cut,
-}
-
-/// The rules that a term's leader has, and whether it has sealed the last block of older ones. It is stored with
-/// the DAG, so that the terms of every release can be worked out again. New variants go at the end.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-enum Upgrade {
-    ToV2,
-    SealedForV2,
-    ToV3,
-    SealedForV3,
-}
-
-impl Upgrade {
-    fn rules(self) -> Rules {
-        match self {
-            Self::ToV2 | Self::SealedForV2 => Rules::V2,
-            Self::ToV3 | Self::SealedForV3 => Rules::V3,
-        }
-    }
-
-    /// Whether the anchor after `parent` must end the block of older rules. It says so once.
-    fn ends_block_of(&mut self, parent: &Anchor) -> bool {
-        *self = match self {
-            Self::ToV2 if parent.rules < Rules::V2 => Self::SealedForV2,
-            // A genesis has opened no block, and names the rules of whichever release made it.
-            Self::ToV3 if parent.rules < Rules::V3 && parent.id.index > 0 => Self::SealedForV3,
-            _ => return false,
-        };
-        true
-    }
 }
 
 /// What one term's anchors hand on to each other.
@@ -88,7 +59,7 @@ impl Sequencer {
             is_busy: true,
             ordered: parent.time,
             changed: [0; REPLICAS],
-            upgrade: Upgrade::ToV3,
+            upgrade: Upgrade::default(),
             watermarks: Watermarks::default(),
         }
     }
@@ -96,8 +67,7 @@ impl Sequencer {
     /// Whether it has worked nothing out yet, and was made to follow `parent`.
     pub(crate) fn is_new(&self, parent: &Anchor) -> bool {
         let new = Self::new(self.start, self.epoch, self.sealed_us, parent);
-        [Upgrade::ToV2, Upgrade::ToV3].contains(&self.upgrade)
-            && *self == Self { upgrade: self.upgrade, ..new }
+        !self.upgrade.has_begun() && *self == Self { upgrade: self.upgrade, ..new }
     }
 
     pub fn start(&self) -> Start {
@@ -133,7 +103,9 @@ impl Sequencer {
             ..parent.clone()
         };
         self.admit_members(own, linked, &mut anchor);
-        if self.upgrade.ends_block_of(parent) {
+        let (rules, is_leaving) = self.upgrade.next(parent);
+        anchor.rules = rules;
+        if is_leaving {
             // That block ends as of before the stop, and the new rules then see the outage. Its takes wait for them,
             // since the cancels that were on their way are lost. Under the first rules no take could wait.
             anchor.time = parent.time;
@@ -141,7 +113,6 @@ impl Sequencer {
             self.seal(own, linked, complete, &mut anchor);
             return anchor;
         }
-        anchor.rules = self.upgrade.rules();
         // The clock goes back only at a seal that begins an epoch. Messages are told their block's height as they are
         // committed, so that block must have none. If the open one has, it is sealed first, at once.
         let ends_empty = anchor.rules >= Rules::V3 && self.start == Start::Warm;

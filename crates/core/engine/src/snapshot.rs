@@ -34,7 +34,7 @@ use crate::store::{FrozenTable, Row, Sum, Table};
 use crate::takes::Waiting;
 
 const MAGIC: [u8; 4] = *b"TWSN";
-const VERSION: u32 = 5;
+const VERSION: u32 = 6;
 const VERSION_OF_RULES_2: u32 = 4;
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.

@@ -87,11 +87,6 @@ pub struct Ticks {
 }
 
 impl Ticks {
-    /// Every priority that it gives comes after `last`.
-    pub fn after(last: Priority) -> Self {
-        Self { floor_number: last.tick() + 1, ..Self::default() }
-    }
-
     /// Keeps the floor near the clock, however that has moved.
     pub fn follow(&mut self, now: UnixMillis) {
         let now = now / TICK_MS;

@@ -14,6 +14,7 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Outbox};
 use tidewater_types::peer::{Replay, Stored, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -188,12 +189,18 @@ impl Executor {
         self.runner.header()
     }
 
+    /// Old rules only replay.
+    fn is_serving(&self) -> bool {
+        self.feed.is_caught_up() && self.runner.engine.live().is_some()
+    }
+
     /// Runs committed work for a short while, and says whether more may be ready.
     fn execute(&mut self, now_us: Micros, out: &mut Outbox) -> Result<bool, Halt> {
         let (mut work, mut sealed) = (0, None);
         let more = loop {
             let mut notify = |gateway, notice, quiet| self.notices.push(gateway, notice, quiet);
-            match self.runner.step(|| self.feed.next_job(), &mut notify) {
+            let progress = self.runner.step(|| self.feed.next_job(), &mut notify);
+            match progress.map_err(|error| Halt::Unsafe(format!("the next block cannot be run: {error}")))? {
                 Progress::Idle => break false,
                 Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
                 Progress::Ran { entries, .. } => work += entries + 1,
@@ -208,9 +215,13 @@ impl Executor {
                 break true;
             }
         };
-        self.notices.explain(self.runner.engine.take_details(), out);
+        if let Some(engine) = self.runner.engine.live_mut() {
+            self.notices.explain(engine.take_details(), out);
+        }
         self.notices.flush(self.runner.anchor.time, sealed, out);
-        crate::logouts::announce(&mut self.runner.engine, self.feed.is_caught_up(), &self.links, out);
+        if let Some(engine) = self.runner.engine.live_mut() {
+            crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);
+        }
         Ok(more)
     }
 
@@ -243,7 +254,7 @@ impl Executor {
         self.load.note_block(entries, header.time, now_us);
         if self.snapshots.is_due_after(entries, &self.runner.anchor, self.feed.is_caught_up(), now_us)
             && !self.surge.is_surging()
-            && !self.runner.is_upgrading()
+            && self.runner.engine.rules() > Rules::V1
         {
             self.take_snapshot(now_us);
         }
@@ -345,7 +356,7 @@ impl Executor {
 
     /// Does a little of what others have asked for. Returns when to call again.
     fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
-        let (serving, height) = (self.feed.is_caught_up(), self.runner.anchor.height);
+        let (serving, height) = (self.is_serving(), self.runner.anchor.height);
         self.heartbeats.poll(
             serving && !self.is_draining,
             height,
@@ -360,8 +371,8 @@ impl Executor {
             }
         }
         let (history, disk, archive_reader) = (&self.history, &*self.disk, &mut self.archive_reader);
-        let requests_us = if serving {
-            self.requests.poll(&Reader { engine: &self.runner.engine, history, now_us }, archive_reader, out)
+        let requests_us = if let Some(engine) = self.runner.engine.live().filter(|_| serving) {
+            self.requests.poll(&Reader { engine, history, now_us }, archive_reader, out)
         } else {
             self.requests.refuse_queries(out);
             Micros::MAX
@@ -378,7 +389,7 @@ impl Executor {
             to_gateway,
         );
         let to_follower = |_, replay: Result<Arc<Replay>, QueryError>| {
-            let newest = serving.then_some(height);
+            let newest = self.feed.is_caught_up().then_some(height);
             replay.map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay { replay, newest }).into()
         };
         let replays_us = self.replay_streams.poll(

@@ -153,7 +153,7 @@ impl Feed for FollowerFeed {
             self.stream_from(best, context);
         }
         let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
-        self.caught_up = !runner.is_upgrading() && self.lag().is_some_and(|lag| lag <= limit);
+        self.caught_up = self.lag().is_some_and(|lag| lag <= limit);
         self.is_fresh &= !self.caught_up;
         Micros::MAX
     }

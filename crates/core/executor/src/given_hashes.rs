@@ -12,7 +12,7 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use tidewater_archive::Kind;
-use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 use tidewater_types::machine::Halt;
@@ -53,7 +53,12 @@ impl GivenHashes {
 
     /// Call before anything of a new block is stored or served. Where old rules left a choice, `engine` first makes
     /// `block` the one that was archived.
-    pub fn check(&mut self, engine: &mut Engine, block: &mut Block, history: &History) -> Result<(), Halt> {
+    pub fn check(
+        &mut self,
+        engine: &mut AnyEngine,
+        block: &mut Block,
+        history: &History,
+    ) -> Result<(), Halt> {
         let archived = archived(block.header.height, history);
         if let Some(known) = archived.filter(|&known| known != block.header) {
             let whole = history.archive().block(known.height).ok();

@@ -1,25 +1,17 @@
 //! Adds up each account's ledger, apart from the engine, to compare the sums with its balances.
 
-use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
+use tidewater_types::Money;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, Record};
-use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Money, SenderId};
 
 /// By account.
 pub struct Ledgers(Vec<Money>);
 
-fn balances(engine: &Engine) -> Vec<Money> {
-    let Some(Answer::Audit(audit)) = engine.query(SenderId::OPERATOR, &Query::Audit) else {
-        unreachable!("the operator may audit")
-    };
-    audit.accounts.into_iter().map(|(balance, _)| balance).collect()
-}
-
 impl Ledgers {
     /// Each ledger begins with the account's balance in `engine`.
-    pub fn open(engine: &Engine) -> Self {
-        Self(balances(engine))
+    pub fn open(engine: &AnyEngine) -> Self {
+        Self(engine.balances())
     }
 
     pub fn add(&mut self, block: &Block) -> Result<(), String> {
@@ -45,8 +37,8 @@ impl Ledgers {
     }
 
     /// Compares the sums with the balances in `engine`, and returns the number of accounts.
-    pub fn close(mut self, engine: &Engine) -> Result<usize, String> {
-        let balances = balances(engine);
+    pub fn close(mut self, engine: &AnyEngine) -> Result<usize, String> {
+        let balances = engine.balances();
         self.0.resize(self.0.len().max(balances.len()), Money(0));
         match self.0.iter().enumerate().find(|&(account, sum)| balances.get(account) != Some(sum)) {
             Some((account, sum)) => {

@@ -5,8 +5,7 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `runner` | gives the engine one step at a time |
-//! | `released` | runs each block under the rules that answered it |
+//! | `runner` | gives the engine of each block's rules one step at a time |
 //! | `serve` | notices and heartbeats, look-ups and queries, streams of blocks |
 //! | `history` | the newest blocks in memory, and all of them in the archive |
 //! | `given_hashes` | stops a replay that makes another block than this node gave out |
@@ -27,7 +26,6 @@ mod history;
 mod ledgers;
 mod load;
 mod logouts;
-mod released;
 mod repair;
 mod replayer;
 mod replica;

@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::ReadError;
-use tidewater_engine::Engine;
+use tidewater_rules::{AnyEngine, SwitchError};
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
 use tidewater_types::peer::Replay;
@@ -19,8 +19,8 @@ pub enum ReplayError {
     Snapshot(String, LoadError),
     #[error(transparent)]
     Read(#[from] ReadError),
-    #[error("block {0} ran under rules {1}, which this build does not have")]
-    OtherRules(Height, u16),
+    #[error("block {0} cannot be run: {1}")]
+    Rules(Height, SwitchError),
     /// The block was run, and came out differently.
     #[error("{0}")]
     Mismatch(String),
@@ -44,7 +44,7 @@ impl Replayer {
             .map_err(io::Error::other)
     }
 
-    pub fn engine(&self) -> &Engine {
+    pub fn engine(&self) -> &AnyEngine {
         &self.runner.engine
     }
 
@@ -55,13 +55,12 @@ impl Replayer {
 
     /// Runs the next block, and checks that it has the header that it had before.
     pub fn run(&mut self, replay: Replay) -> Result<Sealed, ReplayError> {
-        self.runner.follow_rules(replay.anchor.rules);
-        if self.runner.check_rules(replay.anchor.rules).is_err() {
-            return Err(ReplayError::OtherRules(replay.header.height, replay.anchor.rules.0));
-        }
         let replay = Arc::new(replay);
         let mut job = Some(Job::from(replay.clone()));
-        while let Progress::Ran { .. } = self.runner.step(|| job.take(), &mut |_, _, _| {}) {}
+        let refusal = |error| ReplayError::Rules(replay.header.height, error);
+        while let Progress::Ran { .. } =
+            self.runner.step(|| job.take(), &mut |_, _, _| {}).map_err(refusal)?
+        {}
         let (block, _) =
             self.runner.seal(&mut |_, _| {}).map_err(|halt| ReplayError::Mismatch(halt.to_string()))?;
         let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();

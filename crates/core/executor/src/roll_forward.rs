@@ -94,7 +94,7 @@ impl RolledForward {
             let mut file = File::create(folder.join(name))?;
             write(&mut file).and_then(|_| file.sync_all())
         };
-        let released = self.runner.released.as_mut().map(|released| released.take_retired());
+        let of_rules_1 = self.runner.engine.snapshot_of_rules_1();
         let retired_until = self.runner.retired_until();
         // Also those that lie within another, which a catalog leaves out.
         for piece in self.archive.files.list()?.iter().filter_map(|(name, _)| Piece::parse(name)) {
@@ -113,15 +113,18 @@ impl RolledForward {
             fs::remove_file(folder.join(piece.name()))?;
         }
         self.damaged.iter().try_for_each(|name| fs::remove_file(folder.join(name.file())))?;
-        if let Some((times, ran)) = released.filter(|(times, _)| !times.is_empty()) {
+        if let Some((times, ran)) =
+            of_rules_1.as_ref().map(|it| &it.retired).filter(|(times, _)| !times.is_empty())
+        {
             create(Piece::new(Kind::Fates, times.clone()).name(), &mut |file| {
                 NewPiece::fates_alone(times.clone(), ran.clone()).write(file)
             })?;
         }
         if name != self.start {
-            create(name.file(), &mut |file| match &self.runner.released {
-                Some(released) => snapshot::write_released(file, genesis, &anchor, released),
-                None => snapshot::write(file, genesis, &anchor, self.runner.engine.snapshot()),
+            create(name.file(), &mut |file| match (self.runner.engine.snapshot(), &of_rules_1) {
+                (Some(state), _) => snapshot::write(file, genesis, &anchor, state),
+                (None, Some(old)) => snapshot::write_rules_1(file, genesis, &anchor, &old.state),
+                (None, None) => unreachable!("all later rules have snapshots"),
             })?;
         }
         File::open(folder)?.sync_all()

@@ -5,8 +5,7 @@ use std::mem;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_engine::Engine;
-use tidewater_types::batch::Routed;
+use tidewater_rules::{AnyEngine, SwitchError};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
@@ -57,12 +56,10 @@ pub struct Draft {
 }
 
 pub struct Runner {
-    pub engine: Engine,
-    /// It takes the place of `engine` until an upgrade is over.
-    pub released: Option<Box<tidewater_released::Engine>>,
+    pub engine: AnyEngine,
     /// The newest anchor that has run to its end.
     pub anchor: Arc<Anchor>,
-    /// The next block's archived records, which spare [`Engine::conform`] its search.
+    /// The next block's archived records, which spare [`AnyEngine::conform`] its search.
     pub known_body: Option<Bytes>,
     pub draft: Option<Draft>,
     job: Option<Job>,
@@ -70,34 +67,36 @@ pub struct Runner {
     done: Vec<Step>,
     /// The histories of the anchors since then.
     histories: Vec<Bytes>,
-    entries: Vec<Routed>,
     /// All that has run, by its list price.
     listed: Done,
 }
 
 impl Runner {
-    pub fn new(engine: Engine, anchor: Arc<Anchor>) -> Self {
+    pub fn new(engine: AnyEngine, anchor: Arc<Anchor>) -> Self {
         Self {
             engine,
-            released: None,
             anchor,
             known_body: None,
             draft: None,
             job: None,
             done: Vec::new(),
             histories: Vec::new(),
-            entries: Vec::new(),
             listed: Done::default(),
         }
     }
 
     pub fn header(&self) -> BlockHeader {
-        let own = self.draft.as_ref().map_or(self.engine.header(), |draft| draft.parent);
-        self.released.as_ref().map_or(own, |released| released.header())
+        self.draft.as_ref().map_or_else(|| self.engine.header(), |draft| draft.parent)
+    }
+
+    /// Where the fates end that the blocks so far have settled.
+    pub fn retired_until(&self) -> u64 {
+        self.draft.as_ref().map_or_else(|| self.engine.retired_until(), |draft| draft.retired_until)
     }
 
     pub fn done(&self) -> Done {
-        Done { cost: self.listed.cost + self.engine.extra_work_total(), ..self.listed }
+        let extra = self.engine.live().map_or(0, |engine| engine.extra_work_total());
+        Done { cost: self.listed.cost + extra, ..self.listed }
     }
 
     /// Tells a gateway whether the venue has gone on without a key.
@@ -107,34 +106,29 @@ impl Runner {
     }
 
     /// Runs a few steps, taking a new job from `next_job` if there is none. `notify` also learns whether
-    /// the entry came by a cancel lane.
+    /// the entry came by a cancel lane. Nothing runs of a job whose rules the engine cannot follow.
     pub fn step(
         &mut self,
         next_job: impl FnOnce() -> Option<Job>,
         notify: &mut impl FnMut(GatewayId, Notice, bool),
-    ) -> Progress {
-        if self.job.is_none() {
-            self.job = next_job().inspect(|job| self.follow_rules(job.anchor.rules));
+    ) -> Result<Progress, SwitchError> {
+        if self.job.is_none()
+            && let Some(job) = next_job()
+        {
+            self.engine.follow(job.anchor.rules, self.done.is_empty())?;
+            self.job = Some(job);
         }
-        let Some(job) = &mut self.job else { return Progress::Idle };
+        let Some(job) = &mut self.job else { return Ok(Progress::Idle) };
         if job.steps.is_empty() {
             if job.anchor.height != self.anchor.height {
-                return Progress::SealDue;
+                return Ok(Progress::SealDue);
             }
             self.anchor = job.anchor.clone();
             self.histories.push(job.anchor.proof.history.clone());
             self.job = None;
-            return Progress::Ran { entries: 0, urgent: false };
+            return Ok(Progress::Ran { entries: 0, urgent: false });
         }
-        if let Some(released) = &mut self.released
-            && let Some(step) = job.steps.pop_front()
-        {
-            let entries = released.run(&step);
-            self.done.push(step);
-            return Progress::Ran { entries, urgent: false };
-        }
-        self.entries.clear();
-        let (mut bytes, quiet) = (0, job.quiet > 0);
+        let (mut bytes, quiet, first) = (0, job.quiet > 0, self.done.len());
         // The clock must not move past entries that have yet to run.
         while quiet == (job.quiet > 0)
             && let Some(step) = job.steps.pop_front_if(|step| match step {
@@ -144,47 +138,40 @@ impl Runner {
         {
             match &step {
                 Step::Advance(time) => self.engine.advance(*time),
-                Step::Apply(body) => {
-                    bytes += body.len();
-                    // Every node holds the same bytes, so all stop at the same entry of a malformed body.
-                    if let Err(error) = Routed::decode_all(body, &mut self.entries) {
-                        tracing::error!(%error, "a batch is malformed");
-                    }
-                }
+                Step::Apply(body) => bytes += body.len(),
             }
             self.done.push(step);
             job.quiet = job.quiet.saturating_sub(1);
         }
+        let bodies = self.done[first..].iter().filter_map(|step| match step {
+            Step::Advance(_) => None,
+            Step::Apply(body) => Some(body),
+        });
+        let (entries, cost) =
+            self.engine.apply(bodies, &mut |gateway, notice| notify(gateway, notice, quiet));
         self.listed.bytes += bytes as u64;
-        self.listed.cost += self.entries.iter().map(|it| u64::from(it.entry.action.cost())).sum::<u64>();
-        self.engine.apply(&self.entries, &mut |gateway, notice| notify(gateway, notice, quiet));
-        Progress::Ran { entries: self.entries.len(), urgent: job.urgent && quiet && job.quiet == 0 }
+        self.listed.cost += cost;
+        Ok(Progress::Ran { entries, urgent: job.urgent && quiet && job.quiet == 0 })
     }
 
     /// Makes the block of the job that said [`Progress::SealDue`], if it has not been made.
-    pub fn prepare(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(), Halt> {
+    pub fn prepare(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) {
         if self.draft.is_some() {
-            return Ok(());
+            return;
         }
         let Job { anchor, expected, .. } = self.job.as_ref().expect("a seal is due");
         let known_body = self.known_body.take();
         let (parent, retired_until) = (self.header(), self.retired_until());
-        self.check_rules(anchor.rules)?;
-        let block = if let Some(released) = &mut self.released {
-            released.seal(anchor.height.epoch())
-        } else {
-            self.engine.enter_epoch_of(anchor.height);
-            let mut block = self.engine.seal(anchor.seal, notify);
-            expected.inspect(|known| self.engine.conform(&mut block, known, known_body.as_deref()));
-            block
-        };
+        let mut block = self.engine.seal(anchor.height, anchor.seal, notify);
+        if let Some(known) = expected.filter(|known| *known != block.header) {
+            self.engine.conform(&mut block, &known, known_body.as_deref());
+        }
         self.draft = Some(Draft { block, index: anchor.id.index, parent, retired_until });
-        Ok(())
     }
 
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
-        self.prepare(notify)?;
+        self.prepare(notify);
         let block = self.draft.take().expect("it has been prepared").block;
         let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
         let header = block.header;

@@ -8,6 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Fault, InputBytes, Kind, Piece, Ranges, ReadError};
+use tidewater_rules::SwitchError;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
 use tidewater_types::{Digest, Height};
@@ -51,9 +52,8 @@ impl From<ReplayError> for VerifyError {
             {
                 Self::Unusable(error)
             }
-            ReplayError::Snapshot(_, LoadError::Unusable(_)) | ReplayError::OtherRules(..) => {
-                Self::Unusable(error)
-            }
+            ReplayError::Snapshot(_, LoadError::Unusable(_))
+            | ReplayError::Rules(_, SwitchError::TooNew(_)) => Self::Unusable(error),
             _ => Self::Mismatch(error.to_string()),
         }
     }
@@ -226,7 +226,7 @@ impl Checker<'_> {
         replayer.runner.known_body = stored.map(|block| block.body.clone());
         let Sealed { replay, block, retired } =
             match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
-                Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
+                Err(ReplayError::Read(ReadError::Missing(..))) => {
                     return self.stop_replaying().map(|()| None);
                 }
                 sealed => sealed?,

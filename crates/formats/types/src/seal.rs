@@ -12,11 +12,13 @@ pub struct Rules(pub u16);
 impl Rules {
     /// Release 0.1.0's. They have an engine of their own, and their blocks kept no DAG.
     pub const V1: Self = Self(1);
-    /// Those of commit 4d97630.
+    /// Release 0.2.0's.
     pub const V2: Self = Self(2);
+    /// Release 0.3.0's.
     pub const V3: Self = Self(3);
+    pub const V4: Self = Self(4);
     /// New blocks run under these.
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 }
 
 /// The terms on which a block ends. No local setting reaches the engine but through these.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_archive::NewPiece;
-use tidewater_released::StoredAnchor;
+use tidewater_rules::AnchorOfRules1;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::peer::Notice;
 use tidewater_types::replay::{Replay, Step};
@@ -75,7 +75,7 @@ fn blocks(_heights: Range<u64>, parts: &Parts) -> io::Result<Vec<NewPiece>> {
 }
 
 fn replays(_heights: Range<u64>, parts: &Parts) -> io::Result<Vec<NewPiece>> {
-    let replay = |(steps, anchor, header): (Vec<Step>, StoredAnchor, BlockHeader)| {
+    let replay = |(steps, anchor, header): (Vec<Step>, AnchorOfRules1, BlockHeader)| {
         Arc::new(Replay { steps, anchor: Arc::new(anchor.into()), header, dag: Default::default() })
     };
     Ok(runs(parts)?.into_iter().map(|run| NewPiece::input(run.into_iter().map(replay).collect())).collect())

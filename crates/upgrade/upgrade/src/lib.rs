@@ -8,7 +8,7 @@
 //!
 //! No replica knows alone which of its last anchors were committed, so the rest happens in the chain. An
 //! ordinary cold start settles it, and the first new anchor seals the block that was open. Executors run all
-//! that with `tidewater-released`, and `Engine::import` then takes over its state.
+//! that on the frozen engine of rules 1, which then hands on its state.
 //!
 //! A new file is on the disk before the one that it replaces goes, so a start that is cut short is simply
 //! made again.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_ordering::Record;
-use tidewater_released::StoredAnchor;
+use tidewater_rules::AnchorOfRules1;
 use tidewater_store::format::{self, Header, VERSION};
 use tidewater_store::{Condition, file_name, read_log, segment_headers};
 use tidewater_types::batch::{Batch, LaneId};
@@ -20,7 +20,7 @@ enum StoredRecord {
     Vote {
         term: Term,
         committed: u64,
-        anchor: Option<StoredAnchor>,
+        anchor: Option<AnchorOfRules1>,
         on_trust: Vec<LaneId>,
     },
     /// These may be on no worker's disk, although they were answered.

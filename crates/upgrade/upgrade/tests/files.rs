@@ -95,7 +95,7 @@ fn logs_keep_every_record() {
     for (before, after) in before.iter().zip(&after) {
         match borsh::from_slice(after).unwrap() {
             Record::V1 { anchor, .. } => {
-                assert!(anchor.is_none_or(|it| it.rules == tidewater_released::RULES))
+                assert!(anchor.is_none_or(|it| it.rules == tidewater_types::seal::Rules::V1))
             }
             Record::BatchesV1(batches) => {
                 assert!(before == after && batches.iter().all(|batch| batch.is_intact()));

@@ -58,7 +58,7 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4 and 5");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4 and 6");
 }
 
 fn traded_under(rules: Rules) -> Venue {
@@ -86,7 +86,7 @@ fn the_state_hash_is_pinned() {
 
 #[test]
 fn a_snapshot_keeps_its_rules_and_the_version_that_they_wrote() {
-    for (rules, version) in [(Rules::V2, 4), (Rules::V3, 5)] {
+    for (rules, version) in [(Rules::V2, 4), (Rules::V3, 6)] {
         let snapshot = traded_under(rules).engine.snapshot();
         assert_eq!((bytes(&snapshot)[4], restored(&snapshot).rules()), (version, rules));
     }
@@ -95,7 +95,7 @@ fn a_snapshot_keeps_its_rules_and_the_version_that_they_wrote() {
 #[test]
 fn rules_never_go_back_nor_beyond_this_build() {
     let mut engine = traded_under(Rules::V2).engine;
-    for (offered, then) in [(Rules(4), Rules::V2), (Rules::V3, Rules::V3), (Rules::V2, Rules::V3)] {
+    for (offered, then) in [(Rules(5), Rules::V2), (Rules::V3, Rules::V3), (Rules::V2, Rules::V3)] {
         engine.adopt(offered);
         assert_eq!(engine.rules(), then);
     }

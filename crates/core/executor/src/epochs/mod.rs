@@ -19,7 +19,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
-use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
@@ -58,7 +58,7 @@ impl Inherited {
 }
 
 /// How far restores and forced starts have raised the epoch.
-fn undoings(engine: &Engine) -> i64 {
+fn undoings(engine: &AnyEngine) -> i64 {
     i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())
 }
 

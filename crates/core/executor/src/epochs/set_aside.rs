@@ -8,7 +8,7 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use tidewater_archive::{Archive, Kind, Piece};
-use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, Height};
 
@@ -73,7 +73,7 @@ impl Reclaim {
     }
 
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
-    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &Engine) -> bool {
+    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &AnyEngine) -> bool {
         for inherited in finished(&mut self.trying).into_iter().flatten() {
             inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
             inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
@@ -89,7 +89,7 @@ impl Reclaim {
                 gaps: history.gaps(height.number()),
                 height,
                 undoings: undoings(engine),
-                epoch_ends: engine.epoch_ends().to_vec(),
+                epoch_ends: engine.epoch_ends(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
                 unproven: self.unproven.clone(),
             };

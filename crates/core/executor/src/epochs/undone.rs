@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
-use tidewater_engine::Engine;
+use tidewater_rules::AnyEngine;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
@@ -89,12 +89,12 @@ impl Undone {
         listing: &[(String, u64)],
         origin: &Origin,
         height: Height,
-        engine: Option<&Engine>,
+        engine: Option<&AnyEngine>,
     ) -> Self {
         let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
         let fates: Vec<_> = pieces.filter(|piece| piece.kind == Kind::Fates).collect();
         let folder = Folder::of(files, listing);
-        let chain = Chain::trace(&folder, height, engine.map_or(&[], Engine::epoch_ends));
+        let chain = Chain::trace(&folder, height, &engine.map(AnyEngine::epoch_ends).unwrap_or_default());
         let snapshots = listing.iter().filter_map(|(file, _)| Name::parse(file));
         let (snapshots, others): (Vec<_>, Vec<_>) = snapshots.partition(|it| chain.rules_out(it.height));
         let mut undone = Self { snapshots, ..Self::default() };
@@ -137,7 +137,7 @@ impl Undone {
         mut snapshots: Vec<Name>,
         origin: &Origin,
         oldest: Height,
-        engine: Option<&Engine>,
+        engine: Option<&AnyEngine>,
     ) {
         let (runs, times): (Vec<_>, Vec<_>) = folder.before(oldest).unzip();
         let Some(until) = times.into_iter().max() else { return };

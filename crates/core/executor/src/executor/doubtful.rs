@@ -17,7 +17,7 @@ impl Executor {
         now_us: Micros,
         out: &mut Outbox,
     ) -> Result<Option<BlockHeader>, Halt> {
-        self.runner.prepare(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
+        self.runner.prepare(&mut |gateway, notice| self.notices.push(gateway, notice, false));
         let (engine, draft) = (&mut self.runner.engine, self.runner.draft.as_mut().expect("it is prepared"));
         let height = draft.block.header.height;
         if self.doubt.is_none()

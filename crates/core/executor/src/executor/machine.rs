@@ -42,7 +42,11 @@ impl Machine for Executor {
             }
             ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
-            ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
+            ToExecutor::Recheck(keys) => {
+                if let Some(engine) = self.runner.engine.live() {
+                    crate::logouts::recheck(engine, from, keys, out);
+                }
+            }
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
             ToExecutor::Probe { sender, key } => {
                 if let NodeId::Gateway(gateway) = from {
@@ -53,12 +57,13 @@ impl Machine for Executor {
             ToExecutor::Query { id, asker, generation, connection, query } => {
                 let until_us = now.mono_us + ANSWER_TIMEOUT_US;
                 let question = Question { gateway: from, id, asker, generation, connection, query, until_us };
-                let is_audit = question.query == Query::Audit
+                if question.query == Query::Audit
                     && asker.sender.reads_all()
-                    && !self.runner.engine.has_ended(asker.sender, generation)
-                    && self.feed.is_caught_up();
-                if is_audit {
-                    self.archive_reader.audit(&mut self.runner.engine, question, out);
+                    && self.feed.is_caught_up()
+                    && let Some(engine) = self.runner.engine.live_mut()
+                    && !engine.has_ended(asker.sender, generation)
+                {
+                    self.archive_reader.audit(engine, question, out);
                 } else {
                     self.requests.queries.push(now.mono_us, question, out);
                 }
@@ -174,7 +179,13 @@ impl Machine for Executor {
 
     fn status(&self, _now: Now) -> Status {
         let mut status = Status::default();
-        crate::trading_metrics::report(&self.runner.engine, &mut status);
+        if let Some(engine) = self.runner.engine.live() {
+            crate::trading_metrics::report(engine, &mut status);
+            for (kind, rows) in ["order_lists", "positions"].into_iter().zip(engine.derived_rows()) {
+                status.add("engine_rows", &[("kind", kind)], rows as f64);
+            }
+            status.add("resting_orders", &[], engine.resting_orders() as f64);
+        }
         self.feed.describe(&mut status);
         self.history.describe(self.runner.anchor.height.number(), &mut status);
         self.repairs.describe(&mut status);
@@ -189,17 +200,13 @@ impl Machine for Executor {
         }
         status.hashes =
             self.shown.iter().rev().map(|header| (header.height, header.state.to_string())).collect();
-        for (kind, rows) in ["order_lists", "positions"].into_iter().zip(self.runner.engine.derived_rows()) {
-            status.add("engine_rows", &[("kind", kind)], rows as f64);
-        }
         let snapshot = self.snapshots.newest();
         for (name, value) in [
             ("height", self.runner.anchor.height.0),
             ("anchor", self.runner.anchor.id.index),
-            ("serving", self.feed.is_caught_up().into()),
+            ("serving", self.is_serving().into()),
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),
-            ("resting_orders", self.runner.engine.resting_orders() as u64),
             ("queries_total", self.requests.queries.answered),
             ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
             ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_archive::{Catalog, Kind, NewPiece, Piece};
-use tidewater_engine::{Engine, RetiredKeys};
+use tidewater_rules::{AnyEngine, RetiredKeys};
 use tidewater_types::Fate;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::peer::{Notice, Replay};
@@ -24,7 +24,7 @@ pub struct Sealed {
 
 impl Sealed {
     /// Whether the block says of each key what `engine` does. The archive keeps only the block's word.
-    pub fn tells_the_fates_of(&self, engine: &Engine) -> bool {
+    pub fn tells_the_fates_of(&self, engine: &AnyEngine) -> bool {
         self.block.records().all(|record| {
             let Ok(Record::Ran { entry, effect, .. }) = record else { return true };
             let Fate::Ran { content, outcome } = engine.fate(entry.sender, entry.key) else { return true };

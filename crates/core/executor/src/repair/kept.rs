@@ -147,6 +147,7 @@ fn check(origin: &Origin, file: Downloaded) -> Result<StandIn, LoadError> {
 /// The snapshot before the first block.
 fn first(origin: &Origin) -> Result<StandIn, LoadError> {
     let (mut runner, mut file) = (origin.runner(), Vec::new());
-    let written = snapshot::write(&mut file, &origin.genesis, &runner.anchor, runner.engine.snapshot());
+    let state = runner.engine.snapshot().expect("a genesis is under today's rules");
+    let written = snapshot::write(&mut file, &origin.genesis, &runner.anchor, state);
     Ok((Name::of(&runner.anchor), file.into(), written.map_err(LoadError::Unusable)?))
 }

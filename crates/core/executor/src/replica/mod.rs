@@ -12,6 +12,7 @@ use std::mem;
 use std::sync::Arc;
 
 use tidewater_dag::{batches, moved};
+use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
@@ -130,7 +131,7 @@ impl ReplicaFeed {
         }
     }
 
-    fn inform_workers(&mut self, Runner { engine, anchor, .. }: &Runner, context: &mut Context) {
+    fn inform_workers(&mut self, engine: &Engine, anchor: &Anchor, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
         let version = Some(engine.policy_version());
         if mem::replace(&mut self.policy_sent, version) != version {
@@ -291,20 +292,21 @@ impl Feed for ReplicaFeed {
 
     fn poll(&mut self, runner: &mut Runner, snapshot: Stored, context: &mut Context) -> Micros {
         self.caught_up = self.active
-            && !runner.is_upgrading()
             && runner.draft.is_none()
             && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
         self.fetch(context);
         self.report(runner, snapshot, context.out);
-        if let Some(order) = runner.engine.take_clock_order().filter(|_| self.caught_up) {
-            context.out.send(self.primary(), ToPrimary::SetClock(order));
-        }
-        // News from the past would be worse than what the workers have.
-        let bills = runner.engine.take_bills();
-        if self.caught_up {
-            self.inform_workers(runner, context);
-            self.send_bills(&bills, context.out);
+        if let Some(engine) = runner.engine.live_mut() {
+            if let Some(order) = engine.take_clock_order().filter(|_| self.caught_up) {
+                context.out.send(self.primary(), ToPrimary::SetClock(order));
+            }
+            // News from the past would be worse than what the workers have.
+            let bills = engine.take_bills();
+            if self.caught_up {
+                self.inform_workers(engine, &runner.anchor, context);
+                self.send_bills(&bills, context.out);
+            }
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
     }

@@ -15,7 +15,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_archive::Fault;
-use tidewater_engine::{Engine, Snapshot};
+use tidewater_rules::{AnchorOfRules1, AnyEngine, Snapshot};
 use tidewater_types::Height;
 use tidewater_types::dag::Anchor;
 use tidewater_types::venue::Genesis;
@@ -23,6 +23,7 @@ use tidewater_types::venue::Genesis;
 use crate::runner::Runner;
 
 const MAGIC: [u8; 8] = *b"TWSTATE\x02";
+const MAGIC_OF_RULES_1: [u8; 8] = *b"TWSTATE\x01";
 /// The CRC-32 of any bytes followed by their own CRC-32.
 const RESIDUE: u32 = 0x2144_df1c;
 const BUFFER_BYTES: usize = 256 << 10;
@@ -93,13 +94,16 @@ pub fn write(output: &mut dyn Write, genesis: &Genesis, anchor: &Anchor, state: 
 }
 
 /// The same in version 1, for a state that is still under the rules of release 0.1.0.
-pub fn write_released(
+pub fn write_rules_1(
     output: &mut dyn Write,
     genesis: &Genesis,
     anchor: &Anchor,
-    state: &tidewater_released::Engine,
+    state: &[u8],
 ) -> io::Result<u64> {
-    with_checksum(output, |file| state.write([genesis.operator, genesis.oracle], anchor, file))
+    with_checksum(output, |file| {
+        (MAGIC_OF_RULES_1, genesis, AnchorOfRules1::from(anchor)).serialize(file)?;
+        file.write_all(state)
+    })
 }
 
 fn with_checksum<'a>(
@@ -134,11 +138,12 @@ pub fn check(input: impl Read) -> io::Result<()> {
 
 fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
     let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
-    match <[u8; 8]>::deserialize_reader(&mut input)? {
-        MAGIC => {}
-        tidewater_released::SNAPSHOT_MAGIC => return crate::released::load(input),
+    let (magic, genesis) = <([u8; 8], Genesis)>::deserialize_reader(&mut input)?;
+    let anchor = match magic {
+        MAGIC => Anchor::deserialize_reader(&mut input)?,
+        MAGIC_OF_RULES_1 => AnchorOfRules1::deserialize_reader(&mut input)?.into(),
         _ => return Err(io::Error::other("not a snapshot of version 1 or 2")),
-    }
-    let (genesis, anchor) = <(Genesis, Anchor)>::deserialize_reader(&mut input)?;
-    Ok((genesis, Runner::new(Engine::restore(&mut input)?, Arc::new(anchor))))
+    };
+    let engine = AnyEngine::restore(&genesis, input)?;
+    Ok((genesis, Runner::new(engine, Arc::new(anchor))))
 }

@@ -20,13 +20,14 @@ use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
 
 use tidewater_archive::{Fault, Kind, Piece};
+use tidewater_rules::AnyEngine;
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::venue::Genesis;
 use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
-pub use self::file::{LoadError, Name, check, load, write, write_released};
+pub use self::file::{LoadError, Name, check, load, write, write_rules_1};
 pub use self::server::SnapshotServer;
 use crate::history::History;
 use crate::runner::Runner;
@@ -60,7 +61,7 @@ pub struct Origin {
 impl Origin {
     /// The state before the first block.
     pub fn runner(&self) -> Runner {
-        Runner::at_genesis(&self.genesis, Anchor::genesis(self.shards))
+        Runner::new(AnyEngine::new(&self.genesis), Arc::new(Anchor::genesis(self.shards)))
     }
 
     /// Loads a snapshot, if it is of this venue.
@@ -213,10 +214,10 @@ impl Snapshots {
                 || self.entries >= MOST_ENTRIES)
     }
 
-    /// Captures the state, which must be that at a seal. The disk's thread encodes it.
+    /// Captures the state, which must be that at a seal. The disk's thread encodes it. Rules 1 have no snapshots.
     pub fn take(&mut self, disk: &mut dyn Disk, runner: &mut Runner, now_us: Micros) {
-        let (genesis, anchor, state) =
-            (self.origin.genesis.clone(), runner.anchor.clone(), runner.engine.snapshot());
+        let Some(state) = runner.engine.snapshot() else { return };
+        let (genesis, anchor) = (self.origin.genesis.clone(), runner.anchor.clone());
         self.store(disk, &runner.anchor, now_us, move |output| file::write(output, &genesis, &anchor, state));
     }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use tidewater_archive::{Archive, Catalog, Kind, ReadError};
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
+use tidewater_types::seal::Rules;
 
 use super::VerifyError;
 use crate::replayer::Replayer;
@@ -42,7 +43,7 @@ pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
 
 /// Whether the snapshot is of a state under the rules of release 0.1.0.
 fn is_released(archive: &Archive, snapshot: Name) -> Result<bool, VerifyError> {
-    Ok(Replayer::load(&*archive.files, &snapshot.file())?.runner.is_upgrading())
+    Ok(Replayer::load(&*archive.files, &snapshot.file())?.engine().rules() == Rules::V1)
 }
 
 impl Span {
@@ -87,7 +88,7 @@ impl Span {
     fn is_since_the_release(&self, number: u64) -> Result<bool, VerifyError> {
         match self.archive.replay(Height(number)) {
             Err(ReadError::Missing(..)) => Ok(false),
-            replay => Ok(replay?.anchor.rules != tidewater_released::RULES),
+            replay => Ok(replay?.anchor.rules != Rules::V1),
         }
     }
 

@@ -335,6 +335,7 @@ fn copy_into_a_new_archive(world: &mut World, former: &FakeDisk) {
 
 /// The epochs of the blocks that the archive serves, of these numbers in either history.
 fn served_epochs(world: &mut World, numbers: impl Iterator<Item = u64>) -> Vec<Epoch> {
+    world.upgrade();
     let heights = numbers.flat_map(|number| [0, 10].map(|epoch| Height(number).in_epoch(Epoch(epoch))));
     let told = heights.map(|height| {
         let answer = world.query(ARCHIVE, SenderId::OPERATOR, query::Query::Block { height });
@@ -429,6 +430,7 @@ fn long_away_under_rules_2() -> Forked {
     assert!(oldest_input(&forked.world, NODE) > forked.fork + 1_500);
     start_archive(&mut forked.world, Some(forked.former.clone()));
     forked.world.run_ms(3_000);
+    forked.world.upgrade();
     forked
 }
 

@@ -56,6 +56,14 @@ impl World {
         world
     }
 
+    /// Brings the venue to today's rules, under which alone it answers.
+    pub fn upgrade(&mut self) {
+        while self.next.rules < Rules::CURRENT {
+            self.next.rules.0 += 1;
+            self.run_ms(10);
+        }
+    }
+
     pub fn operate(&mut self, operation: Operation) {
         self.submit(0, SenderId::OPERATOR, Action::Operate(Box::new(operation)));
         self.run_ms(10);

@@ -1,0 +1,58 @@
+//! How a term's anchors take a venue from older rules to those of its leader.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::dag::Anchor;
+use tidewater_types::seal::Rules;
+
+/// It is stored with the DAG, so that the terms of every release can be worked out again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Upgrade {
+    /// The leader's rules.
+    goal: Rules,
+    /// Whether this term has sealed the block that was open under older ones.
+    has_begun: bool,
+}
+
+impl Default for Upgrade {
+    fn default() -> Self {
+        Self { goal: Rules::CURRENT, has_begun: false }
+    }
+}
+
+impl Upgrade {
+    pub fn has_begun(self) -> bool {
+        self.has_begun
+    }
+
+    /// The rules of the anchor after `parent`, and whether it must seal their last block.
+    ///
+    /// From rules 3 on, an engine takes over only from a block of the rules just before its own. So each of those
+    /// that lie on the way gets one empty block.
+    pub fn next(&mut self, parent: &Anchor) -> (Rules, bool) {
+        // A genesis has opened no block, and names the rules of whichever release made it.
+        if parent.rules >= self.goal || parent.id.index == 0 {
+            return (self.goal, false);
+        }
+        let rules = match std::mem::replace(&mut self.has_begun, true) {
+            false => parent.rules,
+            true => Rules(parent.rules.0 + 1).max(Rules::V3).min(self.goal),
+        };
+        (rules, rules < self.goal)
+    }
+}
+
+/// One byte: 0 and 1 for rules 2, 2 and 3 for rules 3, and so on.
+impl BorshSerialize for Upgrade {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (2 * (self.goal.0 - Rules::V2.0) as u8 + u8::from(self.has_begun)).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Upgrade {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let byte = u8::deserialize_reader(reader)?;
+        Ok(Self { goal: Rules(Rules::V2.0 + u16::from(byte / 2)), has_begun: byte % 2 == 1 })
+    }
+}

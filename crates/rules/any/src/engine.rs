@@ -1,0 +1,234 @@
+//! What every engine can do.
+
+use bytes::Bytes;
+use tidewater_engine::Engine;
+use tidewater_rules_v1 as v1;
+use tidewater_rules_v3 as v3;
+use tidewater_rules_v3_types as old;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::peer::Notice;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::venue::{Genesis, MarketSpec};
+use tidewater_types::{Fate, GatewayId, Height, Key, Money, SenderId, UnixMillis};
+
+use crate::{RetiredKeys, twin};
+
+pub(crate) enum Kind {
+    V1(Box<v1::Engine>),
+    V3(Box<v3::Engine>),
+    Live(Box<Engine>),
+}
+
+/// The state of a venue, in the engine that has its rules.
+///
+/// For each anchor call [`follow`](Self::follow), [`advance`](Self::advance), [`apply`](Self::apply), and then
+/// [`seal`](Self::seal) if it ends a block.
+pub struct AnyEngine {
+    pub(crate) kind: Kind,
+    /// Until the first anchor has said which rules the venue began under.
+    pub(crate) genesis: Option<Genesis>,
+    entries: Vec<Routed>,
+}
+
+impl AnyEngine {
+    /// The state before the first anchor.
+    pub fn new(genesis: &Genesis) -> Self {
+        Self { genesis: Some(genesis.clone()), ..Self::of(Kind::Live(Box::new(Engine::new(genesis)))) }
+    }
+
+    pub(crate) fn of(kind: Kind) -> Self {
+        Self { kind, genesis: None, entries: Vec::new() }
+    }
+
+    pub fn rules(&self) -> Rules {
+        match &self.kind {
+            Kind::V1(_) => Rules::V1,
+            Kind::V3(engine) => Rules(engine.rules().0),
+            Kind::Live(_) => Rules::CURRENT,
+        }
+    }
+
+    /// `None` under old rules, when a node serves nothing.
+    pub fn live(&self) -> Option<&Engine> {
+        if let Kind::Live(engine) = &self.kind { Some(engine) } else { None }
+    }
+
+    pub fn live_mut(&mut self) -> Option<&mut Engine> {
+        if let Kind::Live(engine) = &mut self.kind { Some(engine) } else { None }
+    }
+
+    pub fn advance(&mut self, time: UnixMillis) {
+        match &mut self.kind {
+            Kind::V1(engine) => _ = engine.run(&old::replay::Step::Advance(time)),
+            Kind::V3(engine) => engine.advance(time),
+            Kind::Live(engine) => engine.advance(time),
+        }
+    }
+
+    /// Runs the bodies of batches, and returns the number of their entries and their list price. Old rules `notify`
+    /// nobody, and have no price.
+    pub fn apply<'a>(
+        &mut self,
+        bodies: impl Iterator<Item = &'a Bytes>,
+        notify: &mut impl FnMut(GatewayId, Notice),
+    ) -> (usize, u64) {
+        // Every node holds the same bytes, so all stop at the same entry of a malformed body.
+        let report = |error| tracing::error!(%error, "a batch is malformed");
+        match &mut self.kind {
+            Kind::V1(engine) => (bodies.map(|it| engine.run(&old::replay::Step::Apply(it.clone()))).sum(), 0),
+            Kind::V3(engine) => {
+                let mut entries = Vec::new();
+                bodies.for_each(|it| old::batch::Routed::decode_all(it, &mut entries).unwrap_or_else(report));
+                engine.apply(&entries, &mut |_, _| {});
+                (entries.len(), 0)
+            }
+            Kind::Live(engine) => {
+                self.entries.clear();
+                bodies.for_each(|it| Routed::decode_all(it, &mut self.entries).unwrap_or_else(report));
+                engine.apply(&self.entries, notify);
+                (self.entries.len(), self.entries.iter().map(|it| u64::from(it.entry.action.cost())).sum())
+            }
+        }
+    }
+
+    /// Ends the open block, in the epoch of `height`.
+    pub fn seal(&mut self, height: Height, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        match &mut self.kind {
+            Kind::V1(engine) => live_block(engine.seal(twin(&height.epoch()))),
+            Kind::V3(engine) => {
+                let Seal { complete, draw, trading, outage_ms, disks_full, capacity, .. } = terms;
+                let terms = old::seal::Seal { complete, draw, trading, outage_ms, disks_full, capacity };
+                engine.enter_epoch_of(twin(&height));
+                // Nobody else takes these, and they would pile up over a long replay.
+                _ = (engine.take_bills(), engine.take_logouts());
+                live_block(engine.seal(terms, &mut |_, _| {}))
+            }
+            Kind::Live(engine) => {
+                engine.enter_epoch_of(height);
+                engine.seal(terms, notify)
+            }
+        }
+    }
+
+    /// Under rules 2 the input does not always decide what a block billed for a grant. This makes `block`, which has
+    /// just been sealed, the one with the `known` header, if only such bills set them apart. `known_body` spares a search.
+    pub fn conform(&mut self, block: &mut Block, known: &BlockHeader, known_body: Option<&[u8]>) {
+        if let Kind::V3(engine) = &mut self.kind {
+            let mut own = old_block(block);
+            engine.conform(&mut own, &twin(known), known_body);
+            *block = live_block(own);
+        }
+    }
+
+    /// `None` if the input decides the newest block. See [`Self::conform`].
+    pub fn likely_costs(&self) -> Option<Vec<u64>> {
+        if let Kind::V3(engine) = &self.kind { engine.likely_costs() } else { None }
+    }
+
+    pub fn with_costs(&self, block: &Block, added: &[u64]) -> Block {
+        let Kind::V3(engine) = &self.kind else { return block.clone() };
+        live_block(engine.with_costs(&old_block(block), added))
+    }
+
+    /// The newest sealed block's. Before block 1 its height is 0.
+    pub fn header(&self) -> BlockHeader {
+        match &self.kind {
+            Kind::V1(engine) => twin(&engine.header()),
+            Kind::V3(engine) => twin(&engine.header()),
+            Kind::Live(engine) => engine.header(),
+        }
+    }
+
+    /// [`Fate::TooOld`] for a key that has retired, and for any under rules 1.
+    pub fn fate(&self, sender: SenderId, key: Key) -> Fate {
+        match &self.kind {
+            Kind::V1(_) => Fate::TooOld,
+            Kind::V3(engine) => twin(&engine.fate(twin(&sender), twin(&key))),
+            Kind::Live(engine) => engine.fate(sender, key),
+        }
+    }
+
+    /// Where [`RetiredKeys::created`] will begin for the next keys to be retired. It never falls.
+    pub fn retired_until(&self) -> u64 {
+        match &self.kind {
+            Kind::V1(engine) => engine.retired_until(),
+            Kind::V3(engine) => engine.retired_until(),
+            Kind::Live(engine) => engine.retired_until(),
+        }
+    }
+
+    /// The keys that seals have retired since the last call. Those of rules 1 come with the next rules' first block.
+    pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
+        match &mut self.kind {
+            Kind::V1(_) => Vec::new(),
+            Kind::V3(engine) => engine.take_retired().into_iter().map(RetiredKeys::V3).collect(),
+            Kind::Live(engine) => engine.take_retired().into_iter().map(RetiredKeys::Live).collect(),
+        }
+    }
+
+    /// The last block of each epoch that the chain has left, since rules 3.
+    pub fn epoch_ends(&self) -> Vec<Height> {
+        match &self.kind {
+            Kind::V1(_) => Vec::new(),
+            Kind::V3(engine) => twin(&engine.epoch_ends()),
+            Kind::Live(engine) => engine.epoch_ends().to_vec(),
+        }
+    }
+
+    /// How often the clock has been set back.
+    pub fn set_backs(&self) -> u32 {
+        match &self.kind {
+            Kind::V1(_) => 0,
+            Kind::V3(engine) => engine.set_backs(),
+            Kind::Live(engine) => engine.set_backs(),
+        }
+    }
+
+    /// What each account's ledger adds up to. Rules 1 kept no ledgers.
+    pub fn balances(&self) -> Vec<Money> {
+        match &self.kind {
+            Kind::V1(_) => Vec::new(),
+            Kind::V3(engine) => {
+                old_audit(engine).accounts.iter().map(|(balance, _)| Money(balance.0)).collect()
+            }
+            Kind::Live(engine) => match engine.query(SenderId::OPERATOR, &Query::Audit) {
+                Some(Answer::Audit(audit)) => {
+                    audit.accounts.into_iter().map(|(balance, _)| balance).collect()
+                }
+                _ => unreachable!("the operator may audit"),
+            },
+        }
+    }
+
+    /// The terms of each market, in order of id.
+    pub fn markets(&self) -> Vec<MarketSpec> {
+        match &self.kind {
+            Kind::V1(engine) => {
+                let state = engine.sealed_state().expect("markets are listed between blocks");
+                state.markets.values().map(|market| twin(&market.spec)).collect()
+            }
+            Kind::V3(engine) => old_audit(engine).markets.iter().map(|market| twin(&market.spec)).collect(),
+            Kind::Live(engine) => match engine.query(SenderId::OPERATOR, &Query::Markets) {
+                Some(Answer::Markets(markets)) => markets.into_iter().map(|market| market.spec).collect(),
+                _ => unreachable!("anyone may list the markets"),
+            },
+        }
+    }
+}
+
+fn old_audit(engine: &v3::Engine) -> old::query::Audit {
+    match engine.query(old::SenderId::OPERATOR, &old::query::Query::Audit) {
+        Some(old::query::Answer::Audit(audit)) => audit,
+        _ => unreachable!("the operator may audit"),
+    }
+}
+
+fn live_block(block: old::block::Block) -> Block {
+    Block { header: twin(&block.header), body: block.body }
+}
+
+fn old_block(block: &Block) -> old::block::Block {
+    old::block::Block { header: twin(&block.header), body: block.body.clone() }
+}

@@ -1,0 +1,50 @@
+//! The keys that an engine has forgotten, on their way to the archive.
+
+use std::ops::Range;
+
+use tidewater_types::{Fate, Key, SenderId, UnixMillis};
+
+use crate::twin;
+
+/// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
+pub enum RetiredKeys {
+    V3(tidewater_rules_v3::RetiredKeys),
+    Live(tidewater_engine::RetiredKeys),
+}
+
+impl RetiredKeys {
+    pub fn created(&self) -> Range<UnixMillis> {
+        match self {
+            Self::V3(keys) => keys.created(),
+            Self::Live(keys) => keys.created(),
+        }
+    }
+
+    /// At least the number of keys that ran: it also counts those that only a cancel named.
+    pub fn len(&self) -> usize {
+        match self {
+            Self::V3(keys) => keys.len(),
+            Self::Live(keys) => keys.len(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// [`Fate::Ran`], if the key is here.
+    pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
+        match self {
+            Self::V3(keys) => twin(&keys.get(twin(&sender), twin(&key))),
+            Self::Live(keys) => keys.get(sender, key),
+        }
+    }
+
+    /// Each key that ran, with its [`Fate::Ran`].
+    pub fn iter(&self) -> Box<dyn Iterator<Item = (SenderId, Key, Fate)> + '_> {
+        match self {
+            Self::V3(keys) => Box::new(keys.iter().map(|row| twin(&row))),
+            Self::Live(keys) => Box::new(keys.iter()),
+        }
+    }
+}

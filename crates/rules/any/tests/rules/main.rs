@@ -1,0 +1,5 @@
+//! The frozen engines make the blocks that their releases made, and hand their whole state on.
+
+mod from_rules_1;
+mod recordings;
+mod rules_1;

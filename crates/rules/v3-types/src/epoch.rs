@@ -1,0 +1,159 @@
+//! Epochs. A restore or a forced start may discard blocks, so it begins a new epoch, and no height is
+//! ever used twice.
+//!
+//! A height is `epoch × 10^12 + number`. Numbers run on without a gap from one epoch to the next, so a
+//! venue that was restored to block 500 makes block 10,000,000,000,501 next.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::{Height, NodeId};
+
+/// Three centuries of blocks, at a hundred a second.
+const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
+/// A [`Height::since`] holds the epochs above these bits, and the blocks below.
+const BLOCK_BITS: u32 = 22;
+
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    Default,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+pub struct Epoch(pub u16);
+
+impl Epoch {
+    /// Its heights are below 2^53, and so are exact in any JSON parser.
+    pub const LAST: Self = Self(9_000);
+
+    /// After a forced start, or when the clock is set back.
+    pub fn next(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    /// A restore is planned where nothing may be known of the epochs since the last, so it leaves
+    /// room for nine.
+    pub fn after_restore(self) -> Self {
+        Self((self.0 / 10).saturating_add(1).saturating_mul(10))
+    }
+}
+
+impl fmt::Display for Epoch {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+impl Height {
+    #[inline]
+    pub fn epoch(self) -> Epoch {
+        Epoch(u16::try_from(self.0 / HEIGHTS_PER_EPOCH).unwrap_or(u16::MAX))
+    }
+
+    /// The block's place in the history, counted from 1 through all epochs.
+    #[inline]
+    pub fn number(self) -> u64 {
+        self.0 % HEIGHTS_PER_EPOCH
+    }
+
+    /// The height with the same number in `epoch`.
+    #[inline]
+    pub fn in_epoch(self, epoch: Epoch) -> Self {
+        Self(u64::from(epoch.0) * HEIGHTS_PER_EPOCH + self.number())
+    }
+
+    /// Whether this block can come right after `parent`.
+    pub fn follows(self, parent: Self) -> bool {
+        self > parent && self.number() == parent.number() + 1
+    }
+
+    /// The distance from a height of the last few hours, in 32 bits even if an epoch began between.
+    #[inline]
+    pub fn since(self, earlier: Self) -> u32 {
+        let distance = self.0 - earlier.0;
+        if distance < 1 << BLOCK_BITS {
+            return distance as u32;
+        }
+        ((distance / HEIGHTS_PER_EPOCH) << BLOCK_BITS | (distance % HEIGHTS_PER_EPOCH)) as u32
+    }
+
+    /// The inverse of [`Self::since`].
+    #[inline]
+    pub fn plus(self, distance: u32) -> Self {
+        let (epochs, blocks) = (distance >> BLOCK_BITS, distance % (1 << BLOCK_BITS));
+        Self(self.0 + u64::from(epochs) * HEIGHTS_PER_EPOCH + u64::from(blocks))
+    }
+}
+
+/// Where a node stands in the venue's history. Nodes link only within one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    pub epoch: Epoch,
+    /// The tag of the last restore, or 0.
+    pub backup: u32,
+    /// The node's data is good from this epoch on. It is lower than `epoch` if the node took part in a
+    /// forced start, and so holds nothing that the start discarded.
+    pub since: Epoch,
+    /// A block of the epoch is known to be committed. For epoch 0, the venue is known to have traded.
+    pub begun: bool,
+}
+
+impl Lineage {
+    pub fn is_with(self, other: Self) -> bool {
+        (self.epoch, self.backup) == (other.epoch, other.backup)
+    }
+
+    /// Whether the venue is known to have a past.
+    pub fn is_born(self) -> bool {
+        self.begun || self.epoch > Epoch(0)
+    }
+
+    /// Whether a primary whose newest vote is in `voted` has helped to begin `theirs`, and has yet to see the
+    /// commit. It keeps its data, since it may be one of only four that hold the epoch's first block.
+    pub fn has_voted_for(self, voted: Epoch, theirs: Self) -> bool {
+        theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && theirs.epoch <= voted
+    }
+
+    /// How a node greets to link in this epoch without entering it. It has no data that is good there.
+    pub fn as_visitor(self) -> Self {
+        Self { since: Epoch(u16::MAX), begun: false, ..self }
+    }
+
+    /// What `me` becomes on hearing of `theirs` from `peer`.
+    pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
+        // A gateway's key may be stolen, and a follower knows only what it was told.
+        let Some(replica) = peer.replica() else { return self };
+        if self.is_with(theirs) {
+            return Self { begun: self.begun || theirs.begun, ..self };
+        }
+        let afresh = Self { since: theirs.epoch, ..theirs };
+        match (me, peer) {
+            _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
+            // A worker goes where its primary goes, and keeps its data if that kept its own.
+            (NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
+                if theirs.since <= self.epoch {
+                    Self { since: self.since, ..theirs }
+                } else {
+                    afresh
+                }
+            }
+            (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _)
+                if theirs.begun =>
+            {
+                afresh
+            }
+            _ => self,
+        }
+    }
+}

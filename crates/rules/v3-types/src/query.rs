@@ -1,0 +1,252 @@
+//! Questions about the venue's state, and their answers.
+
+pub mod certificate;
+pub mod market;
+pub mod past;
+pub mod usage;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::admin::{AdminAnswer, AdminQuery};
+use crate::block::{Block, BlockHeader, Fill, OrderRef};
+use crate::detail::Detail;
+use crate::label::LabelledOrder;
+use crate::risk::{MarketRisk, Status};
+use crate::venue::{MarketSpec, Policy};
+use crate::{AccountId, Fate, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Query {
+    /// The fate of one of the asker's own keys.
+    Fate {
+        key: Key,
+    },
+    Markets,
+    Book {
+        market: MarketId,
+        depth: u16,
+    },
+    /// For the account's owner, its agents and the operator, as are `OpenOrders` and `Fills`.
+    Account {
+        account: AccountId,
+    },
+    OpenOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
+    Fills {
+        account: AccountId,
+        from: Height,
+    },
+    /// The asker's current rate in each class.
+    Share,
+    /// A kept block's header, or the newest.
+    Header {
+        height: Option<Height>,
+    },
+    /// Operator only: a whole kept block.
+    Block {
+        height: Height,
+    },
+    /// Operator only: every account's money, at one instant.
+    Audit,
+    Policy,
+    /// Whether an order can run now, and if not, why.
+    Status,
+    /// Each market's funding rate and limits.
+    Risk,
+    /// Operator only.
+    Admin(AdminQuery),
+    Past(past::PastQuery),
+    Market(market::MarketQuery),
+    /// As `OpenOrders`, with each order's label and what it has filled.
+    LabelledOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
+    /// The accounts that the asker owns.
+    Accounts {
+        after: Option<AccountId>,
+    },
+    /// The numbers behind the outcome of one of the asker's own keys.
+    Details {
+        key: Key,
+    },
+    /// Of the asker, if it is a [link](crate::link).
+    Signers,
+    /// The asker's cost and share in each class, and the capacity in force.
+    Usage,
+    /// As `LabelledOrders`, with the account's replaces that have ended their old orders, and wait for a seal. An
+    /// agent gets only those of its own holder.
+    WorkingOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
+}
+
+impl Query {
+    /// Whether [`SenderId::PUBLIC`] may ask it.
+    pub fn is_public(&self) -> bool {
+        matches!(
+            self,
+            Self::Markets
+                | Self::Book { .. }
+                | Self::Header { .. }
+                | Self::Status
+                | Self::Risk
+                | Self::Market(_)
+        )
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Answer {
+    Fate(Fate),
+    Markets(Vec<MarketView>),
+    Book(BookView),
+    Account(AccountView),
+    /// One page, in order of name. Ask again after the last while `more`.
+    OpenOrders {
+        orders: Vec<OpenOrder>,
+        more: bool,
+    },
+    /// Whole blocks' fills. Ask again from `next`.
+    Fills {
+        fills: Vec<(Height, Fill)>,
+        next: Height,
+    },
+    /// Messages a second, in the order of [`crate::Class::ALL`].
+    Share([u32; 4]),
+    Header(BlockHeader),
+    Block(Block),
+    Audit(Audit),
+    Policy(Policy),
+    Error(QueryError),
+    Status(Status),
+    Risk(Vec<MarketRisk>),
+    Admin(AdminAnswer),
+    Past(past::PastAnswer),
+    Market(market::MarketAnswer),
+    LabelledOrders {
+        height: Height,
+        orders: Vec<LabelledOrder>,
+        more: bool,
+    },
+    /// One page, in order of number. Ask again after the last while `more`.
+    Accounts {
+        accounts: Vec<AccountSummary>,
+        more: bool,
+    },
+    Details(Vec<Detail>),
+    Signers(Vec<crate::link::Signer>),
+    Usage(usage::Usage),
+    /// Every page has all that are `queued`, each as it would rest if it took nothing.
+    WorkingOrders {
+        height: Height,
+        orders: Vec<LabelledOrder>,
+        more: bool,
+        queued: Vec<LabelledOrder>,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum QueryError {
+    #[error("not found")]
+    NotFound,
+    #[error("this sender may not read that")]
+    Forbidden,
+    #[error("older than the history that this node keeps")]
+    TooOld,
+    #[error("too many queries or subscriptions; slow down")]
+    Busy,
+    #[error("this gateway cannot reach a replica that is caught up")]
+    Unavailable,
+    #[error(
+        "that height is of an epoch that has ended: a restore or a forced start may have undone blocks since"
+    )]
+    EpochEnded,
+    #[error("too many subscriptions for this holder, or at this gateway; end some first")]
+    TooManySubscriptions,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MarketView {
+    pub id: MarketId,
+    pub spec: MarketSpec,
+    pub mark: Price,
+    pub halted: bool,
+    pub stale: bool,
+    pub open_interest: u64,
+}
+
+/// Levels from the best price outwards. It holds all of block `height`, and may hold cancels of the next.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BookView {
+    pub market: MarketId,
+    pub height: Height,
+    pub bids: Vec<(Price, u64)>,
+    pub asks: Vec<(Price, u64)>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountView {
+    pub id: AccountId,
+    pub owner: SenderId,
+    pub height: Height,
+    /// Deposits less withdrawals, with realised profit, fees and funding.
+    pub balance: Money,
+    /// The balance with open profit at the marks.
+    pub equity: Money,
+    /// With any pledge that it has to give back.
+    pub initial_margin: Money,
+    /// With any net gain in frozen markets, which does not count against liquidation.
+    pub maintenance_margin: Money,
+    pub open_orders: u32,
+    pub positions: Vec<PositionView>,
+    pub grants: Vec<GrantView>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountSummary {
+    pub id: AccountId,
+    pub balance: Money,
+    pub equity: Money,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionView {
+    pub market: MarketId,
+    /// Lots; negative is short.
+    pub size: i64,
+    /// What the open position cost; negative is short.
+    pub cost: Money,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct GrantView {
+    pub agent: SenderId,
+    pub markets: Vec<MarketId>,
+    pub expires: Option<UnixMillis>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OpenOrder {
+    pub order: OrderRef,
+    pub market: MarketId,
+    pub side: Side,
+    pub price: Price,
+    pub remaining: Size,
+    pub reduce_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Audit {
+    /// The newest sealed block. Money moves only when a block is sealed.
+    pub height: Height,
+    /// With any funding that has been paid and not yet received.
+    pub fees: Money,
+    pub insurance: Money,
+    pub markets: Vec<MarketView>,
+    /// Each account's balance and positions, by account number.
+    pub accounts: Vec<(Money, Vec<PositionView>)>,
+}

@@ -1,0 +1,264 @@
+//! The Borsh encodings of orders, cancels and fills, written out.
+//!
+//! Every replica reads and writes them millions of times a second, and the derived code takes several
+//! times as long. Tests compare the two.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::action::{Fingerprint, SelfTrade};
+use crate::balance::{BalanceChange, Cause};
+use crate::batch::{Routed, SIGNATORY_TAG};
+use crate::block::{Fill, OrderRef, Party, Removal};
+use crate::login::Signatory;
+use crate::stamp::Stamp;
+use crate::{
+    AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
+    TimeInForce,
+};
+
+const KEY_AT: usize = size_of::<GatewayId>() + size_of::<Stamp>() + size_of::<SenderId>();
+const ORDER_BYTES: usize = 18;
+const PLACE_BYTES: usize = 1 + ORDER_BYTES;
+const CANCEL_BYTES: usize = 1 + size_of::<Key>();
+const REPLACE_BYTES: usize = CANCEL_BYTES + ORDER_BYTES;
+/// The first byte of a [`Record::Ran`](crate::block::Record::Ran).
+pub const RAN_TAG: u8 = 0;
+const PLACED_TAG: u8 = 0;
+const CANCELLED_TAG: u8 = 1;
+const REJECTED_TAG: u8 = 7;
+const REMOVED_TAG: u8 = 4;
+const FILL_TAG: u8 = 3;
+const BALANCE_TAG: u8 = 8;
+const FILL_CAUSE_TAG: u8 = 2;
+const PLACE_TAG: u8 = 0;
+const CANCEL_TAG: u8 = 1;
+const REPLACE_TAG: u8 = 2;
+
+impl Routed {
+    /// Takes one encoded entry off `bytes` and returns it with its key, without decoding the common
+    /// actions, whose sizes are fixed.
+    #[inline]
+    pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
+        let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
+        let action_bytes = match *action.first()? {
+            PLACE_TAG => PLACE_BYTES,
+            CANCEL_TAG => CANCEL_BYTES,
+            REPLACE_TAG => REPLACE_BYTES,
+            SIGNATORY_TAG => {
+                borsh::object_length(&<(u8, Signatory, Action)>::deserialize(&mut &action[..]).ok()?).ok()?
+            }
+            _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
+        };
+        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
+    }
+
+    /// Appends the entries of a batch's body, up to the first that is malformed.
+    pub fn decode_all(mut body: &[u8], entries: &mut Vec<Self>) -> io::Result<()> {
+        while !body.is_empty() {
+            match Self::decode_common(body, entries) {
+                Some(rest) => body = rest,
+                None => entries.push(Self::deserialize(&mut body)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the first entry if it is a sound order or cancel, and returns what follows it.
+    #[inline(always)]
+    fn decode_common<'a>(mut bytes: &'a [u8], entries: &mut Vec<Self>) -> Option<&'a [u8]> {
+        let rest = &mut bytes;
+        let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
+        let stamp = Stamp(u16::from_le_bytes(take(rest)?));
+        let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
+        let mut push = |action| entries.push(Self::new(gateway, stamp, Entry { sender, key, action }));
+        match take(rest)? {
+            [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
+            [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),
+            [REPLACE_TAG] => push(Action::Replace { old: Key(take(rest)?), order: take_order(rest)? }),
+            _ => return None,
+        }
+        Some(bytes)
+    }
+}
+
+#[inline(always)]
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+#[inline(always)]
+fn take_order(bytes: &mut &[u8]) -> Option<Order> {
+    #[inline(always)]
+    fn variant<T: Copy>(bytes: &mut &[u8], variants: &[T]) -> Option<T> {
+        variants.get(usize::from(*bytes.split_off_first()?)).copied()
+    }
+    use {SelfTrade::*, TimeInForce::*};
+    Some(Order {
+        account: AccountId(u32::from_le_bytes(take(bytes)?)),
+        market: MarketId(u16::from_le_bytes(take(bytes)?)),
+        side: variant(bytes, &[Side::Buy, Side::Sell])?,
+        time_in_force: variant(bytes, &[GoodTillCancelled, PostOnly, ImmediateOrCancel, FillOrKill, Market])?,
+        reduce_only: variant(bytes, &[false, true])?,
+        self_trade: variant(bytes, &[CancelResting, CancelIncoming, CancelBoth])?,
+        price: Price(u32::from_le_bytes(take(bytes)?)),
+        size: Size(u32::from_le_bytes(take(bytes)?)),
+    })
+}
+
+/// Actions that are encoded before the first of them is hashed.
+const HASHED_TOGETHER: usize = 16;
+
+/// Gives each entry its fingerprint. A hash that reads back small fields which were just written must wait for
+/// them to reach the cache, so several are written before any is read.
+pub fn fingerprint_all(entries: &[Routed], fingerprints: &mut [Fingerprint]) {
+    let mut encoded = [([0; MOST_BYTES], None); HASHED_TOGETHER];
+    for (entries, fingerprints) in
+        entries.chunks(HASHED_TOGETHER).zip(fingerprints.chunks_mut(HASHED_TOGETHER))
+    {
+        for ((bytes, len), Routed { entry, .. }) in encoded.iter_mut().zip(entries) {
+            *len = Cursor::new(bytes).action(&entry.action, |cursor| cursor.len);
+        }
+        for ((fingerprint, (bytes, len)), Routed { entry, .. }) in
+            fingerprints.iter_mut().zip(&encoded).zip(entries)
+        {
+            // The hash is compiled for each length.
+
+            *fingerprint = match *len {
+                Some(CANCEL_BYTES) => Fingerprint(xxh3_64(&bytes[..CANCEL_BYTES]) as u32),
+                Some(PLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..PLACE_BYTES]) as u32),
+                Some(REPLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..REPLACE_BYTES]) as u32),
+                _ => entry.action.fingerprint(),
+            };
+        }
+    }
+}
+
+/// The most that a [`Cursor`] is asked to hold.
+pub const MOST_BYTES: usize = 96;
+
+/// Once its calls are inlined, each field is one move.
+pub struct Cursor<'a> {
+    bytes: &'a mut [u8; MOST_BYTES],
+    len: usize,
+}
+
+impl<'a> Cursor<'a> {
+    #[inline(always)]
+    pub fn new(bytes: &'a mut [u8; MOST_BYTES]) -> Self {
+        Self { bytes, len: 0 }
+    }
+
+    /// The XXH3 hash of the action's encoding, if it is an order or a cancel.
+    #[inline(always)]
+    pub(crate) fn hash(self, action: &Action) -> Option<u64> {
+        self.action(
+            action,
+            #[inline(always)]
+            |cursor| xxh3_64(&cursor.bytes[..cursor.len]),
+        )
+    }
+
+    /// Writes the [`Record::Ran`](crate::block::Record::Ran) of an order or a cancel, and returns its length.
+    #[inline(always)]
+    pub fn ran(self, entry: &Entry, account: Option<AccountId>, effect: Effect) -> Option<usize> {
+        let head = self.put([RAN_TAG]).put(entry.sender.0.to_le_bytes()).put(entry.key.0);
+        let cursor = head.action(&entry.action, |cursor| cursor)?;
+        let cursor = match account {
+            Some(account) => cursor.put([1]).put(account.0.to_le_bytes()),
+            None => cursor.put([0]),
+        };
+        let cursor = match effect {
+            Effect::Placed { market, filled, resting } => cursor
+                .put([PLACED_TAG])
+                .put(market.0.to_le_bytes())
+                .put(filled.0.to_le_bytes())
+                .put(resting.0.to_le_bytes()),
+            Effect::Cancelled { market: Some(market), size } => {
+                cursor.put([CANCELLED_TAG, 1]).put(market.0.to_le_bytes()).put(size.0.to_le_bytes())
+            }
+            Effect::Cancelled { market: None, size } => {
+                cursor.put([CANCELLED_TAG, 0]).put(size.0.to_le_bytes())
+            }
+            Effect::Rejected(rejection) => cursor.put([REJECTED_TAG, rejection as u8]),
+            _ => return None,
+        };
+        Some(cursor.len)
+    }
+
+    /// Writes a [`Record::Removed`](crate::block::Record::Removed) whose cause is a message, and returns its length.
+    #[inline(always)]
+    pub fn removed(
+        self,
+        order: OrderRef,
+        account: AccountId,
+        market: MarketId,
+        size: Size,
+        cause: Removal,
+    ) -> Option<usize> {
+        let head = self.put([REMOVED_TAG]).put(order.sender.0.to_le_bytes()).put(order.key.0);
+        let cursor = head.put(account.0.to_le_bytes()).put(market.0.to_le_bytes()).put(size.0.to_le_bytes());
+        let cursor = match cause {
+            Removal::Replaced { by } => cursor.put([0]).put(by.0),
+            Removal::CancelAll => cursor.put([1]),
+            Removal::Revoked => cursor.put([3]),
+            _ => return None,
+        };
+        Some(cursor.len)
+    }
+
+    /// Writes a [`Record::Fill`](crate::block::Record::Fill) between two orders, and returns its length.
+    #[inline(always)]
+    pub fn fill(self, fill: &Fill) -> Option<usize> {
+        let head = self.put([FILL_TAG]).put(fill.market.0.to_le_bytes()).put(fill.price.0.to_le_bytes());
+        let head = head.put(fill.size.0.to_le_bytes()).put([fill.taker_side as u8]);
+        Some(head.party(&fill.maker)?.party(&fill.taker)?.len)
+    }
+
+    #[inline(always)]
+    fn party(self, party: &Party) -> Option<Self> {
+        let OrderRef { sender, key } = party.order?;
+        let order = self.put(party.account.0.to_le_bytes()).put([1]).put(sender.0.to_le_bytes()).put(key.0);
+        Some(order.put(party.fee.0.to_le_bytes()))
+    }
+
+    /// Writes the [`Record::Balance`](crate::block::Record::Balance) of a fill, and returns its length.
+    #[inline(always)]
+    pub fn balance(self, change: &BalanceChange) -> Option<usize> {
+        let BalanceChange { account, amount, balance, cause } = *change;
+        let Cause::Fill { market, kind, profit } = cause else { return None };
+        let head = self.put([BALANCE_TAG]).put(account.0.to_le_bytes());
+        let head = head.put(amount.0.to_le_bytes()).put(balance.0.to_le_bytes());
+        let cause = head.put([FILL_CAUSE_TAG]).put(market.0.to_le_bytes()).put([kind as u8]);
+        Some(cause.put(profit.0.to_le_bytes()).len)
+    }
+
+    /// Each kind of action calls `then` itself, which so is compiled for a known length.
+    #[inline(always)]
+    fn action<R>(self, action: &Action, then: impl FnOnce(Self) -> R) -> Option<R> {
+        Some(match action {
+            Action::Place(order) => then(self.put([PLACE_TAG]).order(order)),
+            Action::Cancel { order } => then(self.put([CANCEL_TAG]).put(order.0)),
+            Action::Replace { old, order } => then(self.put([REPLACE_TAG]).put(old.0).order(order)),
+            _ => return None,
+        })
+    }
+
+    #[inline(always)]
+    fn order(self, order: &Order) -> Self {
+        let Order { account, market, side, time_in_force, reduce_only, self_trade, price, size } = *order;
+        self.put(account.0.to_le_bytes())
+            .put(market.0.to_le_bytes())
+            .put([side as u8, time_in_force as u8, reduce_only.into(), self_trade as u8])
+            .put(price.0.to_le_bytes())
+            .put(size.0.to_le_bytes())
+    }
+
+    #[inline(always)]
+    fn put<const N: usize>(self, field: [u8; N]) -> Self {
+        self.bytes[self.len..][..N].copy_from_slice(&field);
+        Self { len: self.len + N, ..self }
+    }
+}

@@ -1,0 +1,168 @@
+//! Cancels: of one order, of many, and of all.
+//!
+//! A plain cancel looks for its key among the sender's own orders, and then among those of its first 256
+//! agents. If that leaves agents unsearched it is `Ambiguous`, and still stops an order of that key that is
+//! on its way. The operator's plain cancel stops nobody else's. A sender's own key is stopped whatever its
+//! message turns out to be, except under rules 2.
+
+use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::seal::Rules;
+use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::limits::MAX_AGENTS_SEARCHED;
+use crate::operate::in_range;
+use crate::order::{Resting, order_id};
+
+impl Engine {
+    /// Cancels `order`, which is not one of the sender's own that rests. Unless it is the sender's and queued, the key
+    /// also names every order on the sender's accounts that has it. Returns the first of those that rested.
+    #[inline]
+    pub(crate) fn cancel_absent(
+        &mut self,
+        OrderRef { sender, key }: OrderRef,
+        order: Key,
+        cause: Removal,
+    ) -> Result<Option<Resting>, Rejection> {
+        let is_queued = self.is_queued(sender, order);
+        // The operator may cancel anybody's order, so a key alone does not say which.
+        if sender == SenderId::OPERATOR && !is_queued {
+            self.check_cancellable(key, order)?;
+            _ = self.cancel_early(sender, order);
+            return Err(Rejection::Ambiguous);
+        }
+        if self.grants.agents(sender).next().is_none() || is_queued {
+            self.check_cancellable(key, order)?;
+            self.cancel_early(sender, order)?;
+            // The order may be of an agent whose grant is on its way too.
+            if self.registry.owns_any(sender) && !self.is_queued(sender, order) {
+                self.bar(sender, order);
+            }
+            return Ok(None);
+        }
+        let agents: Vec<SenderId> = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
+        let (searched, mut first) = (&agents[..agents.len().min(MAX_AGENTS_SEARCHED)], None);
+        self.meter.steps += searched.len();
+        for &agent in searched {
+            first = first.or(self.remove_for_owner(sender, OrderRef { sender: agent, key: order }, cause));
+        }
+        if first.is_some() && searched.len() == agents.len() {
+            return Ok(first);
+        }
+        self.check_cancellable(key, order)?;
+        let early = self.cancel_early(sender, order);
+        self.bar(sender, order);
+        match searched.iter().any(|&agent| matches!(self.fate(agent, order), Fate::Ran { .. })) {
+            _ if first.is_some() => Ok(first),
+            _ if searched.len() < agents.len() => Err(Rejection::Ambiguous),
+            true => Err(Rejection::OrderGone),
+            false => early.map(|()| None),
+        }
+    }
+
+    pub(crate) fn is_queued(&self, sender: SenderId, key: Key) -> bool {
+        matches!(self.fate(sender, key), Fate::Committed { .. })
+    }
+
+    /// A cancel is remembered until the order's deadline, which must not be far off.
+    fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
+        let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created());
+        in_range(order != key && (is_near || self.is_spent(order)))
+    }
+
+    /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
+    #[inline]
+    fn is_spent(&self, order: Key) -> bool {
+        self.totals.times.is_spent(order) && self.rules >= Rules::V3
+    }
+
+    /// Stops any order with this key on the owner's accounts.
+    fn bar(&mut self, owner: SenderId, order: Key) {
+        if !self.is_spent(order) {
+            self.early_cancels.raise(owner, order);
+        }
+    }
+
+    /// Cancels an order that is queued or still on its way.
+    #[inline]
+    pub(crate) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
+        if !self.is_spent(order) && self.keys.cancel(sender, order, self.now, self.open_height()) {
+            Ok(())
+        } else {
+            Err(Rejection::OrderGone)
+        }
+    }
+
+    /// The operator may do all that an owner may to end orders.
+    fn is_owner_of(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
+        Ok(self.ledger.owner(account)? == sender || sender == SenderId::OPERATOR)
+    }
+
+    fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
+        let id = order_id(name.sender, name.key);
+        self.fire_overdue_of(id);
+        let order =
+            *self.orders.by_id(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
+        self.remove(id, cause).then_some(order)
+    }
+
+    /// None of the named orders that the sender may cancel rests or fills after this.
+    pub(crate) fn cancel_many(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        names: &[OrderRef],
+    ) -> Result<Effect, Rejection> {
+        in_range(names.len() <= MAX_CANCELS)?;
+        for name in names {
+            if self.rules < Rules::V3 {
+                self.senders.check(name.sender)?;
+            }
+            self.check_cancellable(key, name.key)?;
+        }
+        let mut orders = 0;
+        self.pipeline(names, |engine, _, &name, _| {
+            engine.fire_overdue_of(order_id(name.sender, name.key));
+            let is_removed = match name.sender == sender {
+                true => engine.remove(order_id(sender, name.key), Removal::Cancelled),
+                false => engine.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
+            };
+            if is_removed {
+                orders += 1;
+            } else if name.sender == sender || sender == SenderId::OPERATOR {
+                _ = engine.cancel_early(name.sender, name.key);
+            } else {
+                engine.bar(sender, name.key);
+            }
+        });
+        Ok(Effect::Swept { orders })
+    }
+
+    /// Of the orders that have not run, it stops those with smaller keys and those that are committed. No clock can tell
+    /// what came first, but commits do: an order that was acknowledged before this was sent is committed before it, and
+    /// one that is sent after its outcome is committed after it.
+    pub(crate) fn cancel_all(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        account: Option<AccountId>,
+        market: Option<MarketId>,
+        agent: Option<SenderId>,
+    ) -> Result<Effect, Rejection> {
+        let is_owner = account.map(|account| self.is_owner_of(sender, account)).transpose()? == Some(true);
+        if !is_owner && agent.is_some_and(|agent| agent != sender) {
+            return Err(Rejection::NotAuthorised);
+        }
+        agent.map(|agent| self.senders.check(agent)).transpose()?;
+        market.map(|market| self.markets.get(market)).transpose()?;
+        let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
+        self.fences.raise(scope, key);
+        if self.rules >= Rules::V3 {
+            self.block.cancel_alls.raise(scope);
+        }
+        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
+    }
+}

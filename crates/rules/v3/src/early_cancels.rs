@@ -1,0 +1,68 @@
+//! What an owner's cancel leaves behind, to stop an agent's order that it overtook.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
+use tidewater_types::{Key, SenderId, UnixMillis};
+
+use crate::store::{Keyed, Row, Table};
+
+/// No order with this key may run on an account of this owner.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct EarlyCancel {
+    pub key: Key,
+    pub owner: SenderId,
+}
+
+impl Keyed for EarlyCancel {
+    type Id = Self;
+
+    fn id(&self) -> Self {
+        *self
+    }
+}
+
+impl Row for EarlyCancel {}
+
+#[derive(Default)]
+pub struct EarlyCancels {
+    pub table: Table<EarlyCancel>,
+    /// By key, and so by deadline.
+    sorted: BTreeSet<EarlyCancel>,
+    /// Every order looks here, which is quicker than the tree.
+    keys: HashSet<Key>,
+}
+
+impl EarlyCancels {
+    pub fn restore(table: Table<EarlyCancel>) -> Self {
+        let early_cancels = || table.sorted().copied();
+        Self {
+            sorted: early_cancels().collect(),
+            keys: early_cancels().map(|cancel| cancel.key).collect(),
+            table,
+        }
+    }
+
+    pub fn raise(&mut self, owner: SenderId, key: Key) {
+        if self.sorted.insert(EarlyCancel { key, owner }) {
+            self.table.insert(EarlyCancel { key, owner });
+            self.keys.insert(key);
+        }
+    }
+
+    /// Finding the owner misses the cache, so that is left until some early cancel has the key.
+    #[inline(always)]
+    pub fn stops(&self, key: Key, owner: impl FnOnce() -> SenderId) -> bool {
+        self.keys.contains(&key) && self.sorted.contains(&EarlyCancel { key, owner: owner() })
+    }
+
+    /// Call only between blocks: a queued order runs even if its deadline passes before the seal.
+    pub fn forget(&mut self, now: UnixMillis) {
+        while let Some(&cancel) = self.sorted.first().filter(|cancel| cancel.key.deadline() < now) {
+            self.sorted.pop_first();
+            self.table.take(cancel);
+            self.keys.remove(&cancel.key);
+        }
+    }
+}

@@ -1,0 +1,237 @@
+//! Which agent may trade which account.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::orders::Limits;
+use tidewater_types::query::GrantView;
+use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
+
+use crate::limits::MAX_GRANTS_PER_OWNER;
+use crate::set_back::SetBack;
+use crate::store::{Bits, Keyed, Row, Table};
+use crate::timers::Timers;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// In order. Empty means all.
+    pub markets: Vec<MarketId>,
+    pub expires: Option<UnixMillis>,
+    /// The holder of the account's owner, in whose turn it is ended.
+    pub grantor: HolderId,
+    pub limits: Option<Box<Limits>>,
+}
+
+impl Terms {
+    pub fn covers(&self, market: MarketId) -> bool {
+        self.markets.is_empty() || self.markets.binary_search(&market).is_ok()
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    pub account: AccountId,
+    pub agent: SenderId,
+    /// The owner's greatest key among its grants to and revocations of this agent.
+    pub latest: Key,
+    /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
+    /// grant that it overtook can run.
+    pub terms: Option<Terms>,
+    #[borsh(skip)]
+    pub owner: SenderId,
+}
+
+impl Keyed for Grant {
+    type Id = (AccountId, SenderId);
+
+    fn id(&self) -> Self::Id {
+        (self.account, self.agent)
+    }
+}
+
+impl Row for Grant {}
+
+#[derive(Default)]
+pub struct Grants {
+    pub table: Table<Grant>,
+    expiries: Timers<(AccountId, SenderId)>,
+    /// Rows without terms, by the deadline of their latest key.
+    ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    in_force: BTreeSet<(AccountId, SenderId)>,
+    /// How many are in force, by owner.
+    counts: BTreeMap<SenderId, u32>,
+    /// How many rows there are for each owner and agent.
+    agents: BTreeMap<(SenderId, SenderId), u32>,
+    /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
+    owners: Bits,
+    version: u64,
+}
+
+impl Grants {
+    pub fn restore(table: &Table<Grant>, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
+        let mut grants = Self::default();
+        table
+            .sorted()
+            .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
+        grants
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        let before = std::mem::take(self);
+        for grant in before.table.sorted() {
+            let mut grant = grant.clone();
+            if let Some(terms) = &mut grant.terms {
+                terms.expires = terms.expires.map(|at| back.deadline(at, grant.latest));
+            }
+            self.put(Grant { latest: back.key(grant.latest), ..grant });
+        }
+        self.version = before.version + 1;
+        self.lapse(back.to);
+    }
+
+    /// Changes whenever an agent may have lost authority.
+    #[inline]
+    pub fn version(&self) -> NonZeroU64 {
+        NonZeroU64::MIN.saturating_add(self.version)
+    }
+
+    /// Makes every sender's authority be checked again.
+    pub fn invalidate(&mut self) {
+        self.version += 1;
+    }
+
+    /// Of the grant in force.
+    pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+        self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
+    }
+
+    /// Whether the grant has expired, and its orders wait for their turn to be removed.
+    #[inline]
+    pub fn is_overdue(&self, account: AccountId, agent: SenderId) -> bool {
+        self.expiries.any_due() && self.listed(account, agent).is_some_and(|terms| self.has_lapsed(terms))
+    }
+
+    #[inline]
+    pub fn any_due(&self) -> bool {
+        self.expiries.any_due()
+    }
+
+    /// Of a grant that has not been ended, though it may have lapsed.
+    pub fn expiry(&self, account: AccountId, agent: SenderId) -> Option<UnixMillis> {
+        self.listed(account, agent)?.expires
+    }
+
+    fn listed(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+        self.table.by_id((account, agent))?.terms.as_ref()
+    }
+
+    fn has_lapsed(&self, terms: &Terms) -> bool {
+        terms.expires.is_some_and(|at| self.expiries.has_passed(at))
+    }
+
+    /// Those that have a grant on any of the owner's accounts, or have just lost one. In order.
+    #[inline]
+    pub fn agents(&self, owner: SenderId) -> impl Iterator<Item = SenderId> {
+        let rows = self.owners.contains(owner.0).then(|| self.agents.range((owner, SenderId(0))..));
+        rows.into_iter().flatten().map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
+    }
+
+    /// In order of agent.
+    pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
+        let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
+        agents.filter_map(|&(account, agent)| self.view(account, agent))
+    }
+
+    pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
+        let Terms { markets, expires, .. } = self.terms(account, agent)?.clone();
+        Some(GrantView { agent, markets, expires })
+    }
+
+    pub fn grant(
+        &mut self,
+        owner: SenderId,
+        account: AccountId,
+        agent: SenderId,
+        key: Key,
+        terms: Terms,
+    ) -> Result<(), Rejection> {
+        if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
+            return Err(Rejection::Superseded);
+        }
+        let is_full = self.counts.get(&owner).is_some_and(|&count| count >= MAX_GRANTS_PER_OWNER);
+        if is_full && self.listed(account, agent).is_none() {
+            return Err(Rejection::OutOfRange);
+        }
+        self.take(account, agent);
+        self.put(Grant { account, agent, latest: key, terms: Some(terms), owner });
+        Ok(())
+    }
+
+    /// Ends the grant in force, whatever its key, and bars grants with smaller keys.
+    pub fn revoke(&mut self, owner: SenderId, account: AccountId, agent: SenderId, key: Key) {
+        let latest = self.take(account, agent).map_or(key, |grant| grant.latest.max(key));
+        self.put(Grant { account, agent, latest, terms: None, owner });
+    }
+
+    /// Takes the force out of every grant whose expiry is before `now`.
+    pub fn lapse(&mut self, now: UnixMillis) {
+        self.expiries.advance(now);
+        self.version += u64::from(self.expiries.any_due());
+    }
+
+    /// Ends and returns the lapsed grant whose turn it is.
+    pub fn pop_expired(&mut self, turn: &mut HolderId) -> Option<(AccountId, SenderId)> {
+        let (_, (account, agent)) = self.expiries.next(turn)?;
+        self.expire(account, agent);
+        Some((account, agent))
+    }
+
+    /// Ends a grant that has lapsed.
+    pub fn expire(&mut self, account: AccountId, agent: SenderId) {
+        let owner = self.table.by_id((account, agent)).expect("it has a row").owner;
+        self.revoke(owner, account, agent, Key::default());
+    }
+
+    /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a
+    /// queued grant runs even if its deadline passes before the seal.
+    pub fn forget(&mut self, now: UnixMillis) {
+        while let Some(&(_, account, agent)) = self.ended.first().filter(|(at, ..)| *at < now) {
+            self.take(account, agent);
+        }
+    }
+
+    fn put(&mut self, grant: Grant) {
+        let (account, agent) = grant.id();
+        if let Some(terms) = &grant.terms {
+            terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
+            self.in_force.insert((account, agent));
+            *self.counts.entry(grant.owner).or_default() += 1;
+        } else {
+            self.ended.insert((grant.latest.deadline(), account, agent));
+        }
+        *self.agents.entry((grant.owner, agent)).or_default() += 1;
+        self.owners.insert(grant.owner.0);
+        self.table.insert(grant);
+    }
+
+    fn take(&mut self, account: AccountId, agent: SenderId) -> Option<Grant> {
+        let grant = self.table.take((account, agent))?;
+        if let Some(terms) = &grant.terms {
+            if let Some(at) = terms.expires {
+                self.expiries.remove(terms.grantor, at, (account, agent));
+            }
+            self.in_force.remove(&(account, agent));
+            self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
+            self.version += 1;
+        } else {
+            self.ended.remove(&(grant.latest.deadline(), account, agent));
+        }
+        match self.agents.entry((grant.owner, agent)) {
+            Entry::Occupied(rows) if *rows.get() == 1 => _ = rows.remove(),
+            rows => _ = rows.and_modify(|rows| *rows -= 1),
+        }
+        Some(grant)
+    }
+}

@@ -1,0 +1,420 @@
+//! What became of every recent key, in buckets by creation time.
+//!
+//! Nearly all traffic falls in the newest bucket or two, which stay in cache, and forgetting a bucket
+//! costs nothing per key.
+
+use std::hash::BuildHasher;
+use std::io::{self, Read, Write};
+use std::mem;
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
+use tidewater_types::action::Fingerprint;
+use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::key::shift;
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
+
+use crate::key_index::{KeyIndex, Vacancy};
+use crate::key_row::{KeyRow, Name, Stage};
+use crate::limits::KEY_GRACE_MS;
+use crate::store::{Frozen, Pages, Sum};
+
+/// A power of two.
+pub const BUCKET_MS: u64 = 32;
+/// A new bucket expects as many keys as the fullest of this many before it.
+const SIZING_BUCKETS: usize = 12;
+
+#[inline(always)]
+fn bucket_number(key: Key) -> u64 {
+    key.created() / BUCKET_MS
+}
+
+struct Bucket {
+    number: u64,
+    /// The block that was open when the bucket was made.
+    first_height: Height,
+    rows: Pages<KeyRow>,
+    index: KeyIndex,
+    /// Its seed is secret, so clients cannot choose keys that collide.
+    hasher: RandomState,
+    sum: Sum,
+}
+
+impl Bucket {
+    fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
+        let index = KeyIndex::with_capacity(expected_keys);
+        Self {
+            number,
+            first_height,
+            rows: Pages::default(),
+            index,
+            hasher: RandomState::default(),
+            sum: Sum::default(),
+        }
+    }
+
+    #[inline(always)]
+    fn find(&self, name: Name) -> Result<u32, Vacancy> {
+        self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
+    }
+
+    fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
+        self.rows[self.find(Name::new(sender, key)).ok()?].fate(self.first_height)
+    }
+
+    #[inline(always)]
+    fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> u32 {
+        self.sum.add(row.sum());
+        let slot = self.rows.push(row);
+        self.index.insert(vacancy, slot);
+        slot
+    }
+
+    #[inline(always)]
+    fn update(&mut self, slot: u32, change: impl FnOnce(KeyRow) -> KeyRow) {
+        let row = &mut self.rows[slot];
+        self.sum.subtract(row.sum());
+        *row = change(*row);
+        self.sum.add(row.sum());
+    }
+}
+
+/// A key that is committed and has no outcome yet. Good until the first seal after its deadline.
+#[derive(Clone, Copy, Default)]
+pub struct Ticket {
+    bucket: u64,
+    slot: u32,
+}
+
+#[derive(Default)]
+pub struct Keys {
+    /// In order of number.
+    buckets: Vec<Bucket>,
+    /// Keys created before this have left memory.
+    horizon: UnixMillis,
+    retired: Vec<RetiredKeys>,
+    /// See [`shift`].
+    pub shift: u64,
+}
+
+impl Keys {
+    /// Where the bucket is, or belongs. On a busy venue the numbers have no gaps, so a guess finds it.
+    #[inline(always)]
+    fn place(&self, number: u64) -> Result<usize, usize> {
+        let after_last = self.buckets.last().map_or(0, |last| last.number + 1);
+        let guess = self.buckets.len().wrapping_sub(after_last.wrapping_sub(number) as usize);
+        match self.buckets.get(guess) {
+            Some(bucket) if bucket.number == number => Ok(guess),
+            _ => self.search(number),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, number: u64) -> Result<usize, usize> {
+        self.buckets.binary_search_by_key(&number, |bucket| bucket.number)
+    }
+
+    #[inline(always)]
+    fn bucket(&self, key: Key) -> Option<&Bucket> {
+        self.place(bucket_number(key)).ok().map(|place| &self.buckets[place])
+    }
+
+    #[inline(always)]
+    fn place_of(&self, ticket: Ticket) -> usize {
+        self.place(ticket.bucket).expect("buckets retire only between blocks")
+    }
+
+    pub fn fate(&self, sender: SenderId, key: Key, now: UnixMillis) -> Fate {
+        let known = self.bucket(key).and_then(|bucket| bucket.fate(sender, key));
+        known.unwrap_or(match key {
+            _ if key.created() < self.horizon => Fate::TooOld,
+            _ if key.deadline() < now => Fate::NeverRan,
+            _ => Fate::Unseen,
+        })
+    }
+
+    /// Claims the key for this copy, unless another copy has it or its deadline has passed. Also
+    /// says whether a cancel has come first.
+    #[inline(always)]
+    pub fn claim(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        content: Fingerprint,
+        now: UnixMillis,
+        height: Height,
+    ) -> Option<(Ticket, bool)> {
+        let (bucket, name) = (self.bucket_for(key, now, height)?, Name::new(sender, key));
+        let (slot, is_cancelled) = match bucket.find(name) {
+            Err(vacancy) => (bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content)), false),
+            Ok(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
+                bucket.update(slot, |_| KeyRow::new(name, Stage::QueuedAndCancelled, content));
+                (slot, true)
+            }
+            Ok(_) => return None,
+        };
+        Some((Ticket { bucket: bucket.number, slot }, is_cancelled))
+    }
+
+    /// Claims a key and settles it, in one step. False, with nothing done, if it is known or its deadline has passed.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        content: Fingerprint,
+        now: UnixMillis,
+        outcome: Outcome,
+    ) -> bool {
+        let Some(bucket) = self.bucket_for(key, now, outcome.height) else { return false };
+        let name = Name::new(sender, key);
+        let Err(vacancy) = bucket.find(name) else { return false };
+        let blocks = outcome.height.since(bucket.first_height);
+        bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content).ran(blocks, outcome.effect));
+        true
+    }
+
+    /// `None` if the key's deadline has passed.
+    #[inline(always)]
+    fn bucket_for(&mut self, key: Key, now: UnixMillis, height: Height) -> Option<&mut Bucket> {
+        if key.deadline() < now {
+            return None;
+        }
+        let number = bucket_number(key);
+        let place = self.place(number).unwrap_or_else(|place| self.open(place, number, height));
+        Some(&mut self.buckets[place])
+    }
+
+    #[inline(always)]
+    pub fn settle(&mut self, ticket: Ticket, outcome: Outcome) {
+        let place = self.place_of(ticket);
+        let bucket = &mut self.buckets[place];
+        let blocks = outcome.height.since(bucket.first_height);
+        bucket.update(ticket.slot, |row| row.ran(blocks, outcome.effect));
+    }
+
+    #[inline]
+    pub fn is_cancelled(&self, ticket: Ticket) -> bool {
+        self.buckets[self.place_of(ticket)].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
+    }
+
+    pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
+        let stage = |bucket: &Bucket| Some(bucket.rows[bucket.find(Name::new(sender, key)).ok()?].stage());
+        self.bucket(key).and_then(stage) == Some(Stage::QueuedAndCancelled)
+    }
+
+    /// The ticket of a key that is queued with this content, and not cancelled.
+    pub fn queued(&self, sender: SenderId, key: Key, content: Fingerprint) -> Option<Ticket> {
+        let (bucket, name) = (self.bucket(key)?, Name::new(sender, key));
+        let slot = bucket.find(name).ok()?;
+        let is_queued =
+            codec::encode(&bucket.rows[slot]) == codec::encode(&KeyRow::new(name, Stage::Queued, content));
+        is_queued.then_some(Ticket { bucket: bucket.number, slot })
+    }
+
+    /// Remembers a cancel of a key that may still run. False if it cannot, or was cancelled before.
+    pub fn cancel(&mut self, sender: SenderId, key: Key, now: UnixMillis, height: Height) -> bool {
+        let (number, name, in_time) = (bucket_number(key), Name::new(sender, key), key.deadline() >= now);
+        let place = match self.place(number) {
+            Ok(place) => place,
+            Err(place) if in_time => self.open(place, number, height),
+            Err(_) => return false,
+        };
+        let bucket = &mut self.buckets[place];
+        match bucket.find(name) {
+            // A queued key runs even if its deadline passes before the seal.
+            Ok(slot) if bucket.rows[slot].stage() == Stage::Queued => {
+                bucket.update(slot, |row| KeyRow::new(name, Stage::QueuedAndCancelled, row.content()));
+            }
+            Err(vacancy) if in_time => {
+                bucket.push(vacancy, KeyRow::new(name, Stage::Awaited, Fingerprint::default()));
+            }
+            _ => return false,
+        }
+        true
+    }
+
+    #[cold]
+    fn open(&mut self, place: usize, number: u64, height: Height) -> usize {
+        // The last few are still filling, with the messages that take longest to be ordered.
+        let before = self.buckets[place.saturating_sub(SIZING_BUCKETS)..place].iter();
+        let near = before.filter(|bucket| bucket.number + SIZING_BUCKETS as u64 >= number);
+        let most = near.map(|bucket| bucket.rows.len()).max().unwrap_or(0);
+        self.buckets.insert(place, Bucket::new(number, height, most + most / 8));
+        place
+    }
+
+    /// Moves the outcomes of one block to another height. It reads every key.
+    pub fn renumber(&mut self, from: Height, to: Height) {
+        for bucket in &mut self.buckets {
+            for slot in 0..bucket.rows.len() as u32 {
+                if let Some(Fate::Ran { outcome, .. }) = bucket.rows[slot].fate(bucket.first_height)
+                    && outcome.height == from
+                {
+                    let blocks = to.since(bucket.first_height);
+                    bucket.update(slot, |row| row.ran(blocks, outcome.effect));
+                }
+            }
+        }
+    }
+
+    /// Call only between blocks, when no key that is past its deadline is queued.
+    pub fn retire(&mut self, now: UnixMillis) {
+        let first_kept = now.saturating_sub(KEY_LIFETIME_MS + KEY_GRACE_MS) / BUCKET_MS;
+        for bucket in self.buckets.drain(..self.buckets.partition_point(|bucket| bucket.number < first_kept))
+        {
+            let end = (bucket.number + 1) * BUCKET_MS;
+            let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
+            self.retired.push(RetiredKeys { created, bucket: Some(bucket) });
+        }
+        let end = first_kept * BUCKET_MS;
+        if self.horizon < end {
+            let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
+            self.retired.push(RetiredKeys { created, bucket: None });
+        }
+    }
+
+    /// The creation times of the keys in memory, in order.
+    pub fn times(&self) -> impl Iterator<Item = Range<UnixMillis>> {
+        self.buckets.iter().map(|bucket| bucket.number * BUCKET_MS..(bucket.number + 1) * BUCKET_MS)
+    }
+
+    /// Retires every key, and starts again at `now`. Call only between blocks, when no key is queued.
+    pub fn set_back(&mut self, now: UnixMillis, set_backs: u32) {
+        if let Some(last) = self.buckets.last() {
+            self.retire((last.number + 1) * BUCKET_MS + KEY_LIFETIME_MS + KEY_GRACE_MS);
+        }
+        let created = self.shift + self.horizon..shift(set_backs);
+        self.retired.extend((!created.is_empty()).then_some(RetiredKeys { created, bucket: None }));
+        (self.shift, self.horizon) = (shift(set_backs), 0);
+        self.retire(now);
+    }
+
+    pub fn retired_until(&self) -> u64 {
+        self.shift + self.horizon
+    }
+
+    pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
+        mem::take(&mut self.retired)
+    }
+
+    pub fn sum(&self) -> Sum {
+        let mut sum = Sum::default();
+        for bucket in &self.buckets {
+            sum.add(Sum::of(&(bucket.number, bucket.first_height, bucket.sum)));
+        }
+        sum
+    }
+
+    pub fn freeze(&mut self) -> Vec<FrozenBucket> {
+        let freeze = |&mut Bucket { number, first_height, ref mut rows, .. }| FrozenBucket {
+            number,
+            first_height,
+            rows: rows.freeze(),
+        };
+        self.buckets.iter_mut().map(freeze).collect()
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, sender: SenderId, key: Key) {
+        if let Some(bucket) = self.bucket(key) {
+            bucket.index.prefetch(bucket.hasher.hash_one(Name::new(sender, key)));
+        }
+    }
+
+    /// For a key whose cell of the index is on its way. Says whether it seems to have a row.
+    #[inline(always)]
+    pub fn prefetch_row(&self, sender: SenderId, key: Key) -> bool {
+        let Some(bucket) = self.bucket(key) else { return false };
+        let slot = bucket.index.find(bucket.hasher.hash_one(Name::new(sender, key)), |_| true);
+        slot.map(|slot| bucket.rows.prefetch(slot)).is_ok()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_ticket(&self, ticket: Ticket) {
+        self.buckets[self.place_of(ticket)].rows.prefetch(ticket.slot);
+    }
+}
+
+/// A `Vec` of these is decoded as [`Keys`].
+#[derive(Clone)]
+pub struct FrozenBucket {
+    number: u64,
+    first_height: Height,
+    rows: Frozen<KeyRow>,
+}
+
+impl BorshSerialize for FrozenBucket {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.number, self.first_height, self.rows.len() as u32).serialize(writer)?;
+        self.rows.iter().try_for_each(|row| row.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Keys {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut keys = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let (number, first_height, rows) = <(u64, Height, u32)>::deserialize_reader(reader)?;
+            let mut bucket = Bucket::new(number, first_height, rows as usize);
+            for _ in 0..rows {
+                let row = KeyRow::deserialize_reader(reader)?;
+                let Err(vacancy) = bucket.find(row.name()) else {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
+                };
+                bucket.push(vacancy, row);
+            }
+            if keys.buckets.last().is_some_and(|last| last.number >= number) {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "the snapshot's keys are out of order",
+                ));
+            }
+            keys.buckets.push(bucket);
+        }
+        Ok(keys)
+    }
+}
+
+/// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
+pub struct RetiredKeys {
+    created: Range<UnixMillis>,
+    /// The span's last bucket. The others were empty.
+    bucket: Option<Bucket>,
+}
+
+impl RetiredKeys {
+    pub fn created(&self) -> Range<UnixMillis> {
+        self.created.clone()
+    }
+
+    /// At least the number of keys that ran: it also counts those that only a cancel named.
+    pub fn len(&self) -> usize {
+        self.bucket.as_ref().map_or(0, |bucket| bucket.rows.len())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len() == 0
+    }
+
+    /// [`Fate::Ran`], if the key is here.
+    pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
+        let bucket = self.bucket.as_ref().filter(|_| bucket_number(key) == bucket_number(self.last_key()))?;
+        bucket.fate(sender, key)
+    }
+
+    /// Each key that ran, with its [`Fate::Ran`].
+    pub fn iter(&self) -> impl Iterator<Item = (SenderId, Key, Fate)> {
+        self.bucket.iter().flat_map(move |bucket| {
+            bucket.rows.iter().filter_map(move |row| {
+                let (sender, key) = row.name().expand(self.last_key());
+                Some((sender, key, row.fate(bucket.first_height)?))
+            })
+        })
+    }
+
+    fn last_key(&self) -> Key {
+        Key::new(self.created.end - 1, u128::MAX)
+    }
+}

@@ -1,0 +1,325 @@
+//! Money and positions, with each account's margin and liquidation triggers kept up to date.
+//!
+//! Every open position of a sound account has a *trigger*, chosen so that the account would still meet
+//! its maintenance margin if all of its markets stood at their triggers at once. It therefore needs no
+//! attention until one of them passes its trigger, or a trade or payment breaks that rule. An account
+//! below maintenance margin has triggers too, which guard against negative equity in the same way.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
+
+use crate::account::{Account, Guard, Position, Standing};
+use crate::distress::Rank;
+use crate::doubt::Basis;
+use crate::margin_cache::MarginCache;
+use crate::market::{MILLION, Market, Markets};
+use crate::risk_index::RiskIndex;
+use crate::store::{Keyed, Pages, Slot, Table, prefetch};
+
+#[derive(Clone, Default)]
+struct Holdings {
+    /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
+    slack_at_triggers: i128,
+    /// The pledges that it has to give back. It can spend none of that, so it is initial margin.
+    owed: i128,
+    /// In order of market. Some may be blank.
+    positions: Vec<(MarketId, Slot)>,
+}
+
+#[derive(Default)]
+pub struct Ledger {
+    pub accounts: Table<Account>,
+    pub positions: Table<Position>,
+    pub risk_index: RiskIndex,
+    pub distressed: BTreeSet<Rank>,
+    /// How many accounts have negative equity [at worst](crate::frozen::Swing::at_worst), but for those that only wait to be closed at the marks.
+    pub bankrupt: u32,
+    /// Not state: for [`crate::Engine::liquidations`].
+    pub liquidations: u64,
+    /// Not state: for [`crate::Engine::halve_budgets`].
+    pub budget_halvings: u32,
+    margins: Pages<MarginCache>,
+    holdings: Pages<Holdings>,
+}
+
+impl Ledger {
+    pub fn restore(markets: &Markets, accounts: Table<Account>, positions: &Table<Position>) -> Self {
+        let mut ledger = Self::default();
+        markets.ids().for_each(|_| ledger.risk_index.add_market());
+        for account in accounts.iter() {
+            ledger.margins.push(MarginCache::default());
+            ledger.holdings.push(Holdings { slack_at_triggers: account.balance, ..Holdings::default() });
+            ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
+            ledger.bankrupt += u32::from(account.is_bankrupt());
+        }
+        ledger.accounts = accounts;
+        for saved in positions.sorted() {
+            let slot = ledger.position(saved.account, saved.market);
+            ledger.store(&markets[saved.market], slot, *saved);
+            ledger.risk_index.catch_up(usize::MAX);
+        }
+        ledger
+    }
+
+    pub fn open(&mut self, owner: SenderId) -> AccountId {
+        let id = AccountId(self.accounts.len() as u32);
+        self.accounts.insert(Account { id, owner, balance: 0, distress: None });
+        self.margins.push(MarginCache::default());
+        self.holdings.push(Holdings::default());
+        id
+    }
+
+    /// Long and short, in all markets.
+    pub fn lots_held(&self, account: AccountId) -> u128 {
+        self.open_positions(account).map(|(_, position)| u128::from(position.lots.unsigned_abs())).sum()
+    }
+
+    pub fn owner(&self, account: AccountId) -> Result<SenderId, Rejection> {
+        self.accounts.get(account.0).map(|account| account.owner).ok_or(Rejection::UnknownAccount)
+    }
+
+    /// The account's position in the market, which is made blank if it has none.
+    pub fn position(&mut self, account: AccountId, market: MarketId) -> Slot {
+        self.positions.find((account, market)).unwrap_or_else(|| {
+            let slot = self.positions.insert(Position { account, market, ..Position::default() });
+            let held = &mut self.holdings[account.0].positions;
+            held.insert(held.partition_point(|&(other, _)| other < market), (market, slot));
+            slot
+        })
+    }
+
+    /// Drops those of these positions that are blank, and have no order behind them.
+    pub fn drop_idle(&mut self, slots: impl Iterator<Item = Slot>) {
+        let idle = |slot| Some((slot, self.positions.get(slot).filter(|it| it.worst_lots() == 0)?.id()));
+        let idle: Vec<_> = slots.filter_map(idle).collect();
+        for &(_, id @ (account, _)) in &idle {
+            self.positions.prefetch_index(self.positions.hash(id));
+            self.holdings.prefetch(account.0);
+        }
+        idle.iter().for_each(|&(_, (account, _))| self.prefetch_appraisal(account, 2));
+        for (slot, (account, _)) in idle {
+            self.positions.remove(slot);
+            self.holdings[account.0].positions.retain(|&(_, held)| held != slot);
+        }
+    }
+
+    /// In order of market.
+    pub fn open_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
+        let held = self.holdings[account.0].positions.iter();
+        held.map(|&(_, slot)| (slot, &self.positions[slot])).filter(|(_, position)| position.lots != 0)
+    }
+
+    /// Deposits less withdrawals, with realised profit, fees and funding.
+    pub fn balance(&self, account: AccountId) -> i128 {
+        self.accounts[account.0].balance
+    }
+
+    /// `standing` without what the account has to give back, which no closing may lose. That makes no equity negative.
+    pub fn without_debts(&self, account: AccountId, standing: Standing) -> Standing {
+        Standing {
+            equity: standing.equity - standing.equity.clamp(0, self.holdings[account.0].owed),
+            ..standing
+        }
+    }
+
+    /// The initial margin of the account's positions, without its orders.
+    pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
+        let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
+        self.open_positions(account).map(|(_, position)| margin(position)).sum::<i128>()
+            + self.holdings[account.0].owed
+    }
+
+    /// Costs a pass over the account's positions only on the first call after a price has changed.
+    #[inline]
+    pub fn standing(&mut self, markets: &Markets, account: AccountId) -> Standing {
+        self.margins[account.0].standing(markets).unwrap_or_else(|| {
+            let (standing, least_free) = self.add_up(markets, account);
+            self.margins[account.0] = MarginCache::new(markets, standing, least_free);
+            standing
+        })
+    }
+
+    /// No more than the account's free margin, and exactly that if it is below `wanted`. It seldom reads a position.
+    #[inline(always)]
+    pub fn least_free(&mut self, markets: &Markets, account: AccountId, wanted: i128) -> i128 {
+        let known = self.margins[account.0].least_free(markets).filter(|&free| free >= wanted);
+        known.unwrap_or_else(|| self.standing(markets, account).free())
+    }
+
+    /// The account's standing, for a caller that cannot keep it.
+    pub fn appraise(&self, markets: &Markets, account: AccountId) -> Standing {
+        self.margins[account.0].standing(markets).unwrap_or_else(|| self.add_up(markets, account).0)
+    }
+
+    /// The account's standing, and its least free margin within the markets' bounds.
+    fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
+        let held = &self.holdings[account.0].positions;
+        held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
+        let mut standing = Standing {
+            equity: self.balance(account),
+            initial: self.holdings[account.0].owed,
+            maintenance: 0,
+        };
+        let mut least_free = standing.free();
+        for &(market, slot) in held {
+            standing += self.positions[slot].standing(&markets[market]);
+            least_free += markets.bounds(market).least_free(&self.positions[slot]);
+        }
+        (standing, least_free)
+    }
+
+    /// Follows a change in the resting orders behind a position.
+    #[inline(always)]
+    pub fn expose(&mut self, markets: &Markets, slot: Slot, side: Side, lots: i64) {
+        let before = self.positions[slot].worst_lots();
+        self.positions.derived_mut(slot)[side as usize] += lots;
+        let position = &self.positions[slot];
+        self.margins[position.account.0].expose(markets, position, position.worst_lots() - before);
+    }
+
+    /// Pays `amount` to the account, or takes it if negative.
+    pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
+        self.accounts.update(account.0, |account| account.balance += amount);
+        self.margins[account.0].credit(markets, amount);
+        self.holdings[account.0].slack_at_triggers += amount;
+        self.keep_guarded(markets, account);
+    }
+
+    /// Follows a change in what the account has to give back.
+    pub fn owe(&mut self, markets: &Markets, account: AccountId, more: i128) {
+        self.holdings[account.0].owed += more;
+        self.margins[account.0].hold_back(markets, more);
+    }
+
+    /// Reviews the account if its triggers no longer vouch for it, or it is no longer bankrupt.
+    #[inline(always)]
+    fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
+        let is_unguarded = self.holdings[account.0].slack_at_triggers < 0;
+        let needs_review = match self.accounts[account.0].is_bankrupt() {
+            true => self.standing(markets, account).equity >= 0,
+            false => is_unguarded,
+        };
+        if needs_review {
+            self.review(markets, account);
+        }
+    }
+
+    /// Books one side of a fill, and returns the profit realised. The position must owe no funding.
+    pub fn trade(
+        &mut self,
+        markets: &Markets,
+        slot: Slot,
+        side: Side,
+        lots: u32,
+        price: Price,
+        fee: i128,
+    ) -> i128 {
+        let before = self.positions[slot];
+        let (account, market) = (before.account, &markets[before.market]);
+        let mut after = before;
+        let profit = after.trade(market, side, lots, price);
+        if after.side() != before.side() {
+            set_trigger(&mut after, market, self.accounts[account.0].guard(), i128::MAX);
+            after.funding_round = market.funding.round;
+        }
+        self.store(market, slot, after);
+        self.margins[account.0].trade(markets, &before, &after);
+        self.credit(markets, account, profit - fee);
+        profit
+    }
+
+    /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
+    pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
+        let standing = self.standing(markets, account);
+        let is_v2 = |market| matches!(markets[market].basis, Basis::RecentMarks(_));
+        let standing = self.without_doubt(markets, account, standing, is_v2);
+        // Triggers can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
+        // distressed. Its turn will find it sound.
+        let swing = self.swing(markets, account);
+        let worst = swing.at_worst(standing);
+        let firm = Standing { equity: standing.equity - swing.gains, ..standing };
+        // A bankrupt account keeps its markets unsettled, which one that can pay all its losses there must not.
+        let can_pay = standing.equity - swing.gains + swing.losses >= 0;
+        let is_open = || self.open_positions(account).any(|(_, it)| !markets[it.market].is_frozen());
+        let worst =
+            if worst.equity < 0 && can_pay && is_open() { Standing { equity: 0, ..worst } } else { worst };
+        self.set_distress(account, (firm.slack() < 0).then(|| worst.ratio_ppm()));
+        let guard = self.accounts[account.0].guard();
+        // Some slack is kept back, so that the next trades rarely force another review. It is at most half the
+        // maintenance margin, so that a bankrupt account's trigger is passed further than a sound one's.
+        let spare = match guard {
+            Guard::Maintenance => firm.slack() - firm.slack().min(firm.maintenance) / 2,
+            Guard::Solvency | Guard::Nothing => worst.equity,
+        };
+        let ratio_ppm = i128::from(Standing { equity: spare, ..standing }.ratio_ppm());
+        let open: Vec<Slot> = self.open_positions(account).map(|(slot, _)| slot).collect();
+        for &slot in &open {
+            let mut position = self.positions[slot];
+            let (market, before) = (&markets[position.market], (position.guard, position.trigger));
+            set_trigger(&mut position, market, guard, i128::from(market.maintenance) * ratio_ppm / MILLION);
+            if before != (position.guard, position.trigger) {
+                self.store(market, slot, position);
+            }
+        }
+        open.len().max(1)
+    }
+
+    fn set_distress(&mut self, id: AccountId, distress: Option<i32>) {
+        let account = &self.accounts[id.0];
+        if account.distress != distress {
+            account.distress.inspect(|&ratio| _ = self.distressed.remove(&(ratio, id)));
+            self.distressed.extend(distress.map(|ratio| (ratio, id)));
+            self.bankrupt -= u32::from(self.accounts[id.0].is_bankrupt());
+            self.accounts.update(id.0, |account| account.distress = distress);
+            self.bankrupt += u32::from(self.accounts[id.0].is_bankrupt());
+        }
+    }
+
+    fn store(&mut self, market: &Market, slot: Slot, after: Position) {
+        let before = self.positions.update(slot, |position| std::mem::replace(position, after));
+        self.risk_index.update(market, slot, &before, &after);
+        self.holdings[after.account.0].slack_at_triggers +=
+            after.slack_at_trigger() - before.slack_at_trigger();
+    }
+
+    /// Whether a check of the account's margin will most likely have to read its positions.
+    #[inline(always)]
+    pub fn is_stale(&self, markets: &Markets, account: AccountId) -> bool {
+        self.margins.get(account.0).is_some_and(|cache| {
+            cache.standing(markets).is_none() && cache.least_free(markets).is_none_or(|free| free <= 0)
+        })
+    }
+
+    /// Starts loading step number `stage`, from 1 to 3, of what an appraisal will read.
+    pub fn prefetch_appraisal(&self, account: AccountId, stage: usize) {
+        let held = || &self.holdings[account.0].positions;
+        match stage {
+            1 => self.prefetch_account(account),
+            2 => held().iter().step_by(8).for_each(|item| prefetch(item)),
+            _ => held().iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot)),
+        }
+    }
+
+    /// Starts loading what a fill changes in an account.
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.prefetch_margin(account);
+        self.accounts.prefetch_row(account.0);
+        self.holdings.prefetch(account.0);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_margin(&self, account: AccountId) {
+        self.margins.prefetch(account.0);
+    }
+}
+
+/// Lets a lot lose up to `room`, and at most half of its value, before the trigger.
+fn set_trigger(position: &mut Position, market: &Market, guard: Guard, room: i128) {
+    let room = room.min(market.worth() / 2);
+    (position.guard, position.trigger) = match (position.side(), guard) {
+        (None, _) => (Guard::Nothing, 0),
+        (Some(_), Guard::Nothing) => (guard, -room),
+        (Some(side), _) => (guard, guard.health(market, side) - room),
+    };
+}

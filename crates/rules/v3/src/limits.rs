@@ -1,0 +1,128 @@
+//! The engine's limits and periods. They are part of the protocol: all replicas must agree on them.
+//!
+//! Together they rule out overflow. A lot trades for less than 2^49 and a position is under 2^40 lots,
+//! so a position is worth less than 2^89 and an account's 2^10 positions less than 2^99. That leaves 28
+//! bits of an `i128` for scaling by millionths.
+
+/// A threshold of size. This crate's own unit tests have the `tiny` one, so that a small venue crosses it.
+pub(crate) const fn sized(real: usize, tiny: usize) -> usize {
+    if cfg!(test) { tiny } else { real }
+}
+
+/// The most that one tick on one lot may be worth, in millionths of the quote currency.
+pub const MAX_TICK_VALUE: u64 = 1_000_000_000_000;
+/// The most that one lot may be worth at the mark, in millionths of the quote currency.
+pub const MAX_LOT_VALUE: i128 = 1 << 48;
+/// The most that a position and the open orders on one side may add up to.
+pub const MAX_POSITION_LOTS: u64 = 1_000_000_000_000;
+/// The most that may be deposited and not withdrawn, in millionths of the quote currency.
+pub const MAX_DEPOSITS: i128 = 1 << 90;
+
+pub const MAX_MARKETS: usize = 1024;
+pub const MAX_ACCOUNTS: usize = 16_000_000;
+pub const MAX_HOLDERS: usize = 16_000_000;
+/// Minted keys, retired ones too. A holder may have one part in [`MINT_PARTS`] of what is left of them, so
+/// some always are.
+pub const MAX_MINTED: usize = 16_000_000;
+pub const MINT_PARTS: usize = 64;
+pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
+/// The operator's new key can't be replaced by a message from less than this long after. Until gateways have
+/// closed the old key's connections, whoever holds that key could otherwise take the role back.
+pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
+/// On all of its accounts. A grant needs no margin, and an owner can open accounts by itself.
+pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
+/// Of one account, and of one sender.
+pub const MAX_OPEN_ORDERS: u32 = sized(100_000, 40) as u32;
+pub const MAX_ORDERS: usize = 64_000_000;
+/// The agents among whose orders an owner's cancel looks for its key.
+pub const MAX_AGENTS_SEARCHED: usize = sized(256, 3);
+pub const MAX_WEIGHT: u32 = 1_000_000;
+pub const MAX_SYMBOL_BYTES: usize = 32;
+pub const MAX_BAND_BPS: u16 = 10_000;
+pub const MAX_LEVERAGE: u16 = 200;
+pub const MAX_FEE_PPM: i32 = 50_000;
+/// What a new market's long positions may be worth together: a billion of the quote currency.
+pub const DEFAULT_MAX_OPEN_INTEREST: i128 = 1_000_000_000_000_000;
+/// A market's cover is at most one of this many parts of the insurance fund.
+pub const FUND_PARTS: i128 = 4;
+
+/// The most resting orders that one incoming order may meet. Its rest is then dropped.
+pub const MAX_MATCHES: usize = sized(4096, 4);
+/// A message's list price covers this many steps, and each further step costs 1.
+pub const FREE_STEPS: usize = sized(32, 0);
+/// For each resting order that an order meets, and as many again if it goes on to trade.
+pub const STEPS_PER_ORDER_MET: usize = 4;
+/// A sweep of only some of a sender's or an account's orders takes a step for this many of them.
+pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
+/// A take that has waited this long for its holder's turn is rejected.
+pub const LONGEST_TURN_WAIT_MS: u16 = 1_000;
+/// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
+pub const MAX_LIQUIDATION_STEPS: usize = sized(8192, 16);
+pub const MIN_LIQUIDATION_STEPS: usize = sized(1024, 8);
+pub const MESSAGES_PER_STEP: usize = 4;
+/// Closing costs more than was budgeted if it takes many fills. Past this many budgets, only markets that have had
+/// no turn get one, of this many fills.
+pub const LIQUIDATION_OVERRUN: usize = 2;
+pub const SHORT_TURN_FILLS: usize = sized(256, 1);
+/// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
+pub const BLOCKS_PER_TURN: usize = 8;
+/// Positions that one search reads to find out which markets can be settled. Only quick searches follow a longer one,
+/// until the blocks since have made up for it.
+pub const SETTLING_STEPS: usize = sized(262_144, 48);
+pub const QUICK_SETTLING_STEPS: usize = sized(4096, 12);
+/// The pledges that a block reads to plan for rings. Past that, money goes round once in a block.
+pub const RING_STEPS: usize = 1 << 16;
+/// How often one debtor passes money on in a plan for a ring of pledges.
+pub const RING_PASSES: u32 = 64;
+/// Rounding can keep a few units of money going round a ring. Up to this much does not keep its pledges from being final.
+pub const RING_DUST: i128 = 1_000;
+/// Positions that pay funding in one block.
+pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
+/// Orders removed and positions closed in delisted markets, in one block.
+pub const SETTLEMENT_STEPS_PER_BLOCK: usize = sized(1024, 3);
+/// A sweep of more orders than this kills them at once, and removes them afterwards.
+pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
+/// A seal clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
+pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
+pub const CLEARING_MS: u64 = 1_750;
+/// Dead-man switches fired and the orders that they remove, after which the rest wait for their
+/// turn in a later block. Expiring grants have as many.
+pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);
+
+/// A market with no oracle price for longer than this takes cancels only.
+pub const ORACLE_STALE_MS: u64 = 30_000;
+pub const FUNDING_SAMPLE_MS: u64 = 5_000;
+pub const FUNDING_INTERVAL_MS: u64 = 3_600_000;
+/// A premium counts at the depth of the *impact size*. That is the greatest of what this much margin buys,
+/// this many lots, and one in this many lots of open interest. It must lie within this many price levels.
+pub const IMPACT_MARGIN: i128 = 200_000_000;
+pub const MIN_IMPACT_LOTS: u64 = 10;
+pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
+pub const IMPACT_LEVELS: usize = sized(256, 3);
+/// The least time for which a price far from the mark is pending.
+pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
+/// A gap between blocks is an outage if it is longer than this, and than the seal says.
+pub const MIN_OUTAGE_MS: u64 = 1_000;
+pub const MIN_REOPENING_MS: u64 = 2_000;
+pub const MAX_REOPENING_MS: u64 = 60_000;
+/// The time for makers to fill the book again after a halt, a stale price, a stop or full disks.
+pub const LIQUIDATION_PAUSE_MS: u64 = 2_000;
+/// How long after a cut in leverage the maintenance margin rises.
+pub const MARGIN_NOTICE_MS: u64 = 3_600_000;
+/// How long a key stays in memory after its deadline.
+pub const KEY_GRACE_MS: u64 = 2_000;
+
+/// The most levels on one side of a book that is shown whole.
+pub const MAX_LEVELS_SHOWN: usize = 1 << 19;
+/// The most orders or grants in one answer.
+pub const PAGE: usize = sized(1000, 16);
+
+/// Whether an account that has `own` of the venue's `all` resting orders may add one. Once half of the room is used,
+/// it needs to have less than an equal part of what is left, so that no group of accounts can take all of it.
+#[inline(always)]
+pub fn has_room_for_order(own: u32, all: usize, accounts: usize) -> bool {
+    all < MAX_ORDERS / 2 || own as usize * accounts < MAX_ORDERS.saturating_sub(all)
+}
+
+/// An owner that has this many accounts can open no more by itself.
+pub const MAX_OWN_ACCOUNTS: usize = 100;

@@ -1,0 +1,217 @@
+//! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
+
+pub mod deleveraging;
+pub mod upgrade;
+pub mod v2;
+
+use std::collections::BTreeSet;
+
+use tidewater_types::AccountId;
+use tidewater_types::action::SelfTrade;
+use tidewater_types::block::Removal;
+use tidewater_types::seal::Rules;
+
+pub use self::deleveraging::part_of;
+use crate::Engine;
+use crate::account::Standing;
+use crate::fences::Scope;
+use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
+use crate::matching::Taker;
+use crate::store::Slot;
+
+/// One account's turn. It has its own limits, so that neither the book nor the account's orders can keep
+/// deleveraging from it.
+struct Turn<'a> {
+    account: AccountId,
+    most: usize,
+    orders_left: usize,
+    closings_left: usize,
+    sequel: &'a mut Sequel,
+}
+
+/// What turns leave for later in their block.
+#[derive(Default)]
+struct Sequel {
+    /// Accounts that were deleveraged against, and have negative equity.
+    bankrupted: BTreeSet<AccountId>,
+    /// Those that were deleveraged while they had profit in doubt.
+    unfinished: BTreeSet<AccountId>,
+}
+
+impl<'a> Turn<'a> {
+    fn new(account: AccountId, most: usize, sequel: &'a mut Sequel) -> Self {
+        Self { account, most, orders_left: most, closings_left: most, sequel }
+    }
+
+    fn steps(&self) -> usize {
+        2 * self.most - self.orders_left - self.closings_left
+    }
+}
+
+/// The lots of a position that are to be closed: all but `kept`.
+#[derive(Clone, Copy)]
+struct Part {
+    slot: Slot,
+    kept: u64,
+}
+
+impl Part {
+    fn all(slot: Slot) -> Self {
+        Self { slot, kept: 0 }
+    }
+}
+
+impl Engine {
+    pub(crate) fn liquidate(&mut self) {
+        let budget = self.liquidation_budget();
+        if self.rules < Rules::V3 {
+            self.liquidate_v2(budget);
+        } else {
+            self.liquidate_and_settle(budget);
+        }
+        self.settle_delisted();
+    }
+
+    fn liquidate_and_settle(&mut self, budget: usize) {
+        self.renew_settling_budget();
+        let found = Vec::from_iter(self.find_distressed(budget).into_iter().map(|rank| rank.1));
+        self.settle_markets();
+        if self.is_liquidating() && !found.is_empty() {
+            let unfinished = self.close_and_settle(found, budget);
+            self.finish_closing(unfinished, budget);
+        }
+        self.tend_pledges();
+    }
+
+    /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
+    fn close_and_settle(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
+        accounts.sort_by_cached_key(|&account| {
+            let ratio = self.worst_standing(account).ratio_ppm();
+            (ratio >= 0, ratio < 0 && self.has_doubt(account), ratio, account)
+        });
+        let unfinished = self.take_turns_to_close(accounts, budget);
+        self.settle_markets();
+        unfinished
+    }
+
+    /// Returns the bankrupt accounts whose profit in doubt may have kept positions open.
+    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
+        let (mut steps, mut served, mut sequel) = (0, BTreeSet::new(), Sequel::default());
+        // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
+        while self.is_liquidating() && !accounts.is_empty() {
+            for account in accounts {
+                // Past the budget, each market that has had no turn still gets a short one.
+                let markets = self.ledger.open_positions(account).map(|(_, position)| position.market);
+                let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
+                if steps < LIQUIDATION_OVERRUN * budget {
+                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut sequel);
+                } else if is_first {
+                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), &mut sequel);
+                }
+            }
+            accounts = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
+        }
+        sequel.unfinished
+    }
+
+    fn standing(&mut self, account: AccountId) -> Standing {
+        self.ledger.standing(&self.markets, account)
+    }
+
+    /// See [`Swing::at_worst`](crate::frozen::Swing::at_worst).
+    fn worst_standing(&mut self, account: AccountId) -> Standing {
+        self.ledger.swing(&self.markets, account).at_worst(self.standing(account))
+    }
+
+    /// That, without any other profit that is in doubt.
+    fn firm_standing(&mut self, account: AccountId) -> Standing {
+        let standing = self.worst_standing(account);
+        self.ledger.without_doubt(&self.markets, account, standing, |it| !self.markets[it].is_frozen())
+    }
+
+    fn lots_in(&self, part: Part) -> u64 {
+        self.ledger.positions[part.slot].lots.unsigned_abs() - part.kept
+    }
+
+    /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
+    fn liquidate_account(&mut self, account: AccountId, most: usize, sequel: &mut Sequel) -> usize {
+        self.pay_all_funding(account);
+        let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
+        let closable: Vec<Slot> = open
+            .iter()
+            .copied()
+            .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
+            .collect();
+        let lots_before = self.ledger.lots_held(account);
+        let mut turn = Turn::new(account, most, sequel);
+        let (standing, mut swept) = (self.worst_standing(account), 0);
+        if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
+            swept = self.sweep_all(
+                Scope { sender: None, account: Some(account), market: None },
+                Removal::Liquidation,
+            );
+            let is_v2 = self.rules < Rules::V3;
+            if (if is_v2 { self.closing_standing_v2(account) } else { self.worst_standing(account) }).equity
+                >= 0
+            {
+                closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
+            } else {
+                if is_v2 {
+                    self.close_bankrupt_v2(&mut turn, &open, &closable);
+                } else {
+                    self.close_bankrupt(&mut turn, closable);
+                }
+                if self.ledger.lots_held(account) == 0 {
+                    let deficit = -self.standing(account).equity;
+                    self.draw_reserve(account, deficit.max(0));
+                }
+            }
+        }
+        self.ledger.liquidations += u64::from(self.ledger.lots_held(account) < lots_before);
+        let positions = self.ledger.review(&self.markets, account);
+        positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + turn.steps()
+    }
+
+    /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
+    /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
+    fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
+        let (before, market) = (self.worst_standing(turn.account), self.ledger.positions[slot].market);
+        let is_v2 = self.rules < Rules::V3;
+        let firm =
+            if is_v2 { self.closing_standing_v2(turn.account) } else { self.firm_standing(turn.account) };
+        // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
+        if before.slack() < 0 && (is_v2 || firm.equity >= 0 && !self.is_in_doubt(slot)) {
+            let maintenance = i128::from(self.markets[market].maintenance);
+            let share = self.ledger.without_debts(turn.account, firm).share_of_equity(maintenance);
+            let closed = self.close_on_book(turn, Part::all(slot), share);
+            let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
+            self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
+        }
+    }
+
+    /// Offers lots to the book, for at most `loss` a lot against the mark. Returns the lots closed.
+    fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128) -> i128 {
+        let position = &self.ledger.positions[part.slot];
+        let (market, side) = (&self.markets[position.market], position.closing_side());
+        if market.delisted {
+            return 0;
+        }
+        let taker = Taker {
+            account: turn.account,
+            position: part.slot,
+            order: None,
+            market: market.id,
+            side,
+            limit: market.worse_by(side, loss.div_euclid(market.tick_value.into())),
+            lots: self.lots_in(part),
+            self_trade: SelfTrade::CancelResting,
+        };
+        let reach = self.plan(&taker, turn.orders_left);
+        self.carry_out(&taker);
+        if self.rules >= Rules::V3 {
+            self.follow_trades();
+        }
+        turn.orders_left -= reach.orders_met;
+        reach.lots.into()
+    }
+}

@@ -1,0 +1,185 @@
+//! Closes a bankrupt account's positions, and makes up its deficit from the profit that its losses would have paid.
+//!
+//! Only a deficit at the marks of the markets that are not frozen is made up. No price is beyond a market's settled value, and profit in doubt neither pays
+//! for closing a lot nor is collected. So no step breaks the rule in `doubt`, in whatever order accounts take their turns,
+//! and wherever a turn ends.
+
+use std::cmp::Reverse;
+use std::collections::BTreeSet;
+
+use tidewater_types::balance::FillKind;
+use tidewater_types::{AccountId, Side};
+
+use super::{Part, Sequel, Turn};
+use crate::Engine;
+use crate::doubt::Basis;
+use crate::fills::ForcedPrice;
+use crate::ledger::Ledger;
+use crate::limits::{MAX_MATCHES, MAX_OWN_ACCOUNTS};
+use crate::market::{BILLION, MILLION, Market, div_up};
+use crate::store::Slot;
+
+/// `own / all` of `amount`, rounded up.
+pub fn part_of(amount: i128, own: i128, all: i128) -> i128 {
+    div_up(amount * div_up(own * MILLION, all), MILLION)
+}
+
+impl Market {
+    /// Where a lot that is closed on `side` gains `relief` over the mark, rounded up to a tick or to the settled value.
+    fn price_to_gain(&self, side: Side, relief: i128) -> ForcedPrice {
+        let tick = i128::from(self.tick_value);
+        let Basis::Settled(_) = self.basis else {
+            return ForcedPrice::At(self.worse_by(side, -div_up(relief, tick)));
+        };
+        let (ticks, most) = (div_up(relief, tick), self.unsettled_move().abs() / BILLION / tick);
+        let price = self.worse_by(side, -ticks.min(most));
+        match relief - (self.lot_value(price) - self.worth()).abs() {
+            ..=0 => ForcedPrice::At(price),
+            rest if ticks <= most => ForcedPrice::Beyond(price, rest),
+            _ => ForcedPrice::Settled(price),
+        }
+    }
+}
+
+impl Engine {
+    /// Makes up the deficit from each position by what it has lost. The share of a market that has only just reopened
+    /// waits with its position.
+    pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
+        let account = turn.account;
+        if self.has_doubt(account) {
+            turn.sequel.unfinished.insert(account);
+            // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
+            closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
+        }
+        let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
+        for slot in closable {
+            let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(account));
+            let is_done = match own {
+                0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
+                _ => self.close_loss(turn, slot, part_of(deficit, own, all).clamp(0, own)),
+            };
+            if !is_done {
+                break;
+            }
+            all -= own;
+        }
+    }
+
+    /// Makes up `deficit` with as many lots as the account can pay for at the settled values. With no profit in doubt,
+    /// that is all of them. Says whether the turn allowed it.
+    fn close_loss(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) -> bool {
+        let (position, equity) = (self.ledger.positions[slot], self.standing(turn.account).equity);
+        let (market, held) = (&self.markets[position.market], position.lots.unsigned_abs());
+        let (own, moved) = (self.loss_of(slot), market.unsettled_move().abs());
+        let means = deficit + self.settled_equity(turn.account, |_| true).max(0);
+        let kept = if means >= own { 0 } else { held - (means * BILLION / moved) as u64 };
+        let most = own + market.unsettled_gain(position.lots.signum() * kept as i64);
+        let settled = market.price_to_gain(position.closing_side(), div_up(moved, BILLION));
+        if !self.make_up(turn, Part { slot, kept }, deficit.min(most)) {
+            return false;
+        }
+        // What is left is less than one lot has lost, and only its settled value costs the account nothing.
+        let left = deficit + equity - self.standing(turn.account).equity;
+        if kept > 0 && left > 0 && self.draw_cover(turn.account, position.market, left) < left {
+            return self.close_by_force(turn, Part { slot, kept: kept - 1 }, settled);
+        }
+        true
+    }
+
+    /// Closes at the mark what these accounts still hold in the markets that have since been settled.
+    pub(super) fn finish_closing(&mut self, accounts: BTreeSet<AccountId>, budget: usize) {
+        let (mut steps, mut sequel) = (0, Sequel::default());
+        for account in accounts {
+            let is_free = |market| self.liquidates_in(market) && !self.markets[market].is_unsettled;
+            let positions = self.ledger.open_positions(account).filter(|(_, it)| is_free(it.market));
+            let mut turn = Turn::new(account, self.budget(MAX_MATCHES), &mut sequel);
+            for slot in Vec::from_iter(positions.map(|(slot, _)| slot)) {
+                self.make_up(&mut turn, Part::all(slot), 0);
+            }
+            steps += turn.steps() + self.ledger.review(&self.markets, account);
+            if steps >= budget {
+                break;
+            }
+        }
+    }
+
+    fn loss_of(&self, slot: Slot) -> i128 {
+        let position = &self.ledger.positions[slot];
+        position.unsettled_loss(&self.markets[position.market])
+    }
+
+    pub(super) fn has_doubt(&self, account: AccountId) -> bool {
+        self.ledger.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot))
+    }
+
+    /// The position must be open, and the markets just settled.
+    pub(super) fn is_in_doubt(&self, slot: Slot) -> bool {
+        let position = &self.ledger.positions[slot];
+        self.markets[position.market].winners() == position.side()
+    }
+
+    /// Closes lots so that they gain `deficit` over the mark: from their owner's other accounts, the book, the market's
+    /// cover, and last the opposite holders. Says whether all are closed.
+    pub(super) fn make_up(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> bool {
+        if self.lots_in(part) == 0 {
+            return true;
+        }
+        let deficit = self.net_with_owner(turn, part, deficit);
+        let (lots, account) = (self.lots_in(part), turn.account);
+        if lots == 0 {
+            return true;
+        }
+        let (market, equity) = (self.ledger.positions[part.slot].market, self.standing(account).equity);
+        let uncovered = (deficit - self.cover(market)).max(0);
+        self.close_on_book(turn, part, -div_up(uncovered, lots.into()));
+        let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
+        deficit -= self.draw_cover(account, market, deficit);
+        self.lots_in(part) == 0 || self.close_by_force(turn, part, self.price_to_gain(part, deficit))
+    }
+
+    /// Says whether all the lots are closed.
+    fn close_by_force(&mut self, turn: &mut Turn, part: Part, price: ForcedPrice) -> bool {
+        while turn.closings_left > 0 && self.lots_in(part) > 0 {
+            let other = self.first_opposite(part.slot);
+            self.deleverage(turn, part, other, price);
+        }
+        self.lots_in(part) == 0
+    }
+
+    /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
+    /// own opposite positions take their part of the deficit first. Returns what is left of that.
+    fn net_with_owner(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> i128 {
+        let (position, price) = (self.ledger.positions[part.slot], self.price_to_gain(part, deficit));
+        let owner = self.ledger.owner(turn.account).expect("it has a position");
+        let holds = |ledger: &Ledger, account, sign| {
+            ledger.positions.by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
+        };
+        let (sign, equity) = (position.lots.signum(), self.standing(turn.account).equity);
+        let accounts = self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS);
+        for other in accounts.filter(|&other| holds(&self.ledger, other, -sign)).collect::<Vec<_>>() {
+            while turn.closings_left > 0 && self.lots_in(part) > 0 && holds(&self.ledger, other, -sign) {
+                self.deleverage(turn, part, other, price);
+            }
+        }
+        (deficit + equity - self.standing(turn.account).equity).max(0)
+    }
+
+    fn deleverage(&mut self, turn: &mut Turn, part: Part, other: AccountId, price: ForcedPrice) {
+        turn.closings_left -= 1;
+        let (account, market) = (turn.account, self.ledger.positions[part.slot].market);
+        let before = self.standing(account).equity;
+        self.close_against(part.slot, self.lots_in(part), other, price, FillKind::Liquidation);
+        let paid = self.standing(account).equity - before;
+        self.note_paid(account, market, Some(other), paid);
+        if self.worst_standing(other).equity < 0 {
+            turn.sequel.bankrupted.insert(other);
+        }
+    }
+
+    /// The price at which closing the lots gains `amount` over the mark.
+    fn price_to_gain(&self, part: Part, amount: i128) -> ForcedPrice {
+        let position = &self.ledger.positions[part.slot];
+        let relief = div_up(amount, self.lots_in(part).into());
+        self.markets[position.market].price_to_gain(position.closing_side(), relief)
+    }
+}

@@ -1,0 +1,177 @@
+//! Which key logs in as which sender, and how keys are replaced and retired.
+//!
+//! A key that has been registered once is never registered again, so one that stops working does so for good.
+//! Gateways may not know that yet, so each message and query says which key it came by, and is judged here.
+
+use tidewater_types::admin::Logout;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::Removal;
+use tidewater_types::login::{Generation, Login, Signatory};
+use tidewater_types::seal::Rules;
+use tidewater_types::venue::Identity;
+use tidewater_types::{Effect, Height, HolderId, Key, PublicKey, Rejection, SenderId};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::limits::OPERATOR_HANDOVER_MS;
+use crate::registry::{Credential, Fact, Subject};
+use crate::set_back::KEY_LEAD_MS;
+
+impl Engine {
+    /// `None` also for a key that was replaced or retired.
+    pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.key_owner(public_key).filter(|identity| self.is_current(identity.sender, public_key))
+    }
+
+    /// As [`Self::identify`], with what will show that the login has ended.
+    pub fn login(&self, public_key: &PublicKey) -> Option<Login> {
+        let identity = self.identify(public_key)?;
+        let disconnects = self.registry.disconnects(identity.holder);
+        Some(Login { identity, generation: self.generation(identity.sender), disconnects })
+    }
+
+    /// That of the sender's newest key.
+    pub fn generation(&self, sender: SenderId) -> Generation {
+        self.registry.generation(sender)
+    }
+
+    /// Whether this key of the sender's was replaced or retired. One that is yet to come here has not ended.
+    pub fn has_ended(&self, sender: SenderId, generation: Generation) -> bool {
+        generation < self.generation(sender) || self.registry.is_retired(sender)
+    }
+
+    /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, the signature
+    /// has expired, or a gateway whose clock is wrong has let it in long before its time.
+    #[inline(always)]
+    pub(crate) fn why_void(&self, Routed { entry, signatory, .. }: &Routed) -> Option<Rejection> {
+        if entry.key.created() > self.now.saturating_add(KEY_LEAD_MS) && self.rules >= Rules::V3 {
+            return Some(Rejection::KeyInFuture);
+        }
+        if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
+            return None;
+        }
+        self.check_signatory(entry.sender, signatory.as_deref().copied().unwrap_or_default()).err()
+    }
+
+    #[inline(never)]
+    fn check_signatory(
+        &self,
+        sender: SenderId,
+        Signatory { generation, link }: Signatory,
+    ) -> Result<(), Rejection> {
+        let is_listed = |agent| {
+            self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(self.now))
+        };
+        if self.rules() >= Rules::V3
+            && (self.has_ended(sender, generation) || !link.agent.is_none_or(is_listed))
+        {
+            return Err(Rejection::NotAuthorised);
+        }
+        if link.expires.is_some_and(|expires| expires < self.now) { Err(Rejection::Late) } else { Ok(()) }
+    }
+
+    /// The last block in which a replaced key of the operator's may still have acted. Rules 2 could not tell its
+    /// messages from the new key's.
+    pub(crate) fn old_keys_until(&self) -> Option<Height> {
+        if self.rules() < Rules::V3 {
+            return self.registry.is_rekeyed(SenderId::OPERATOR).then_some(self.header.height);
+        }
+        match self.registry.table.by_id(Subject::OldKeysUntil) {
+            Some(&Fact::OldKeysUntil(height)) => Some(height),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn disconnect(&mut self, holder: HolderId) {
+        let disconnects = self.registry.disconnects(holder).saturating_add(1);
+        if self.rules() >= Rules::V3 {
+            self.registry.put(Fact::Disconnects(holder, disconnects));
+        }
+        self.registry.logouts.push(Logout::Holder { holder, disconnects });
+    }
+
+    /// Whether the key was replaced or retired.
+    pub fn is_revoked(&self, public_key: &PublicKey) -> bool {
+        self.key_owner(public_key).is_some_and(|identity| !self.is_current(identity.sender, public_key))
+    }
+
+    /// The logouts since the last call. They stay in memory until taken.
+    pub fn take_logouts(&mut self) -> Vec<Logout> {
+        std::mem::take(&mut self.registry.logouts)
+    }
+
+    fn is_current(&self, sender: SenderId, public_key: &PublicKey) -> bool {
+        self.registry
+            .credential(sender)
+            .is_none_or(|newest| newest.public_key == *public_key && !newest.retired)
+    }
+
+    /// The sender that has this key, or once had it.
+    pub(crate) fn key_owner(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.senders.identify(public_key).or_else(|| self.identity(self.registry.login(*public_key)?))
+    }
+
+    pub fn identity(&self, sender: SenderId) -> Option<Identity> {
+        let holder =
+            if sender == SenderId::READER { HolderId(sender.0) } else { self.senders.holder(sender)? };
+        Some(Identity { sender, holder })
+    }
+
+    /// The sender's newest key. The reader has none until the operator gives it one.
+    pub(crate) fn public_key(&self, sender: SenderId) -> Option<PublicKey> {
+        self.registry.credential(sender).map(|newest| newest.public_key).or(self.senders.first_key(sender))
+    }
+
+    pub(crate) fn check_unused(&self, public_key: &PublicKey) -> Result<(), Rejection> {
+        if self.key_owner(public_key).is_some() { Err(Rejection::AlreadyExists) } else { Ok(()) }
+    }
+
+    pub(crate) fn replace_key(
+        &mut self,
+        key: Key,
+        sender: SenderId,
+        public_key: PublicKey,
+    ) -> Result<(), Rejection> {
+        self.identity(sender)
+            .filter(|_| !self.registry.is_retired(sender))
+            .ok_or(Rejection::UnknownSender)?;
+        self.check_unused(&public_key)?;
+        if self.registry.credential(sender).is_some_and(|newest| key < newest.next_from) {
+            return Err(Rejection::Superseded);
+        }
+        let next_from =
+            if sender == SenderId::OPERATOR { Key::new(self.now + OPERATOR_HANDOVER_MS, 0) } else { key };
+        self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
+        self.registry.put(Fact::Login { public_key, sender });
+        self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
+        if self.rules() >= Rules::V3 {
+            // All that waits for a seal came by the old key.
+            for (_, claim) in self.block.queues.iter_mut().flatten().filter(|(it, _)| it.sender == sender) {
+                claim.veto = Some(Rejection::NotAuthorised);
+            }
+        }
+        Ok(())
+    }
+
+    /// For the key's minter and the operator. The key's grants stay listed, and give it nothing.
+    pub(crate) fn retire_key(&mut self, sender: SenderId, agent: SenderId) -> Result<Effect, Rejection> {
+        let (holder, public_key) =
+            self.senders.holder(agent).zip(self.public_key(agent)).ok_or(Rejection::UnknownSender)?;
+        let is_minted = holder.0 != agent.0;
+        // Nobody could ever reach the money of a key that owns an account.
+        if !is_minted
+            || self.registry.accounts(agent).next().is_some()
+            || (sender.0 != holder.0 && sender != SenderId::OPERATOR)
+        {
+            return Err(Rejection::NotAuthorised);
+        }
+        if !self.registry.is_retired(agent) {
+            let credential = Credential { public_key, retired: true, next_from: Key::default() };
+            self.registry.put(Fact::Credential(agent, credential));
+            self.registry.logouts.push(Logout::Key(public_key));
+            self.grants.invalidate();
+        }
+        let scope = Scope { sender: Some(agent), account: None, market: None };
+        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::Revoked) as u32 })
+    }
+}

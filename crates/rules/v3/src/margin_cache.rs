@@ -1,0 +1,126 @@
+//! Each account's margin, kept so that an order need not read all of the account's positions.
+//!
+//! Any change of a price outdates the exact [`Standing`]. So beside it is the least free margin that the account
+//! could have while every market stays within its [`Bounds`], which lasts until one leaves them. A check that
+//! passes with that figure passes with the exact one, and one that fails is made again, so it decides nothing.
+
+use crate::account::{Position, Standing};
+use crate::market::{Market, Markets};
+
+/// A market's bounds reach this part of its figures beyond them.
+const LEEWAY: i128 = 32;
+
+/// What a lot may be worth, and the most margin that it may need.
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    least_worth: i128,
+    most_worth: i128,
+    most_margin: i128,
+}
+
+fn margin(market: &Market) -> i128 {
+    market.initial.max(market.maintenance).into()
+}
+
+impl Bounds {
+    pub fn around(market: &Market) -> Self {
+        let (worth, margin) = (market.worth(), margin(market));
+        Self {
+            least_worth: worth - worth / LEEWAY,
+            most_worth: worth + worth / LEEWAY,
+            // A price that waits to be confirmed adds to the margin.
+            most_margin: margin + margin / 4,
+        }
+    }
+
+    pub fn hold(&self, market: &Market) -> bool {
+        (self.least_worth..=self.most_worth).contains(&market.worth()) && margin(market) <= self.most_margin
+    }
+
+    /// The least that the position adds to its account's free margin.
+    #[inline]
+    pub fn least_free(&self, position: &Position) -> i128 {
+        let worth = if position.lots > 0 { self.least_worth } else { self.most_worth };
+        i128::from(position.lots) * worth
+            - position.cost
+            - i128::from(position.worst_lots()) * self.most_margin
+    }
+}
+
+/// What every order reads of its account: one cache line. The default knows nothing.
+#[derive(Clone, Default)]
+#[repr(align(64))]
+pub struct MarginCache {
+    standing: Standing,
+    /// Cut down to fit.
+    least_free: i64,
+    /// The markets' version when both were worked out. That is never 0.
+    version: u64,
+}
+
+const _: () = assert!(size_of::<MarginCache>() == 64);
+
+impl MarginCache {
+    pub fn new(markets: &Markets, standing: Standing, least_free: i128) -> Self {
+        let mut cache = Self { standing, least_free: 0, version: markets.version() };
+        cache.add_free(least_free);
+        cache
+    }
+
+    #[inline(always)]
+    pub fn standing(&self, markets: &Markets) -> Option<Standing> {
+        (self.version == markets.version()).then_some(self.standing)
+    }
+
+    /// No more than the account's free margin, and exactly that if it is known.
+    #[inline(always)]
+    pub fn least_free(&self, markets: &Markets) -> Option<i128> {
+        let bounded = (self.version >= markets.bounded_since()).then_some(self.least_free.into());
+        self.standing(markets).map(|standing| standing.free()).or(bounded)
+    }
+
+    /// Follows a payment.
+    #[inline]
+    pub fn credit(&mut self, markets: &Markets, amount: i128) {
+        if self.version == markets.version() {
+            self.standing.equity += amount;
+        }
+        self.add_free(amount);
+    }
+
+    /// Follows a change in initial margin that no position causes.
+    pub fn hold_back(&mut self, markets: &Markets, amount: i128) {
+        if self.version == markets.version() {
+            self.standing.initial += amount;
+        }
+        self.add_free(-amount);
+    }
+
+    /// Follows a change in [`Position::worst_lots`] alone.
+    #[inline(always)]
+    pub fn expose(&mut self, markets: &Markets, position: &Position, lots: i64) {
+        if self.version == markets.version() {
+            self.standing.initial += i128::from(lots) * i128::from(markets[position.market].initial);
+        }
+        self.add_free(-i128::from(lots) * markets.bounds(position.market).most_margin);
+    }
+
+    /// Follows a fill.
+    #[inline]
+    pub fn trade(&mut self, markets: &Markets, before: &Position, after: &Position) {
+        let (market, bounds) = (&markets[after.market], markets.bounds(after.market));
+        if self.version == markets.version() {
+            self.standing -= before.standing(market);
+            self.standing += after.standing(market);
+        }
+        self.add_free(bounds.least_free(after) - bounds.least_free(before));
+    }
+
+    #[inline(always)]
+    fn add_free(&mut self, amount: i128) {
+        match (i128::from(self.least_free) + amount).min(i64::MAX.into()).try_into() {
+            Ok(sum) => self.least_free = sum,
+            Err(_) => self.version = 0,
+        }
+    }
+}

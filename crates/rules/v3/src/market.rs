@@ -1,0 +1,323 @@
+//! Markets: their terms, and what one lot is worth and needs as margin.
+
+pub mod old_leverages;
+
+use std::ops::Index;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::risk::Terms;
+use tidewater_types::seal::Rules;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
+
+use self::old_leverages::OldLeverages;
+use crate::doubt::Basis;
+use crate::funding::Funding;
+use crate::limits::*;
+use crate::margin_cache::Bounds;
+use crate::oracle::Prices;
+use crate::store::{Keyed, Numbered, Row, Table};
+
+pub const MILLION: i128 = 1_000_000;
+pub const BILLION: i128 = 1_000_000_000;
+
+/// Rounds towards positive infinity. `divisor` must be positive.
+#[inline]
+pub fn div_up(dividend: i128, divisor: i128) -> i128 {
+    // Wide division is a library call, and nearly every fee fits in a word.
+    match (u64::try_from(dividend), u64::try_from(divisor)) {
+        (Ok(dividend), Ok(divisor)) => dividend.div_ceil(divisor).into(),
+        _ => -(-dividend).div_euclid(divisor),
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Market {
+    pub id: MarketId,
+    pub spec: MarketSpec,
+    /// What one tick on one lot is worth.
+    pub tick_value: u64,
+    pub mark: Price,
+    /// Margin for one lot at the mark. Whole per lot, so that an account's margin is linear in its sizes.
+    pub initial: i64,
+    pub maintenance: i64,
+    pub halted: bool,
+    pub delisted: bool,
+    pub max_open_interest: i128,
+    pub old_leverages: OldLeverages,
+    /// It has been halted or stale since the last seal that found it open.
+    pub was_closed: bool,
+    pub liquidates_from: UnixMillis,
+    /// The last seal found that its losers may be unable to pay for its move, or it is frozen and has moved.
+    pub is_unsettled: bool,
+    /// A new market has that of rules 2 until its first seal, before which nobody can trade in it.
+    pub basis: Basis,
+    pub prices: Prices,
+    pub funding: Funding,
+}
+
+impl Numbered for Market {}
+
+impl Keyed for Market {
+    type Id = MarketId;
+
+    fn id(&self) -> MarketId {
+        self.id
+    }
+}
+
+impl Row for Market {}
+
+impl Market {
+    /// `OutOfRange` unless the terms are within their limits.
+    pub fn new(id: MarketId, spec: MarketSpec, now: UnixMillis) -> Result<Self, Rejection> {
+        let mut market = Self {
+            id,
+            tick_value: tick_value(&spec).ok_or(Rejection::OutOfRange)?,
+            mark: spec.price,
+            initial: 0,
+            maintenance: 0,
+            halted: false,
+            delisted: false,
+            max_open_interest: DEFAULT_MAX_OPEN_INTEREST,
+            old_leverages: OldLeverages::default(),
+            was_closed: false,
+            liquidates_from: 0,
+            is_unsettled: false,
+            basis: Basis::RecentMarks([false; 2]),
+            prices: Prices::new(spec.price, now),
+            funding: Funding::default(),
+            spec,
+        };
+        market.check_mark(market.mark)?;
+        market.set_margins();
+        Ok(market)
+    }
+
+    /// What one lot is worth at `price`.
+    #[inline]
+    pub fn lot_value(&self, price: Price) -> i128 {
+        i128::from(price.0) * i128::from(self.tick_value)
+    }
+
+    /// What one lot is worth at the mark.
+    #[inline]
+    pub fn worth(&self) -> i128 {
+        self.lot_value(self.mark)
+    }
+
+    #[inline]
+    pub fn fee(&self, price: Price, lots: u64, rate_ppm: i32) -> i128 {
+        div_up(self.lot_value(price) * i128::from(lots) * i128::from(rate_ppm), MILLION)
+    }
+
+    /// A liquidation pays no fee, so its maker gets no rebate.
+    pub fn maker_fee(&self, price: Price, lots: u64, is_liquidation: bool) -> i128 {
+        let rate_ppm = self.spec.maker_fee_ppm;
+        self.fee(price, lots, if is_liquidation { rate_ppm.max(0) } else { rate_ppm })
+    }
+
+    /// The price `ticks` worse than the mark for an order on `side`, or the nearest that exists.
+    #[inline]
+    pub fn worse_by(&self, side: Side, ticks: i128) -> Price {
+        Price((i128::from(self.mark.0) + i128::from(side.sign()) * ticks).clamp(1, u32::MAX.into()) as u32)
+    }
+
+    /// The worst price for `side` within both `bps` of the mark and the band.
+    #[inline]
+    pub fn limit(&self, side: Side, bps: u32) -> Price {
+        let bps = bps.min(self.spec.band_bps.into());
+        self.worse_by(side, (u64::from(self.mark.0) * u64::from(bps) / 10_000).into())
+    }
+
+    /// A delisted market's mark is final, and never stale.
+    #[inline]
+    pub fn is_stale(&self, now: UnixMillis) -> bool {
+        now.saturating_sub(self.prices.marked_at) > ORACLE_STALE_MS && !self.delisted
+    }
+
+    #[inline]
+    pub fn check_trading(&self, now: UnixMillis) -> Result<(), Rejection> {
+        match () {
+            () if self.delisted => Err(Rejection::Delisted),
+            () if self.halted => Err(Rejection::Halted),
+            () if self.is_stale(now) => Err(Rejection::StaleOracle),
+            () => Ok(()),
+        }
+    }
+
+    pub fn check_mark(&self, price: Price) -> Result<(), Rejection> {
+        if (1..=MAX_LOT_VALUE).contains(&self.lot_value(price)) { Ok(()) } else { Err(Rejection::OutOfRange) }
+    }
+
+    pub fn maintenance_leverage(&self) -> u16 {
+        self.old_leverages.highest().unwrap_or(self.spec.max_leverage)
+    }
+
+    /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
+    /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
+    /// No price frees margin in a frozen market.
+    fn set_margins(&mut self) {
+        if self.is_frozen() {
+            self.is_unsettled = self.unsettled_move() != 0;
+        }
+        let value = self.lot_value(self.mark.max(self.firm_price())) as u64;
+        let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
+        let unsettled = match self.basis {
+            _ if !self.is_unsettled => 0,
+            Basis::Settled(_) | Basis::Frozen(_) => div_up(self.unsettled_move().abs(), BILLION) as u64,
+            Basis::RecentMarks(_) => u64::from(self.prices.recent.width()) * self.tick_value,
+        };
+        let held_back = u64::from(pending) * self.tick_value + unsettled;
+        self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
+        self.maintenance = value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64;
+    }
+
+    /// The market's terms with these changes, if they are within their limits.
+    pub fn spec_with(&self, terms: &Terms) -> Result<MarketSpec, Rejection> {
+        let old = &self.spec;
+        let spec = MarketSpec {
+            min_size: terms.min_size.unwrap_or(old.min_size),
+            band_bps: terms.band_bps.unwrap_or(old.band_bps),
+            max_leverage: terms.max_leverage.unwrap_or(old.max_leverage),
+            maker_fee_ppm: terms.maker_fee_ppm.unwrap_or(old.maker_fee_ppm),
+            taker_fee_ppm: terms.taker_fee_ppm.unwrap_or(old.taker_fee_ppm),
+            ..old.clone()
+        };
+        tick_value(&spec).map(|_| spec).ok_or(Rejection::OutOfRange)
+    }
+
+    /// A lower leverage binds new orders at once, and open positions only after notice.
+    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis, rules: Rules) {
+        if spec.max_leverage != self.spec.max_leverage {
+            self.old_leverages.replace(self.spec.max_leverage, spec.max_leverage, now, rules);
+        }
+        self.spec = spec;
+    }
+}
+
+/// The value of a tick on a lot, if the terms are within their limits.
+fn tick_value(spec: &MarketSpec) -> Option<u64> {
+    let value = u64::try_from(spec.tick_value()?.0).ok()?;
+    let valid = (1..=MAX_TICK_VALUE).contains(&value)
+        && (1..=MAX_SYMBOL_BYTES).contains(&spec.symbol.len())
+        && spec.symbol.chars().all(is_visible)
+        && spec.min_size.0 > 0
+        && (1..=MAX_BAND_BPS).contains(&spec.band_bps)
+        && (1..=MAX_LEVERAGE).contains(&spec.max_leverage)
+        && (0..=MAX_FEE_PPM).contains(&spec.taker_fee_ppm)
+        && (-spec.taker_fee_ppm..=MAX_FEE_PPM).contains(&spec.maker_fee_ppm);
+    valid.then_some(value)
+}
+
+/// Not a control, a space or a mark of direction. The ranges are spelt out, since Unicode's tables change with the compiler.
+fn is_visible(character: char) -> bool {
+    !matches!(
+        u32::from(character),
+        0..=0x20 | 0x7f..=0xa0 | 0xad | 0x61c | 0x1680 | 0x180e | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0xfeff
+    )
+}
+
+pub struct Markets {
+    pub table: Table<Market>,
+    /// Rises whenever the worth or margin of some lot changes.
+    version: u64,
+    bounds: Vec<Bounds>,
+    /// The version at which a market last left its bounds, and got new ones.
+    bounded_since: u64,
+    frozen: usize,
+}
+
+impl Default for Markets {
+    fn default() -> Self {
+        Self::restore(Table::default())
+    }
+}
+
+impl Index<MarketId> for Markets {
+    type Output = Market;
+
+    #[inline(always)]
+    fn index(&self, market: MarketId) -> &Market {
+        &self.table[u32::from(market.0)]
+    }
+}
+
+impl Markets {
+    pub fn restore(table: Table<Market>) -> Self {
+        let bounds = table.iter().map(Bounds::around).collect();
+        let frozen = table.iter().filter(|market| market.is_frozen()).count();
+        Self { table, version: 1, bounds, bounded_since: 1, frozen }
+    }
+
+    #[inline]
+    pub fn any_frozen(&self) -> bool {
+        self.frozen > 0
+    }
+
+    #[inline]
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    #[inline]
+    pub fn bounded_since(&self) -> u64 {
+        self.bounded_since
+    }
+
+    #[inline(always)]
+    pub fn bounds(&self, market: MarketId) -> &Bounds {
+        &self.bounds[usize::from(market.0)]
+    }
+
+    #[inline]
+    pub fn get(&self, market: MarketId) -> Result<&Market, Rejection> {
+        self.table.get(u32::from(market.0)).ok_or(Rejection::UnknownMarket)
+    }
+
+    /// The market, unless it is unknown or delisted.
+    pub fn listed(&self, market: MarketId) -> Result<&Market, Rejection> {
+        self.get(market)
+            .and_then(|market| if market.delisted { Err(Rejection::Delisted) } else { Ok(market) })
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = MarketId> + use<> {
+        (0..self.table.len() as u16).map(MarketId)
+    }
+
+    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis, rules: Rules) -> Result<MarketId, Rejection> {
+        if self.table.len() == MAX_MARKETS {
+            return Err(Rejection::OutOfRange);
+        }
+        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
+        // Clients may write a symbol in any case, so a twin would take another market's orders.
+        let is_same = |symbol: &str| match rules {
+            Rules::V2 => symbol == spec.symbol,
+            _ => symbol.eq_ignore_ascii_case(&spec.symbol),
+        };
+        if self.table.iter().any(|listed| is_same(&listed.spec.symbol)) {
+            return Err(Rejection::AlreadyExists);
+        }
+        self.bounds.push(Bounds::around(&market));
+        let id = market.id;
+        self.table.insert(market);
+        Ok(id)
+    }
+
+    /// The only way to change a market. Its margins follow.
+    pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
+        self.table.update(u32::from(market.0), |market| {
+            let before = (market.mark, market.initial, market.maintenance);
+            self.frozen -= usize::from(market.is_frozen());
+            let result = change(market);
+            self.frozen += usize::from(market.is_frozen());
+            market.set_margins();
+            self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
+            let bounds = &mut self.bounds[usize::from(market.id.0)];
+            if !bounds.hold(market) {
+                (*bounds, self.bounded_since) = (Bounds::around(market), self.version);
+            }
+            result
+        })
+    }
+}

@@ -1,0 +1,55 @@
+//! What is known of a few orders, and has no room in every order's row.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::Size;
+use tidewater_types::block::OrderRef;
+
+use crate::Engine;
+use crate::order::{Resting, order_id};
+use crate::store::{Keyed, Row};
+
+/// Of an order that rests, or of an amendment that is queued.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Note {
+    pub order: OrderRef,
+    /// By it, and by the orders that it amends.
+    pub filled: Size,
+    /// It has had a `Reduced` record.
+    pub is_cut: bool,
+}
+
+impl Note {
+    pub fn blank(order: OrderRef) -> Self {
+        Self { order, filled: Size(0), is_cut: false }
+    }
+
+    pub fn add_fill(&mut self, size: Size) {
+        self.filled.0 = self.filled.0.saturating_add(size.0);
+    }
+}
+
+impl Keyed for Note {
+    type Id = OrderRef;
+
+    fn id(&self) -> OrderRef {
+        self.order
+    }
+}
+
+impl Row for Note {}
+
+impl Engine {
+    /// Changes the note of an order that rests. It is dropped when the order leaves the book.
+    pub(crate) fn annotate(&mut self, order: &Resting, change: impl FnOnce(&mut Note)) {
+        let slot =
+            self.notes.find(order.name()).unwrap_or_else(|| self.notes.insert(Note::blank(order.name())));
+        self.notes.update(slot, change);
+        self.mark_noted(order.name());
+    }
+
+    /// Has the order drop its note and label when it leaves the book. False if it does not rest.
+    pub(crate) fn mark_noted(&mut self, OrderRef { sender, key }: OrderRef) -> bool {
+        let slot = self.orders.find(order_id(sender, key));
+        slot.map(|slot| self.orders.derived_mut(slot).mark_noted()).is_some()
+    }
+}

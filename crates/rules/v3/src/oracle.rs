@@ -1,0 +1,150 @@
+//! From the oracle's prices to the mark. A price near the mark is taken at once. One that is far from it is
+//! *pending* until a later price bears it out, so that no single price closes a sound position.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::detail::Detail;
+use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, UnixMillis};
+
+use crate::Engine;
+use crate::limits::FAR_PRICE_WAIT_MS;
+use crate::market::Market;
+use crate::set_back::SetBack;
+
+/// The lowest and the highest mark of some time.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Range {
+    pub low: Price,
+    pub high: Price,
+}
+
+impl Range {
+    pub fn at(price: Price) -> Self {
+        Self { low: price, high: price }
+    }
+
+    fn with(self, price: Price) -> Self {
+        Self { low: self.low.min(price), high: self.high.max(price) }
+    }
+
+    /// In ticks.
+    pub fn width(self) -> u32 {
+        self.high.0 - self.low.0
+    }
+}
+
+/// A run of prices that are all far from the mark, on one side of it.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Pending {
+    pub since: UnixMillis,
+    pub latest: Price,
+    pub previous: Option<Price>,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Prices {
+    /// When a price last became the mark.
+    pub marked_at: UnixMillis,
+    /// The oracle's newest message. One that it overtook must not undo it.
+    pub key: Key,
+    pub pending: Option<Pending>,
+    /// Only rules 2 read it: the marks since their last block that left no holder bankrupt.
+    pub recent: Range,
+}
+
+impl Prices {
+    pub fn set_back(&mut self, back: SetBack) {
+        (self.marked_at, self.key) = (back.time(self.marked_at), back.key(self.key));
+        self.pending.iter_mut().for_each(|pending| pending.since = back.time(pending.since));
+    }
+
+    pub fn new(mark: Price, marked_at: UnixMillis) -> Self {
+        Self { marked_at, key: Key::default(), pending: None, recent: Range::at(mark) }
+    }
+
+    pub fn pending(&self) -> Option<Price> {
+        self.pending.map(|pending| pending.latest)
+    }
+
+    /// Whether a far price has been followed by another, and has waited long enough.
+    pub fn is_borne_out(&self, now: UnixMillis) -> bool {
+        self.pending.is_some_and(|run| run.previous.is_some() && now.abs_diff(run.since) >= FAR_PRICE_WAIT_MS)
+    }
+}
+
+impl Market {
+    pub fn set_mark(&mut self, price: Price, now: UnixMillis) {
+        self.was_closed |= self.is_stale(now);
+        self.mark = price;
+        (self.prices.marked_at, self.prices.pending) = (now, None);
+        self.prices.recent = self.prices.recent.with(price);
+    }
+
+    /// A near price is within half the maintenance rate, which an account with its initial margin survives.
+    fn offer(&mut self, price: Price, now: UnixMillis) {
+        let (mark, leverage) = (self.mark, u64::from(self.maintenance_leverage()));
+        if u64::from(price.0.abs_diff(mark.0)) * 4 * leverage <= mark.0.into() {
+            return self.set_mark(price, now);
+        }
+        let run = self.prices.pending.filter(|run| (run.latest < mark) == (price < mark));
+        let since = run.map_or(now, |run| run.since);
+        self.prices.pending = Some(Pending { since, latest: price, previous: run.map(|run| run.latest) });
+    }
+
+    /// Moves the mark as far as the last two prices agree.
+    pub fn follow_pending(&mut self, now: UnixMillis) {
+        if let Some(Pending { latest, previous: Some(previous), .. }) = self.prices.pending {
+            self.set_mark(if latest < self.mark { latest.max(previous) } else { latest.min(previous) }, now);
+            self.offer(latest, now);
+        }
+    }
+}
+
+impl Engine {
+    /// Takes every price that it can. It is rejected only if it can take none.
+    pub(crate) fn take_prices(
+        &mut self,
+        entry @ &Entry { key, .. }: &Entry,
+        gateway: GatewayId,
+        prices: &[(MarketId, Price)],
+    ) -> Result<Effect, Rejection> {
+        self.check_not_future(key)?;
+        let mut refused = Vec::new();
+        for (place, &(market, price)) in prices.iter().enumerate() {
+            if let Err(reason) = self.take_price(market, price, key) {
+                let place = place.try_into().unwrap_or(u16::MAX);
+                self.explain(entry, gateway, Detail::PriceRefused { place, market, reason });
+                refused.push((market, reason));
+            }
+        }
+        match refused.first() {
+            None => Ok(Effect::Done),
+            Some(&(_, reason)) if refused.len() == prices.len() => Err(reason),
+            Some(&(market, reason)) => {
+                let refused = refused.len().try_into().unwrap_or(u16::MAX);
+                Ok(Effect::PartlyPriced { refused, market, reason })
+            }
+        }
+    }
+
+    fn take_price(&mut self, id: MarketId, price: Price, key: Key) -> Result<(), Rejection> {
+        let market = self.markets.listed(id)?;
+        market.check_mark(price)?;
+        // Or else a message that names a market twice would bear itself out.
+        if key == market.prices.key {
+            return Err(Rejection::OutOfRange);
+        }
+        if !self.is_overtaken(key, market.prices.key) {
+            let (now, is_held) = (self.now, self.ledger.risk_index.open_interest(id) > 0);
+            self.markets.change(id, |market| {
+                if is_held {
+                    market.offer(price, now);
+                } else {
+                    market.set_mark(price, now);
+                    market.prices = Prices::new(price, now);
+                }
+                market.prices.key = key;
+            });
+        }
+        Ok(())
+    }
+}

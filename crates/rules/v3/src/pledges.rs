@@ -1,0 +1,124 @@
+//! Who has made up a deficit that a frozen market may yet pay.
+//!
+//! An open market never waits for a frozen one. So an account that lacks money with frozen markets at their settled values
+//! is deleveraged in the open ones at once, like any bankrupt account. What it is given is a *pledge*, which it gives back
+//! as soon as it can spare it. What is left when its markets have all been settled is final.
+//!
+//! A pledge is paid as it is made, and its debtor's position is closed with it. So it is only ever a claim: no later price
+//! can add to what a backer has given up, or move that to somebody else.
+
+pub mod release;
+pub mod rings;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{AccountId, MarketId};
+
+use crate::Engine;
+use crate::store::Sum;
+
+/// For whose loss, where, and whose money.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Pledge {
+    pub debtor: AccountId,
+    pub market: MarketId,
+    /// `None` is the market's cover.
+    pub backer: Option<AccountId>,
+}
+
+impl Pledge {
+    /// Sorts before all of the debtor's.
+    fn first(debtor: AccountId) -> Self {
+        Self { debtor, market: MarketId(0), backer: None }
+    }
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+#[borsh(init = complete)]
+pub struct Pledges {
+    /// None is 0.
+    pub each: BTreeMap<Pledge, i128>,
+    /// Their hash, so that a block need not read them.
+    #[borsh(skip)]
+    pub sum: Sum,
+    #[borsh(skip)]
+    pub by_backer: BTreeSet<(AccountId, Pledge)>,
+    /// The debtor with which the next block goes on.
+    pub next: AccountId,
+}
+
+impl Pledges {
+    pub fn sum(&self) -> Sum {
+        Sum::of(&(self.sum, self.next))
+    }
+
+    /// Works out what a snapshot leaves out.
+    fn complete(&mut self) {
+        std::mem::take(&mut self.each).into_iter().for_each(|(pledge, amount)| self.add(pledge, amount));
+    }
+
+    fn to(&self, debtor: AccountId) -> impl Iterator<Item = (Pledge, i128)> {
+        let rest = self.each.range(Pledge::first(debtor)..).map(|(&pledge, &amount)| (pledge, amount));
+        rest.take_while(move |(it, _)| it.debtor == debtor)
+    }
+
+    fn by(&self, backer: AccountId) -> impl Iterator<Item = Pledge> {
+        let rest = self.by_backer.range((backer, Pledge::first(AccountId(0)))..);
+        rest.take_while(move |it| it.0 == backer).map(|it| it.1)
+    }
+
+    fn is_backer(&self, account: AccountId) -> bool {
+        self.by(account).next().is_some()
+    }
+
+    fn add(&mut self, pledge: Pledge, amount: i128) {
+        let row = |amount: i128| if amount == 0 { Sum::default() } else { Sum::of(&(pledge, amount)) };
+        let before = self.each.remove(&pledge).unwrap_or(0);
+        let after = before + amount;
+        self.sum.subtract(row(before));
+        self.sum.add(row(after));
+        self.each.extend((after != 0).then_some((pledge, after)));
+        match pledge.backer {
+            Some(backer) if after == 0 => _ = self.by_backer.remove(&(backer, pledge)),
+            Some(backer) => _ = self.by_backer.insert((backer, pledge)),
+            None => {}
+        }
+    }
+}
+
+impl Engine {
+    /// Every pledge, with its amount.
+    pub fn pledges(&self) -> impl Iterator<Item = (Pledge, i128)> {
+        self.pledges.each.iter().map(|(&pledge, &amount)| (pledge, amount))
+    }
+
+    pub(crate) fn restore_pledges(&mut self, saved: Pledges) {
+        saved.each.iter().for_each(|(it, &amount)| self.ledger.owe(&self.markets, it.debtor, amount));
+        self.pledges = saved;
+    }
+
+    /// Takes away if `amount` is negative.
+    fn pledge(&mut self, pledge: Pledge, amount: i128) {
+        self.pledges.add(pledge, amount);
+        self.ledger.owe(&self.markets, pledge.debtor, amount);
+    }
+
+    /// Whether the account may yet get money from a frozen market, itself or through those whom it backs.
+    fn may_recover(&self, account: AccountId) -> bool {
+        self.pledges.is_backer(account) || self.holds_frozen(account)
+    }
+
+    /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
+    pub(crate) fn note_paid(
+        &mut self,
+        debtor: AccountId,
+        market: MarketId,
+        backer: Option<AccountId>,
+        paid: i128,
+    ) {
+        if paid > 0 && self.may_recover(debtor) {
+            self.pledge(Pledge { debtor, market, backer }, paid);
+        }
+    }
+}

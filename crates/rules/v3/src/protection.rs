@@ -1,0 +1,120 @@
+//! Market-maker protection: a sender whose resting orders fill too fast has them all pulled.
+
+use std::collections::BTreeSet;
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::block::Removal;
+use tidewater_types::orders::{MAX_WINDOW_MS, Protection};
+use tidewater_types::{Key, Rejection, SenderId, UnixMillis};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::operate::in_range;
+use crate::set_back::SetBack;
+use crate::store::{Keyed, Row, Table};
+
+/// A window slides in this many steps, so a fill may count for one step longer than the window.
+const STEPS: u64 = 16;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Guard {
+    pub sender: SenderId,
+    /// The message that set it. One that it overtook must not undo it.
+    pub set_by: Key,
+    pub terms: Option<Protection>,
+    /// The value filled in each recent step, and the last time at which that counts.
+    pub fills: Vec<(UnixMillis, i128)>,
+    pub has_tripped: bool,
+}
+
+impl Keyed for Guard {
+    type Id = SenderId;
+
+    fn id(&self) -> SenderId {
+        self.sender
+    }
+}
+
+impl Row for Guard {}
+
+impl Guard {
+    /// Says whether this fill trips it.
+    fn count(&mut self, value: i128, now: UnixMillis) -> bool {
+        let Some(Protection { limit, window_ms }) = self.terms.filter(|_| !self.has_tripped) else {
+            return false;
+        };
+        let step_ms = u64::from(window_ms).div_ceil(STEPS);
+        let until = (now - now % step_ms).saturating_add(step_ms + u64::from(window_ms) - 1);
+        self.fills.retain(|&(end, _)| now <= end);
+        match self.fills.last_mut() {
+            Some((end, filled)) if *end == until => *filled += value,
+            _ => self.fills.push((until, value)),
+        }
+        self.has_tripped = self.fills.iter().map(|&(_, filled)| filled).sum::<i128>() >= limit.0;
+        self.has_tripped
+    }
+}
+
+#[derive(Default)]
+pub struct Guards {
+    pub table: Table<Guard>,
+    tripped: BTreeSet<SenderId>,
+    /// Those that have tripped in the match under way.
+    unswept: BTreeSet<SenderId>,
+}
+
+impl Guards {
+    pub fn restore(table: Table<Guard>) -> Self {
+        let tripped = table.sorted().filter(|guard| guard.has_tripped).map(|guard| guard.sender).collect();
+        Self { table, tripped, unswept: BTreeSet::new() }
+    }
+
+    pub fn set(&mut self, sender: SenderId, key: Key, terms: Option<Protection>) -> Result<(), Rejection> {
+        in_range(
+            terms.is_none_or(|terms| terms.limit.0 > 0 && (1..=MAX_WINDOW_MS).contains(&terms.window_ms)),
+        )?;
+        if self.table.by_id(sender).is_some_and(|guard| key < guard.set_by) {
+            return Err(Rejection::Superseded);
+        }
+        self.table.take(sender);
+        self.table.insert(Guard { sender, set_by: key, terms, fills: Vec::new(), has_tripped: false });
+        self.tripped.remove(&sender);
+        Ok(())
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        for slot in self.table.sorted().filter_map(|guard| self.table.find(guard.sender)).collect::<Vec<_>>()
+        {
+            self.table.update(slot, |guard| {
+                guard.set_by = back.key(guard.set_by);
+                guard.fills.iter_mut().for_each(|(end, _)| *end = back.time(*end));
+            });
+        }
+    }
+
+    #[inline(always)]
+    pub fn has_tripped(&self, sender: SenderId) -> bool {
+        self.tripped.contains(&sender)
+    }
+
+    #[inline]
+    pub fn note_fill(&mut self, maker: SenderId, value: i128, now: UnixMillis) {
+        if let Some(slot) = self.table.find(maker)
+            && self.table.update(slot, |guard| guard.count(value, now))
+        {
+            self.tripped.insert(maker);
+            self.unswept.insert(maker);
+        }
+    }
+}
+
+impl Engine {
+    /// Call when an incoming order, or the liquidation of a position, has done all its trades.
+    pub(crate) fn follow_trades(&mut self) {
+        for sender in mem::take(&mut self.guards.unswept) {
+            self.sweep_all(Scope { sender: Some(sender), account: None, market: None }, Removal::Protection);
+        }
+        self.trim_reduce_only();
+    }
+}

@@ -1,0 +1,185 @@
+//! Open positions in the orders that liquidation needs them in, so that it never scans accounts.
+
+use std::cmp::Reverse;
+use std::collections::VecDeque;
+
+use tidewater_types::{AccountId, MarketId, Side};
+
+use crate::account::{Guard, Position};
+use crate::market::Market;
+use crate::store::{Heap, Places, Slot};
+
+/// Changes between one step of loading a change's memory and the next.
+const AHEAD: usize = 8;
+
+/// The positions held on one side of one market.
+#[derive(Default)]
+struct Holders {
+    /// By what the triggers guard.
+    by_trigger: [Heap<Reverse<(i128, AccountId)>>; 3],
+    /// By cost per lot, which is negative for shorts: the most profitable come first.
+    by_entry: Heap<(i64, AccountId)>,
+    lots: u64,
+}
+
+/// What the heaps need to follow a change in one position.
+struct Change {
+    position: Slot,
+    account: AccountId,
+    market: MarketId,
+    before: Option<Side>,
+    after: Option<Side>,
+    /// Before and after.
+    guards: [Guard; 2],
+    /// `None` for a rank that stays as it is.
+    trigger: Option<i128>,
+    entry_ticks: Option<i64>,
+}
+
+#[derive(Default)]
+pub struct RiskIndex {
+    /// Cancels wait for a seal's fills, so the heaps follow afterwards, and at the latest when they are read.
+    changes: VecDeque<Change>,
+    markets: Vec<[Holders; 2]>,
+    /// By position.
+    trigger_places: Places,
+    entry_places: Places,
+}
+
+impl RiskIndex {
+    pub fn add_market(&mut self) {
+        self.markets.push(Default::default());
+    }
+
+    /// Follows a change in one position.
+    pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
+        let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
+        *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
+        let entry_ticks = |position: &Position| {
+            let value = i128::from(position.lots.abs()) * i128::from(market.tick_value);
+            position.cost.checked_div(value).unwrap_or(0) as i64
+        };
+        let has_turned = before.side() != after.side();
+        let is_retriggered = has_turned || (before.guard, before.trigger) != (after.guard, after.trigger);
+        let trigger = is_retriggered.then_some(after.trigger);
+        let entry_ticks =
+            Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
+        if trigger.is_none() && entry_ticks.is_none() {
+            return;
+        }
+        self.changes.push_back(Change {
+            position,
+            account: after.account,
+            market: market.id,
+            before: before.side(),
+            after: after.side(),
+            guards: [before.guard, after.guard],
+            trigger,
+            entry_ticks,
+        });
+    }
+
+    /// Carries up to `most` changes into the heaps.
+    #[inline]
+    pub fn catch_up(&mut self, most: usize) {
+        for _ in 0..most {
+            let Some(change) = self.changes.pop_front() else { return };
+            self.prefetch();
+            self.follow(change);
+        }
+    }
+
+    fn follow(&mut self, change: Change) {
+        let Change { position, account, before, after, guards: [old, new], trigger, .. } = change;
+        let sides = &mut self.markets[usize::from(change.market.0)];
+        if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
+            if (before, old) != (after, new) {
+                holders.by_trigger[old as usize].remove(&mut self.trigger_places, position);
+            }
+            if before != after {
+                holders.by_entry.remove(&mut self.entry_places, position);
+            }
+        }
+        if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
+            if let Some(trigger) = trigger {
+                let rank = Reverse((trigger, account));
+                holders.by_trigger[new as usize].set(&mut self.trigger_places, position, rank);
+            }
+            if let Some(ticks) = change.entry_ticks {
+                holders.by_entry.set(&mut self.entry_places, position, (ticks, account));
+            }
+        }
+    }
+
+    fn prefetch(&self) {
+        if let Some(change) = self.changes.get(2 * AHEAD) {
+            self.trigger_places.prefetch(change.position);
+            self.entry_places.prefetch(change.position);
+        }
+        if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
+            let holders = self.holders(market, side);
+            holders.by_trigger[Guard::Maintenance as usize].prefetch(&self.trigger_places, position);
+            holders.by_entry.prefetch(&self.entry_places, position);
+        }
+    }
+
+    pub fn open_interest(&self, market: MarketId) -> u64 {
+        self.holders(market, Side::Buy).lots
+    }
+
+    /// An account whose trigger on `side` the market has passed: a distressed one, or else the one whose
+    /// trigger it has passed furthest.
+    pub fn triggered(&mut self, market: &Market, side: Side) -> Option<AccountId> {
+        self.passed(market, side, Guard::Solvency, 0)
+            .or_else(|| self.passed(market, side, Guard::Maintenance, 0))
+    }
+
+    /// Up to `most` of the holders on `side` that are known to be bankrupt, the worst first.
+    pub fn bankrupt(&mut self, market: MarketId, side: Side, most: usize) -> Vec<AccountId> {
+        self.catch_up(usize::MAX);
+        let holders = self.holders(market, side).by_trigger[Guard::Nothing as usize].ascending();
+        holders.take(most).map(|Reverse((_, account))| account).collect()
+    }
+
+    /// Whether a holder on `side` is bankrupt, or the market has moved far enough that one not yet reviewed could be.
+    pub fn may_hold_bankrupt_on(&mut self, market: &Market, side: Side) -> bool {
+        self.passed(market, side, Guard::Solvency, 0).is_some()
+            || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
+            || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
+    }
+
+    /// The holders on `side` whose triggers do not vouch for them if a lot adds only so much to what is guarded: of the
+    /// distressed, and of the others. That leaves out those known to be bankrupt. Call [`Self::catch_up`] first.
+    pub fn at_risk(
+        &self,
+        market: MarketId,
+        side: Side,
+        healths: [i128; 2],
+    ) -> impl Iterator<Item = AccountId> {
+        let heaps = &self.holders(market, side).by_trigger;
+        let each =
+            [Guard::Solvency, Guard::Maintenance].map(|it| (&heaps[it as usize], healths[it as usize]));
+        let is_passed = |health| move |&Reverse((trigger, _)): &Reverse<(i128, AccountId)>| health < trigger;
+        each.into_iter()
+            .filter(move |&(heap, health)| heap.least().as_ref().is_some_and(is_passed(health)))
+            .flat_map(move |(heap, health)| heap.ascending().take_while(is_passed(health)))
+            .map(|Reverse((_, account))| account)
+    }
+
+    #[inline]
+    fn passed(&mut self, market: &Market, side: Side, guard: Guard, by: i128) -> Option<AccountId> {
+        self.catch_up(usize::MAX);
+        let Reverse((trigger, account)) = self.holders(market.id, side).by_trigger[guard as usize].least()?;
+        (guard.health(market, side) + by < trigger).then_some(account)
+    }
+
+    /// The holder on `side` with the best entry price, in whole ticks; the lowest account of equals.
+    pub fn most_profitable(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
+        self.catch_up(usize::MAX);
+        self.holders(market, side).by_entry.least().map(|(_, account)| account)
+    }
+
+    fn holders(&self, market: MarketId, side: Side) -> &Holders {
+        &self.markets[usize::from(market.0)][side as usize]
+    }
+}

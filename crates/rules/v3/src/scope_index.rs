@@ -1,0 +1,171 @@
+//! Each account's and each sender's order lists that may hold orders. Empty ones leave at the next sweep, so
+//! that a cancel never touches these.
+//!
+//! They are unsorted arrays. A tree would find a market's order lists sooner, but on a large venue most orders
+//! open an order list, and its two insertions would be a dozen cache misses that cannot be prefetched. So only a
+//! long array gets trees, from the first time that a part of it is asked for.
+
+use std::collections::BTreeMap;
+use std::mem;
+
+use foldhash::HashMap;
+use tidewater_types::{AccountId, MarketId, SenderId};
+
+use crate::fences::Scope;
+use crate::limits::sized;
+use crate::order_index::OrderList;
+use crate::store::{Pages, Slab, Slot, note_reads, prefetch};
+
+const BY_ACCOUNT: usize = 0;
+const BY_SENDER: usize = 1;
+/// No longer array is searched. One keeps its trees until it is half as long.
+const LONGEST_SEARCHED: usize = sized(1024, 4);
+
+#[derive(Clone, Copy)]
+struct Member {
+    list: Slot,
+    /// The sender in an account's entries, and the account in a sender's.
+    other: u32,
+    market: MarketId,
+}
+
+/// One array's members.
+#[derive(Default)]
+struct Trees {
+    by_market: BTreeMap<(MarketId, u32), Slot>,
+    by_other: BTreeMap<(u32, MarketId), Slot>,
+}
+
+impl Trees {
+    #[inline(never)]
+    fn insert(&mut self, Member { list, other, market }: Member) {
+        self.by_market.insert((market, other), list);
+        self.by_other.insert((other, market), list);
+    }
+
+    fn remove(&mut self, Member { other, market, .. }: Member) {
+        self.by_market.remove(&(market, other));
+        self.by_other.remove(&(other, market));
+    }
+
+    fn find(&self, other: Option<u32>, market: Option<MarketId>) -> Vec<Slot> {
+        let [first, last] = market.map_or([MarketId(0), MarketId(u16::MAX)], |market| [market; 2]);
+        match other {
+            Some(other) => self.by_other.range((other, first)..=(other, last)).map(|it| *it.1).collect(),
+            None => self.by_market.range((first, 0)..=(last, u32::MAX)).map(|it| *it.1).collect(),
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct ScopeIndex {
+    arrays: [Pages<Vec<Member>>; 2],
+    trees: [HashMap<u32, Trees>; 2],
+}
+
+impl ScopeIndex {
+    pub fn grow(&mut self, senders: usize, accounts: usize) {
+        for (arrays, count) in self.arrays.iter_mut().zip([accounts, senders]) {
+            (arrays.len()..count).for_each(|_| _ = arrays.push(Vec::new()));
+        }
+    }
+
+    #[inline(never)]
+    pub fn insert(&mut self, list: &mut OrderList, slot: Slot) {
+        let names = [list.account.0, list.sender.0];
+        list.is_in_scopes = true;
+        list.places = [BY_ACCOUNT, BY_SENDER].map(|by| {
+            let entries = &mut self.arrays[by][names[by]];
+            let member = Member { list: slot, other: names[1 - by], market: list.market };
+            entries.push(member);
+            self.trees[by].get_mut(&names[by]).into_iter().for_each(|trees| trees.insert(member));
+            entries.len() as u32 - 1
+        });
+    }
+
+    pub fn remove(&mut self, lists: &mut Slab<OrderList>, slot: Slot) {
+        if !mem::take(&mut lists[slot].is_in_scopes) {
+            return;
+        }
+        let places = lists[slot].places;
+        for (by, name) in [lists[slot].account.0, lists[slot].sender.0].into_iter().enumerate() {
+            let (entries, at) = (&mut self.arrays[by][name], places[by] as usize);
+            let member = entries.swap_remove(at);
+            if let Some(trees) = self.trees[by].get_mut(&name) {
+                trees.remove(member);
+                if entries.len() <= LONGEST_SEARCHED / 2 {
+                    self.trees[by].remove(&name);
+                }
+            }
+            if let Some(moved) = entries.get(at) {
+                lists[moved.list].places[by] = places[by];
+            }
+            if 4 * entries.len() < entries.capacity() {
+                entries.shrink_to(2 * entries.len());
+            }
+        }
+    }
+
+    /// The shorter array that the scope names, by its kind and name, and the scope's other name.
+    fn array(&self, Scope { sender, account, .. }: Scope) -> (usize, u32, Option<u32>) {
+        let names = [account.map(|account| account.0), sender.map(|sender| sender.0)];
+        let named =
+            [BY_ACCOUNT, BY_SENDER].into_iter().filter_map(|by| Some((by, names[by]?, names[1 - by])));
+        named.min_by_key(|&(by, name, _)| self.arrays[by][name].len()).expect("a scope names one")
+    }
+
+    /// No more order lists than this are in `scope`.
+    pub fn most_in(&self, scope: Scope) -> usize {
+        let (by, name, _) = self.array(scope);
+        self.arrays[by][name].len()
+    }
+
+    /// In no order.
+    pub fn in_scope(&mut self, scope: Scope) -> Vec<Slot> {
+        let (by, name, other) = self.array(scope);
+        let entries = &self.arrays[by][name];
+        if entries.len() > LONGEST_SEARCHED && (other.is_some() || scope.market.is_some()) {
+            let plant = || {
+                let mut trees = Trees::default();
+                entries.iter().for_each(|&member| trees.insert(member));
+                trees
+            };
+            return self.trees[by].entry(name).or_insert_with(plant).find(other, scope.market);
+        }
+        note_reads(entries.len());
+        let is_in = |member: &&Member| {
+            scope.market.is_none_or(|market| market == member.market)
+                && other.is_none_or(|other| other == member.other)
+        };
+        entries.iter().filter(is_in).map(|member| member.list).collect()
+    }
+
+    /// In no order.
+    pub fn of_account(&self, account: AccountId) -> Vec<Slot> {
+        self.arrays[BY_ACCOUNT][account.0].iter().map(|member| member.list).collect()
+    }
+
+    /// Starts loading what [`remove`](Self::remove) touches, in steps 0 to 2.
+    pub fn prefetch_removal(&self, lists: &Slab<OrderList>, slot: Slot, step: usize) {
+        let OrderList { account, sender, places, is_in_scopes: true, .. } = lists[slot] else { return };
+        for (by, name) in [account.0, sender.0].into_iter().enumerate() {
+            let entries = &self.arrays[by][name];
+            match step {
+                0 => prefetch(entries),
+                1 => {
+                    [places[by] as usize, entries.len() - 1].into_iter().for_each(|at| prefetch(&entries[at]))
+                }
+                _ => lists.prefetch_row(entries[entries.len() - 1].list),
+            }
+        }
+    }
+
+    /// Starts loading both arrays, or if they are `on_their_way` then their ends.
+    pub fn prefetch(&self, account: AccountId, sender: SenderId, on_their_way: bool) {
+        for entries in
+            self.arrays.iter().zip([account.0, sender.0]).filter_map(|(arrays, name)| arrays.get(name))
+        {
+            if on_their_way { prefetch(entries.as_ptr_range().end) } else { prefetch(entries) }
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! Bounds the work of finding out which markets can be settled.
+//!
+//! A search that fails is tried again, for as long as a halt or a stop lasts. So a long one is followed by blocks that
+//! allow only quick ones, until those blocks have made up for it.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Engine;
+use crate::limits::{QUICK_SETTLING_STEPS, SETTLING_STEPS};
+
+/// What a search has left. A step reads a position.
+pub struct Steps(usize);
+
+impl Steps {
+    /// `None` if they have run out.
+    pub fn take(&mut self, steps: usize) -> Option<()> {
+        let left = self.0.checked_sub(steps);
+        self.0 = left.unwrap_or(0);
+        left.map(drop)
+    }
+}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+pub struct SettlingBudget {
+    /// The steps that searches have taken beyond a quick one's, less that many for each block since.
+    pub overdrawn: u64,
+    pub is_resting: bool,
+}
+
+impl Engine {
+    pub(crate) fn renew_settling_budget(&mut self) {
+        let overdrawn = self.settling.overdrawn.saturating_sub(self.budget(QUICK_SETTLING_STEPS) as u64);
+        self.settling = SettlingBudget { overdrawn, is_resting: overdrawn > 0 };
+    }
+
+    pub(crate) fn with_settling_steps<R>(&mut self, search: impl FnOnce(&mut Self, &mut Steps) -> R) -> R {
+        let quick = self.budget(QUICK_SETTLING_STEPS);
+        let most = if self.settling.is_resting { quick } else { self.budget(SETTLING_STEPS) };
+        let mut steps = Steps(most);
+        let result = search(self, &mut steps);
+        self.settling.overdrawn += (most - steps.0).saturating_sub(quick) as u64;
+        result
+    }
+}

@@ -1,0 +1,35 @@
+//! Containers that grow without pausing, keep a running hash, and can be frozen for a snapshot.
+
+pub mod bits;
+pub mod heap;
+pub mod index;
+pub mod pages;
+pub mod reads;
+pub mod slab;
+pub mod slot;
+pub mod table;
+
+pub use bits::Bits;
+pub use heap::{Heap, Places};
+pub use pages::{Frozen, Pages};
+#[cfg(test)]
+pub use reads::READS;
+pub use reads::note_reads;
+pub use slab::{Cursor, Keyed, Sighting, Slab};
+pub use slot::{Address, NONE, Numbered, Slot, some};
+pub use table::{Extended, FrozenTable, Row, Sum, Table};
+pub use tidewater_types::cache::prefetch;
+
+#[inline(always)]
+pub fn pair(high: u32, low: u32) -> u64 {
+    u64::from(high) << 32 | u64::from(low)
+}
+
+/// Starts loading the memory that later pushes will fill. A write that misses the cache holds up the
+/// reads of small fields behind it.
+#[inline(always)]
+pub fn prefetch_beyond<T>(items: &[T]) {
+    let ahead = items.as_ptr_range().end.cast::<u8>().wrapping_add(1024);
+    prefetch(ahead);
+    prefetch(ahead.wrapping_add(64));
+}

@@ -1,0 +1,194 @@
+//! A vector in pages, which a snapshot can share without copying.
+//!
+//! Writes are spread over all pages, so copying a page on its first write would copy everything in the
+//! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a
+//! patch. Pages differ in how many they take before the whole page is copied, which spreads that out.
+
+use std::ops::{Index, IndexMut};
+use std::sync::Arc;
+
+use super::{prefetch, prefetch_beyond};
+
+type Page<T, const N: usize> = Box<[T; N]>;
+
+/// Growing moves nothing. The last page is filled up with defaults, which can be read like items.
+pub struct Pages<T, const N: usize = 1024> {
+    /// `None` for a page that is in `shared`. Every message reads dozens of items, so this is kept plain.
+    own: Vec<Option<Page<T, N>>>,
+    shared: Vec<Option<Shared<T, N>>>,
+    len: usize,
+}
+
+/// A page has at most 255 patches, numbered from 0.
+const UNPATCHED: u8 = u8::MAX;
+
+struct Shared<T, const N: usize> {
+    base: Arc<Page<T, N>>,
+    /// Items written since the page was shared.
+    patches: Vec<T>,
+    /// Each item's place in `patches`. Empty until the first write.
+    patch_of: Vec<u8>,
+    writes_left: u8,
+}
+
+impl<T, const N: usize> Shared<T, N> {
+    fn get(&self, at: usize) -> &T {
+        match self.patch_of.get(at) {
+            None | Some(&UNPATCHED) => &self.base[at],
+            Some(&patch) => &self.patches[usize::from(patch)],
+        }
+    }
+}
+
+impl<T: Clone, const N: usize> Shared<T, N> {
+    fn is_worn(&self) -> bool {
+        self.writes_left == 0 || Arc::strong_count(&self.base) == 1
+    }
+
+    fn patch(&mut self, at: usize) -> &mut T {
+        self.writes_left -= 1;
+        self.patch_of.resize(N, UNPATCHED);
+        if self.patch_of[at] == UNPATCHED {
+            self.patch_of[at] = self.patches.len() as u8;
+            self.patches.push(self.base[at].clone());
+        }
+        &mut self.patches[usize::from(self.patch_of[at])]
+    }
+
+    /// Copies the page if a snapshot still has it.
+    fn into_page(self) -> Page<T, N> {
+        let mut page = Arc::try_unwrap(self.base).unwrap_or_else(|base| boxed(base.to_vec()));
+        for (item, &patch) in page.iter_mut().zip(&self.patch_of).filter(|&(_, &patch)| patch != UNPATCHED) {
+            item.clone_from(&self.patches[usize::from(patch)]);
+        }
+        page
+    }
+}
+
+/// Unlike `Box::new`, it never puts the page on the stack.
+fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
+    items.try_into().unwrap_or_else(|_| unreachable!("a page has N items"))
+}
+
+impl<T, const N: usize> Default for Pages<T, N> {
+    fn default() -> Self {
+        Self { own: Vec::new(), shared: Vec::new(), len: 0 }
+    }
+}
+
+impl<T, const N: usize> Pages<T, N> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    #[inline(always)]
+    pub fn get(&self, place: u32) -> Option<&T> {
+        Some(match self.own.get(place as usize / N)? {
+            Some(page) => &page[place as usize % N],
+            None => self.get_shared(place),
+        })
+    }
+
+    #[cold]
+    fn get_shared(&self, place: u32) -> &T {
+        self.shared[place as usize / N].as_ref().expect("the page is shared").get(place as usize % N)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, place: u32) {
+        if let Some(item) = self.get(place) {
+            prefetch(item);
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> {
+        (0..self.len as u32).map(|place| &self[place])
+    }
+}
+
+impl<T: Clone + Default, const N: usize> Pages<T, N> {
+    #[inline(always)]
+    pub fn push(&mut self, item: T) -> u32 {
+        if self.len.is_multiple_of(N) {
+            self.add_page();
+        }
+        let place = self.len as u32;
+        self.len += 1;
+        let cell = &mut self[place];
+        *cell = item;
+        prefetch_beyond(std::slice::from_ref(cell));
+        place
+    }
+
+    #[cold]
+    fn add_page(&mut self) {
+        self.own.push(Some(boxed(vec![T::default(); N])));
+    }
+}
+
+impl<T: Clone, const N: usize> Pages<T, N> {
+    #[cold]
+    fn get_shared_mut(&mut self, place: u32) -> &mut T {
+        let (number, at) = (place as usize / N, place as usize % N);
+        match self.shared[number].take_if(|shared| shared.is_worn()) {
+            Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
+            None => self.shared[number].as_mut().expect("the page is shared").patch(at),
+        }
+    }
+
+    /// The items as they are now, at a cost per page rather than per item.
+    pub fn freeze(&mut self) -> Frozen<T, N> {
+        self.shared.resize_with(self.own.len(), || None);
+        let share = |(number, (own, shared)): (usize, (&mut Option<_>, &mut Option<Shared<T, N>>))| {
+            let patched = shared.take_if(|shared| !shared.patches.is_empty());
+            if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
+                // An odd step visits every value of a byte.
+                let writes_left = (number * 159) as u8;
+                *shared = Some(Shared {
+                    base: Arc::new(page),
+                    patches: Vec::new(),
+                    patch_of: Vec::new(),
+                    writes_left,
+                });
+            }
+            Arc::clone(&shared.as_ref().expect("the page is shared").base)
+        };
+        let pages = self.own.iter_mut().zip(&mut self.shared).enumerate().map(share).collect();
+        Frozen { pages, len: self.len }
+    }
+}
+
+impl<T, const N: usize> Index<u32> for Pages<T, N> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, place: u32) -> &T {
+        self.get(place).expect("the item exists")
+    }
+}
+
+impl<T: Clone, const N: usize> IndexMut<u32> for Pages<T, N> {
+    #[inline(always)]
+    fn index_mut(&mut self, place: u32) -> &mut T {
+        if self.own[place as usize / N].is_none() {
+            return self.get_shared_mut(place);
+        }
+        &mut self.own[place as usize / N].as_mut().expect("it was just checked")[place as usize % N]
+    }
+}
+
+#[derive(Clone)]
+pub struct Frozen<T, const N: usize = 1024> {
+    pages: Vec<Arc<Page<T, N>>>,
+    len: usize,
+}
+
+impl<T, const N: usize> Frozen<T, N> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
+        self.pages.iter().flat_map(|page| page.iter()).take(self.len)
+    }
+}

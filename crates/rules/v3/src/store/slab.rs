@@ -1,0 +1,204 @@
+//! Rows found by id or by slot. They can be listed only in an order that every replica shares.
+
+use std::hash::Hash;
+use std::ops::{Index as IndexOp, IndexMut};
+
+use super::index::Index;
+use super::{Address, NONE, Numbered, Pages, Slot};
+
+/// Abandoned slots, so that their cache misses overlap.
+const FREED_TOGETHER: usize = 32;
+
+pub trait Keyed: Clone {
+    type Id: Copy + Eq + Hash;
+
+    fn id(&self) -> Self::Id;
+}
+
+/// The hash of an id, and a guess at its slot.
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub slot: Slot,
+    pub hash: u32,
+}
+
+impl Sighting {
+    pub const NONE: Self = Self { slot: NONE, hash: 0 };
+}
+
+/// How far a walk round a slab has come.
+#[derive(Default)]
+pub struct Cursor(u32);
+
+pub struct Slab<T> {
+    pub(super) rows: Pages<Option<T>>,
+    pub(super) free: Vec<Slot>,
+    pub(super) index: Index,
+    /// Empty slots that the index still points to, which are not free until it has forgotten them.
+    pub(super) abandoned: Vec<Sighting>,
+    pub(super) len: usize,
+}
+
+impl<T> Default for Slab<T> {
+    fn default() -> Self {
+        Self {
+            rows: Pages::default(),
+            free: Vec::new(),
+            index: Index::default(),
+            abandoned: Vec::new(),
+            len: 0,
+        }
+    }
+}
+
+impl<T: Keyed> Slab<T> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
+    /// Up to `count` slots, used or not, from where the last call ended.
+    pub fn next_slots(&self, cursor: &mut Cursor, count: usize) -> impl Iterator<Item = Slot> + use<T> {
+        let first = cursor.0 % self.rows.len().max(1) as u32;
+        cursor.0 = self.rows.len().min(first as usize + count) as u32;
+        (first..cursor.0).map(Slot)
+    }
+
+    #[inline(always)]
+    pub fn get(&self, at: impl Address<T>) -> Option<&T> {
+        self.rows.get(at.slot().0)?.as_ref()
+    }
+
+    #[inline(always)]
+    pub fn hash(&self, id: T::Id) -> u32 {
+        self.index.hash(id)
+    }
+
+    #[inline(always)]
+    pub fn find(&self, id: T::Id) -> Option<Slot> {
+        // Many tables are empty on most venues, and their indexes need not be read.
+        if self.len == 0 {
+            return None;
+        }
+        let is_it = |slot| {
+            super::note_reads(1);
+            self.get(Slot(slot)).is_some_and(|row| row.id() == id)
+        };
+        self.index.find(self.hash(id), is_it).map(Slot)
+    }
+
+    /// With a good guess it needs no hash, and nothing that follows waits for the index.
+    #[inline(always)]
+    pub fn find_near(&self, id: T::Id, guess: Slot) -> Option<(Slot, &T)> {
+        let guessed = self.get(guess).filter(|row| row.id() == id).map(|row| (guess, row));
+        guessed.or_else(|| self.search(id))
+    }
+
+    #[inline(never)]
+    pub(super) fn search(&self, id: T::Id) -> Option<(Slot, &T)> {
+        self.find(id).map(|slot| (slot, &self[slot]))
+    }
+
+    pub fn by_id(&self, id: T::Id) -> Option<&T> {
+        self.find(id).map(|slot| &self[slot])
+    }
+
+    /// In order of number.
+    pub fn iter(&self) -> impl Iterator<Item = &T>
+    where
+        T: Numbered,
+    {
+        self.rows.iter().flatten()
+    }
+
+    /// In order of id.
+    pub fn sorted(&self) -> impl Iterator<Item = &T>
+    where
+        T::Id: Ord,
+    {
+        let mut rows: Vec<_> = self.rows.iter().flatten().map(|row| (row.id(), row)).collect();
+        rows.sort_unstable_by_key(|&(id, _)| id);
+        rows.into_iter().map(|(_, row)| row)
+    }
+
+    /// The row's id must be new.
+    #[inline(always)]
+    pub fn insert(&mut self, row: T) -> Slot {
+        let hash = self.hash(row.id());
+        if self.free.is_empty() && !self.abandoned.is_empty() {
+            self.free_some();
+        }
+        let slot = self.free.pop().unwrap_or_else(|| Slot(self.rows.push(None)));
+        self.rows[slot.0] = Some(row);
+        self.index.insert(hash, slot.0);
+        self.len += 1;
+        slot
+    }
+
+    #[inline(never)]
+    fn free_some(&mut self) {
+        let kept = self.abandoned.len().saturating_sub(FREED_TOGETHER);
+        for &Sighting { slot, hash } in &self.abandoned[kept..] {
+            self.index.prefetch(hash);
+            self.rows.prefetch(slot.0);
+        }
+        for Sighting { slot, hash } in self.abandoned.drain(kept..) {
+            self.index.take(hash, |held| held == slot.0).expect("the index still points to it");
+            self.free.push(slot);
+        }
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, slot: Slot) -> T {
+        let row = self.rows[slot.0].take().expect("the slot holds a row");
+        self.index.take(self.hash(row.id()), |held| held == slot.0).expect("every row is in its index");
+        self.len -= 1;
+        self.free.push(slot);
+        row
+    }
+
+    #[inline(always)]
+    pub fn prefetch_index(&self, hash: u32) {
+        self.index.prefetch(hash);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_insertion(&self, id: T::Id) {
+        self.index.prefetch_insertion(self.hash(id));
+    }
+
+    /// Starts loading the slot that will be reused after `others` have been.
+    #[inline(always)]
+    pub fn prefetch_free(&self, others: usize) {
+        if let Some(&slot) = self.free.iter().nth_back(others) {
+            self.prefetch_row(slot);
+        }
+    }
+
+    /// The slot that most likely has this hash, found without reading any row.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32) -> Option<Slot> {
+        self.index.find(hash, |_| true).map(Slot)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_row(&self, at: impl Address<T>) {
+        self.rows.prefetch(at.slot().0);
+    }
+}
+
+impl<T, A: Address<T>> IndexOp<A> for Slab<T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, at: A) -> &T {
+        super::note_reads(1);
+        self.rows[at.slot().0].as_ref().expect("the slot holds a row")
+    }
+}
+
+impl<T: Clone> IndexMut<Slot> for Slab<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        self.rows[slot.0].as_mut().expect("the slot holds a row")
+    }
+}
