@@ -59,7 +59,10 @@ async fn keys_are_replaced_and_retired_on_open_sessions_too() {
 
     ok("operator replace-key reader");
     assert_says(ok("orders --as reader"), "49990");
-    assert_says(run(venue.path(), "operator deposit 0 1 --as reader", 1), "the reader can send no message");
+    assert_says(
+        run(venue.path(), "operator deposit 0 1 --reference r --as reader", 1),
+        "the reader can send no message",
+    );
 
     let old = hex::encode(keys::public(&venue.key("operator")).0);
     assert_says(
@@ -92,15 +95,20 @@ async fn customers_are_enrolled_and_credited_once() {
     let venue = Venue::start().await;
     let ok = |line: &str| run(venue.path(), line, 0);
     let customers: Vec<String> = (0..300).map(|_| hex::encode(keys::public(&keys::generate()).0)).collect();
-    let enrol = |customers: &[String], deposit: &str, code| {
+    let enrol = |customers: &[String], deposit: &str, total: &str, code| {
         let rows: String = customers.iter().map(|key| format!("{key};{deposit}\r\n")).collect();
         let path = venue.path().join("customers.csv");
         fs::write(&path, format!("\u{feff}Public key;Deposit\r\n{rows}")).unwrap();
-        run(venue.path(), &format!("operator enrol {}", path.display()), code)
+        run(venue.path(), &format!("operator enrol {}{total}", path.display()), code)
     };
-    assert_says(enrol(&customers[..100], "10,50", 0), "100 enrolled, 0 enrolled before");
-    assert_says(enrol(&customers, "10,50", 0), "200 enrolled, 100 enrolled before");
-    assert_says(enrol(&customers[..1], "11", 1), "but with a deposit of 10.5");
+    assert_says(enrol(&customers, "10,50", "", 2), "add `--total AMOUNT`");
+    assert_says(enrol(&customers, "105,0", " --total 3150", 2), "add up to 31500");
+    assert_says(enrol(&customers[..100], "10,50", " --total 1050", 0), "100 enrolled, 0 enrolled before");
+    assert_says(
+        enrol(&customers, "10,500", " --total 3150 --decimal-mark comma", 0),
+        "200 enrolled, 100 enrolled before",
+    );
+    assert_says(enrol(&customers[..1], "11", " --total 11", 1), "but with a deposit of 10.5");
     let mut http = Http::login(&venue, "operator").await;
     let balances = http.get("/v1/audit").await.1["audit"]["accounts"].take();
     assert_eq!(balances.as_array().unwrap()[2..], vec![json!({ "balance": "10.5", "positions": [] }); 300]);
@@ -217,7 +225,10 @@ async fn names_and_weights_are_not_guessed() {
     let ok = |line: &str| run(venue.path(), line, 0);
     ok("keygen 2");
     ok("operator onboard 2");
-    assert_says(run(venue.path(), "operator open-account 2 --deposit 5", 2), "write +2 for the one");
+    assert_says(
+        run(venue.path(), "operator open-account 2 --deposit 5 --reference r", 2),
+        "write +2 for the one",
+    );
     assert_says(ok("operator sender +2"), &hex::encode(keys::public(&venue.key("alice")).0));
 
     let (key, path) = (hex::encode(keys::public(&keys::generate()).0), venue.path().join("customers.csv"));

@@ -63,7 +63,8 @@ class Link:
         self.owner = f"customer-{secrets.token_hex(4)}"
         customers = FOLDER / f"{self.owner}.csv"
         customers.write_text(f"public_key,deposit\n{tidewater('keygen', self.owner).strip()},100000\n")
-        row = dict(zip(*(line.split(",") for line in tidewater("operator", "enrol", customers).splitlines())))
+        enrolled = tidewater("operator", "enrol", customers, "--total", 100_000)
+        row = dict(zip(*(line.split(",") for line in enrolled.splitlines())))
         self.account, self.holder = row["account"], row["sender"]
         made = json.loads(self.as_owner("link", "--account", self.account, "--json"))
         self.url, self.address, self.key, self.sender = (made[it] for it in ("url", "address", "private_key", "sender"))

@@ -24,14 +24,21 @@ fn primary(number: u8) -> NodeId {
 impl Deployment {
     pub fn with_customer() -> Self {
         let venue = Self::new();
-        for words in ["keygen ann", "operator onboard ann", "operator open-account ann --deposit 100"] {
+        for words in [
+            "keygen ann",
+            "operator onboard ann",
+            "operator open-account ann --deposit 100 --reference first",
+        ] {
             succeed(venue.dir.path(), words);
         }
         venue
     }
 
     pub fn deposit(&self, amount: u32) {
-        succeed(self.dir.path(), &format!("operator deposit 0 {amount}"));
+        succeed(
+            self.dir.path(),
+            &format!("operator deposit 0 {amount} --reference {}", tidewater_types::client::fresh_key()),
+        );
     }
 
     /// Ann's balance, and the height that it is of.

@@ -21,5 +21,4 @@ Two forms are taken as they stand, since no rule can tell them from the plainest
 **Cost.** In a file separated by commas, a whole deposit before a short number is refused even where both were meant. It
 passes once the deposit has two decimals.
 
-**Tests.** `a_doubtful_file_is_refused_with_the_cause` and `numbers_that_are_no_part_of_a_deposit_may_stand_beside_it`,
-in `src/commands/trade/operator/sheet.rs`.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

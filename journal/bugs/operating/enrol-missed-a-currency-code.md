@@ -12,4 +12,4 @@ did a number under the title `DepositUSD`.
 
 **Cost.** A row with no deposit and a note such as `VIP 1` is refused, until it has a deposit of 0.
 
-**Tests.** `a_doubtful_file_is_refused_with_the_cause`, in `src/commands/trade/operator/sheet.rs`.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

@@ -11,4 +11,4 @@ nothing, and the command exited 0. A column `PaymentRef` was ignored too.
 
 **Cost.** A column such as `Deposit ID` with cells like `TX123` must be renamed.
 
-**Test.** `a_doubtful_file_is_refused_with_the_cause`, in `src/commands/trade/operator/sheet.rs`. It failed without the fix.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

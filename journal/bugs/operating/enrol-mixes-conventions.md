@@ -13,5 +13,4 @@ decides. If cells disagree, or none decides and one could mean two amounts, the 
 **Cost.** A file separated by commas whose only amounts with a point have exactly three decimals, and are under 1,000,
 is now refused.
 
-**Tests.** `one_amount_shows_how_to_read_the_others` and `a_doubtful_file_is_refused_with_the_cause`, in
-`src/commands/trade/operator/sheet.rs`.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

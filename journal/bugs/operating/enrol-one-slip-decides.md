@@ -17,13 +17,9 @@ and a key on either side.
 `0.125`, which slips make of `100.250` and `20.125`. So is a whole deposit before a cell that could be its rest, as in
 `KEY,500,221 Baker Street`, or before a note of digits alone, as in `KEY,Al,500,1042`.
 
-**Still open.** One cell is enough to read thousands by the usual convention, as ordinary files need: `25.125` beside `12,50`
+**Left open then.** One cell is enough to read thousands by the usual convention, as ordinary files need: `25.125` beside `12,50`
 between semicolons is 25125. If that comma was meant as a point, nothing in the file says so. A later test found
 the same beside `1.250.125`, and that `KEY,2,500 2027-01-07` credits 2, since its note looks like a phone number. No fix of these
 was tried.
 
-**Tests.** `no_slip_in_one_amount_makes_another_a_thousand_times_smaller`, `the_less_usual_convention_takes_more_to_show`,
-`a_remark_needs_no_letter_and_a_key_may_come_last` and `an_invoices_number_or_a_dash_in_a_title_is_no_doubt`, in
-`src/commands/trade/operator/sheet.rs`. Each failed without the fix.
-`known_issue_no_slip_makes_three_decimals_a_thousand_times_larger` and
-`known_issue_a_cut_amount_before_digits_is_refused` show what is open.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

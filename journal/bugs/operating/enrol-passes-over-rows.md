@@ -13,4 +13,4 @@ has an ignored value.
 A second independent test found that an unquoted `25,000` before an ignored column was credited as 25. A deposit that
 makes one amount with the ignored cell after it is refused too.
 
-**Tests.** `a_doubtful_file_is_refused_with_the_cause`, in `src/commands/trade/operator/sheet.rs`.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

@@ -31,5 +31,4 @@ A slip that leaves a plainly right row is still taken as it stands: `KEY,2027004
 **Cost.** Some right files are refused until their deposits have two or six decimals, such as one whose every amount has
 three.
 
-**Tests.** `a_sign_that_changes_a_titles_meaning_is_not_passed_over` and the three after it, in
-`src/commands/trade/operator/sheet.rs`. Each failed without the fix.
+**Since then** a [control total](../../control-totals.md) has replaced the guesses about amounts. Its tests cover this.

@@ -31,9 +31,10 @@ pub enum Command {
     OpenAccount {
         /// A sender's number, or the name of its key file
         owner: String,
-        #[arg(long, default_value = "0")]
-        deposit: String,
-        /// Your own name for the deposit, which is credited only once [default: from the owner and the amount]
+        /// Put this much in it
+        #[arg(long, requires = "reference")]
+        deposit: Option<String>,
+        /// Your own name for the deposit, such as the bank's. It is credited only once, and can be reversed
         #[arg(long)]
         reference: Option<String>,
     },
@@ -41,9 +42,9 @@ pub enum Command {
     Deposit {
         account: u32,
         amount: String,
-        /// Your own name for it, such as the bank's. It is then credited only once, and can be reversed
+        /// Your own name for it, such as the bank's. It is credited only once, and can be reversed
         #[arg(long)]
-        reference: Option<String>,
+        reference: String,
     },
     #[command(flatten)]
     Customers(customers::Command),
@@ -161,18 +162,14 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
             Action::Onboard { public_key: session.venue.dir.public_key(&public_key)?, weight }
         }
         Command::OpenAccount { owner, deposit, reference } => {
-            let (owner, deposit) = (session.sender_number(&owner).await?, Decimal(deposit));
-            let amount = deposit.money()?;
-            let usual = (amount.0 != 0).then(|| format!("open-account {owner} {}", amount.to_decimal()));
-            match reference.or(usual) {
+            let owner = session.sender_number(&owner).await?;
+            let deposit = Decimal(deposit.unwrap_or_else(|| "0".into()));
+            match reference {
                 Some(reference) => Action::Admin(Admin::OpenAccount { owner, deposit, reference }),
                 None => Action::OpenAccount { owner, deposit },
             }
         }
-        Command::Deposit { account, amount, reference: None } => {
-            Action::Deposit { account, amount: Decimal(amount) }
-        }
-        Command::Deposit { account, amount, reference: Some(reference) } => {
+        Command::Deposit { account, amount, reference } => {
             Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })
         }
         Command::Customers(command) => return customers::run(command, &session, key).await,

@@ -11,7 +11,7 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::query::Answer;
 use tidewater_types::{AccountId, Key, SenderId};
 
-use super::{enrol, keys, log, trace};
+use super::{enrol, keys, log, sheet, trace};
 use crate::commands::table::{facts, print};
 use crate::commands::trade::session::Session;
 
@@ -24,15 +24,11 @@ pub enum Command {
         /// public_key is 64 hex digits, and a file of keys alone needs no header. By default the deposit is 0,
         /// the weight of the holder's share is 1, and the deposit's reference is the public key.
         ///
-        /// Amounts have decimal points, or else decimal commas. One that could mean two amounts, such as 1,234 or
-        /// 25.000, is refused unless others show which the file has. It never gets three decimals on the word of one
-        /// that may be mistyped, such as 1250,000 or 2,50. A file is also refused if a key or an amount may be out of
-        /// its column, as in `KEY,2,500.50`, `KEY,2500,05` or `KEY,Jan 7, 2027,500`: write such a deposit with two
-        /// decimals.
-        ///
-        /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Other
-        /// columns are ignored if there is a deposit column, unless their titles are like those four.
+        /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Amounts may
+        /// have a decimal point or comma, and marks between thousands. Other columns are ignored.
         file: PathBuf,
+        #[command(flatten)]
+        claims: sheet::Claims,
     },
     /// Show a sender's number, holder, key, accounts and limits
     Sender {
@@ -100,7 +96,7 @@ pub enum Command {
 pub async fn run(command: Command, session: &Session, key: Option<Key>) -> anyhow::Result<ExitCode> {
     let done = |()| ExitCode::SUCCESS;
     let admin = match command {
-        Command::Enrol { file } => return enrol::run(session, &file).await,
+        Command::Enrol { file, claims } => return enrol::run(session, &file, claims).await,
         Command::ReplaceKey { sender, new } => return keys::replace(session, &sender, new, key).await,
         Command::Log { since, until } => return log::run(session, since, until).await.map(done),
         Command::Trace { keys } => return trace::run(session, keys).await.map(done),

@@ -14,7 +14,7 @@ use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery};
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Action, Effect, Outcome, Rejection, SenderId};
 
-use super::sheet::{self, Customer};
+use super::sheet::{self, Claims, Customer};
 use crate::commands::table::{print, remark};
 use crate::commands::trade::session::Session;
 
@@ -31,8 +31,9 @@ struct Row {
 }
 
 /// Prints a row for each customer. Exits with 1 unless each now has what the file says.
-pub async fn run(session: &Session, path: &Path) -> Result<ExitCode> {
-    let customers = sheet::read(path).with_context(|| format!("{}: nothing was sent", path.display()))?;
+pub async fn run(session: &Session, path: &Path, claims: Claims) -> Result<ExitCode> {
+    let customers =
+        sheet::read(path, claims).with_context(|| format!("{}: nothing was sent", path.display()))?;
     let actions = customers.iter().cloned().map(|Customer { public_key, weight, deposit, reference }| {
         let weight = weight.unwrap_or(1);
         Action::Operate(Box::new(Operation::Admin(Admin::Enrol { public_key, weight, deposit, reference })))
