@@ -50,7 +50,9 @@ def _free_ports() -> int:
 
 def _host_list(pace_us: int) -> Table:
     # A gateway beside each replica shows the audit every executor's blocks.
-    gateways: list[Table] = [{"home": home, "host": HOST} for home in range(REPLICAS)]
+    gateways: list[Table] = [
+        {"home": home, "host": HOST, "private": True} for home in range(REPLICAS)
+    ]
     return {
         "version": 1,
         "shards": SHARDS,
@@ -59,7 +61,7 @@ def _host_list(pace_us: int) -> Table:
         "round_trips_ms": [[0, 2, 2], [2, 0, 2], [2, 2, 0]],
         "history": {"snapshot_every_ms": 3000},
         "replica": [{"region": region, "host": HOST} for region in (0, 0, 0, 1, 1, 2, 2)],
-        "gateway": [*gateways, {"home": 0, "host": HOST, "follower": 0}],
+        "gateway": [*gateways, {"home": 0, "host": HOST, "follower": 0, "private": True}],
         "follower": [{"region": 0, "host": HOST, "archive": True}],
     }
 

@@ -1,16 +1,17 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anyhow::anyhow;
 use clap::builder::PossibleValuesParser;
 use tidewater_config::tls::{Authority, Rotation};
-use tidewater_config::{Edit, Folder, HostList};
+use tidewater_config::{ClusterFile, Edit, Folder, HostList};
 use tidewater_types::NodeId;
 
 use super::table::print;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The host list, a TOML file like deploy/hosts.toml
+    /// The host list, a TOML file like deploy/hosts.toml. If its lines have no `number`, they are given one
     hosts: PathBuf,
     /// Where to write. If it already holds a venue, that venue's keys are kept
     #[arg(long)]
@@ -30,7 +31,9 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
-    let hosts = HostList::load(&args.hosts)?;
+    let (written, path) = (HostList::load(&args.hosts)?, folder.cluster_file());
+    let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
+    let hosts = written.numbered(before.as_ref()).map_err(|it| anyhow!("{}: {it}", args.hosts.display()))?;
     let rotation = args.authority.as_deref().map(|step| match step {
         "add" => (Rotation::Add, "Then give every client the new ca.pem, and run `--authority switch`."),
         "switch" => (Rotation::Switch, "Then run `--authority drop`, and back up secrets/ again."),
@@ -49,6 +52,24 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     print(format_args!("\nClients need {} and the gateways' addresses.", folder.ca_certificate().display()))?;
     print(format_args!("Keep {} off the hosts: it controls the venue.", folder.secrets().display()))?;
+    if !written.has_numbers() || hosts.gateways != written.gateways {
+        let added = hosts.gateways.len() - written.gateways.len();
+        if added > 0 {
+            print(format_args!(
+                "\nNo gateway says `private = true`, so {added} were added for the operator and the oracle."
+            ))?;
+        }
+        match hosts.write_numbers(&args.hosts) {
+            Ok(()) => print(format_args!(
+                "\n{} now has every node, with its `number`. Keep those when you edit it.",
+                args.hosts.display()
+            ))?,
+            Err(error) => print(format_args!(
+                "\nCannot write {error}. Put these lines in it before you edit it:\n\n{}",
+                hosts.lines()
+            ))?,
+        }
+    }
     match changes.as_deref() {
         None => {}
         Some([]) => print("\nNo node has changed.")?,
@@ -59,6 +80,19 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             print("Restart one replica at a time. Nodes that are not named need no restart.\n")?;
             changes.iter().try_for_each(|change| print(format_args!("  {change}")))?;
         }
+    }
+    let shut_out = before.map(|before| cluster.public_gateways_shut_out_since(&before)).unwrap_or_default();
+    if !shut_out.is_empty() {
+        let names: Vec<String> = shut_out.iter().map(NodeId::to_string).collect();
+        let init = format!("tidewater init {} --dir {}", args.hosts.display(), folder.path().display());
+        print(format_args!(
+            "\nWhoever has the old key of {} can still pose as a gateway to clients that lack the new cluster.toml. If it \
+             may have leaked, replace the authority. After each step, copy the hosts' folders and make a rolling restart.\n\n\
+             1. {init} --authority add, and give every client the new ca.pem\n\
+             2. {init} --authority switch\n\
+             3. {init} --authority drop, and give every client the new ca.pem",
+            names.join(", ")
+        ))?;
     }
     if let Some((_, next)) = rotation {
         print(format_args!("\nRestart every node with its new folder. {next}"))?;

@@ -50,7 +50,7 @@ fn status_fails_until_a_new_archive_has_what_the_replicas_discarded() {
     let (old, new) =
         (format!("'{}', archive = true }}", host(100)), format!("'{}', archive = true", host(101)));
     venue.stop(|node| node == OLD);
-    venue.edit_list(&old, &format!("{old}, {{ region = 0, host = {new} }}"));
+    venue.edit_list(&old, &format!("{old}, {{ number = 1, region = 0, host = {new} }}"));
     venue.start(|node| node == NEW, "");
     let lacks =
         |status: &serde_json::Value| status["problems"].to_string().contains("lacks the blocks before");

@@ -24,14 +24,14 @@ pub fn host(number: u8) -> String {
 }
 
 pub fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {
-    let replicas =
-        replica_hosts.map(|number| format!("{{ region = 0, host = '{}' }}", host(number))).join(", ");
+    let line = |(number, at)| format!("{{ number = {number}, region = 0, host = '{}' }}", host(at));
+    let replicas = replica_hosts.into_iter().enumerate().map(line).collect::<Vec<_>>().join(", ");
     let list = format!(
         "version = 1\nshards = 2\npace_us = 10000\nround_trips_ms = [[2]]\nopen_admin = true\n\
          history = {{ snapshot_every_ms = 2000 }}\n\
          replica = [{replicas}]\n\
-         gateway = [{{ home = 0, host = '{0}' }}]\n\
-         follower = [{{ region = 0, host = '{0}', archive = true }}]\n",
+         gateway = [{{ number = 0, home = 0, host = '{0}', private = true }}]\n\
+         follower = [{{ number = 0, region = 0, host = '{0}', archive = true }}]\n",
         host(100)
     );
     fs::write(dir.join("hosts.toml"), list).unwrap();

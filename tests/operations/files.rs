@@ -33,3 +33,30 @@ fn a_key_that_could_not_be_written_leaves_no_file_under_its_name() {
     assert!(Folder::new(dir.path()).secrets().exists());
     crate::support::succeed(dir.path(), "keygen carol");
 }
+
+#[test]
+fn init_numbers_a_list_and_gives_the_steps_that_shut_out_a_public_gateways_key() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("hosts.toml");
+    fs::write(&path, include_str!("../../crates/formats/config/tests/released/hosts.toml")).unwrap();
+    let init = |flags: &str| crate::support::succeed(dir.path(), &format!("init hosts.toml --dir .{flags}"));
+    assert!(init("").contains("hosts.toml now has every node"));
+    let remove = |line: &str| {
+        let list = fs::read_to_string(&path).unwrap();
+        assert!(list.contains(line), "{list}");
+        fs::write(&path, list.replace(line, "")).unwrap();
+        init("")
+    };
+    assert!(
+        !remove(r#"{ number = 4, home = 3, host = "10.0.1.10", private = true },"#).contains("--authority")
+    );
+    let removed = remove(r#"{ number = 1, home = 3, host = "10.0.1.30" },"#);
+    for (said, gateway) in [(removed, "gateway-1"), (init(" --replace 10.0.2.30"), "gateway-2")] {
+        let steps =
+            ["add", "switch", "drop"].map(|it| format!("tidewater init hosts.toml --dir . --authority {it}"));
+        assert!(
+            said.contains(&format!("old key of {gateway} ")) && steps.iter().all(|it| said.contains(it)),
+            "{said}"
+        );
+    }
+}

@@ -12,3 +12,6 @@
 - **Cost:** Such edits take two runs of `init`.
 - **Test:** `an_archive_keeps_its_number_when_regions_on_its_host_change` and the two after it, in
   `crates/formats/config/tests/edits.rs`. Each failed without the fix.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -15,3 +15,6 @@ apart, and `init` says which node it removed. Ports also stay if most hosts begi
 
 **Tests.** `of_two_nodes_on_one_host_the_one_that_was_deleted_is_removed` and
 `a_low_port_that_was_set_by_hand_moves_no_other`, in `crates/formats/config/tests/edits.rs`.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -9,3 +9,6 @@
   file lacks it. Refusing every such edit would refuse the usual, right one too. The manual says to put the lines in order first.
 - **Test:** `known_issue_two_archives_that_move_at_once_keep_their_numbers_in_any_order`, in
   `crates/formats/config/tests/edits.rs`.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -10,3 +10,6 @@
 - **Cost:** None.
 - **Test:** `a_follower_that_moves_keeps_its_number_when_another_is_deleted`, in `crates/formats/config/tests/edits.rs`.
   It failed without the fix.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

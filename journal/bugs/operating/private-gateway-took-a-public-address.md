@@ -9,3 +9,6 @@
   then gets another number and other ports, which `init` prints.
 - **Test:** `a_gateway_that_is_made_public_leaves_its_address_to_no_private_one`, in `crates/formats/config/tests/edits.rs`.
   It failed without the fix.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -38,3 +38,6 @@ What the trust gives away is narrow:
 
 **Tests.** `a_deployed_gateway_on_loopback_may_be_behind_a_proxy`, in `crates/formats/config/tests/edits.rs`.
 `known_issue_init_trusts_no_gateway_unasked_on_one_machine` shows what is left.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -13,4 +13,5 @@
   | Ask a second gateway | The client may know only one, and whoever can redirect one address can redirect both |
 
   Replacing the authority, in three steps and with no outage, shuts the key out.
-- **Test:** `known_issue_a_client_with_only_the_authority_refuses_a_removed_gateway`.
+- **Test:** `a_client_with_only_the_authority_trusts_a_removed_gateway_until_that_is_replaced`. This is a limit, so `init` prints
+  those steps whenever it shuts out a public gateway's key.

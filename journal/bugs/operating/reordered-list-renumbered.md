@@ -9,3 +9,6 @@
 - **Cost:** Such an edit takes two runs of `init`. Lines of one region that swap places as their addresses change cannot
   be told from lines that stayed.
 - **Test:** `a_reordered_list_keeps_its_numbers_when_every_address_changes` and the one after it.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

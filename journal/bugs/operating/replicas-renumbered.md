@@ -16,3 +16,6 @@ no primary is on its first machine any more, empty disks are never a new venue.
 
 **Tests.** `replicas_keep_their_numbers_wherever_they_stand_in_the_list` and
 `an_edit_that_would_stop_the_venue_is_refused_and_writes_nothing`, in `crates/formats/config/tests/edits.rs`.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

@@ -15,3 +15,6 @@
 - **Test:** `addresses_that_pass_from_one_replica_to_another_renumber_none` in `crates/formats/config/tests/edits.rs`,
   and `machines_that_get_each_others_addresses_make_no_new_venue` in `tests/operations/history.rs`. Each failed without
   the fix.
+
+**Since then** the host list [says which node is which, and which is private](../../numbered-hosts.md). That replaced this fix and its tests,
+and closed what it left open.

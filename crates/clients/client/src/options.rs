@@ -64,15 +64,14 @@ impl Options {
         // with a few of the gateways and no numbers, so it asks for more only once a node has been replaced or removed.
         let is_exact = only_private || cluster.revision() > 0;
         let listed = cluster.gateway_ids().map(NodeId::Gateway).zip(&cluster.gateways);
-        let gateways =
-            listed.filter(|(_, it)| !only_private || it.is_private()).map(|(node, gateway)| Endpoint {
-                address: gateway.clients.to_string(),
-                server_name: if is_exact {
-                    tls::generation_name(node, cluster.generation(node))
-                } else {
-                    tls::GATEWAY_NAME.into()
-                },
-            });
+        let gateways = listed.filter(|(_, it)| !only_private || it.private).map(|(node, gateway)| Endpoint {
+            address: gateway.clients.to_string(),
+            server_name: if is_exact {
+                tls::generation_name(node, cluster.generation(node))
+            } else {
+                tls::GATEWAY_NAME.into()
+            },
+        });
         let region = |it: &Gateway| (it.clients.to_string(), cluster.replicas[it.home.index()].region);
         let tls = tls::client_config(&cluster.folder.ca_certificate())?;
         Ok(Self {

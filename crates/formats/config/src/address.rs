@@ -43,7 +43,7 @@ impl Address {
 
     /// Whether no other machine can reach it.
     pub fn is_loopback(&self) -> bool {
-        is_loopback(&self.host)
+        self.host == "localhost" || self.host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
     }
 
     /// Where to listen so that others reach this address. Debian gives a machine's own name the address
@@ -66,10 +66,6 @@ impl Address {
         let found = (self.host.as_str(), self.port).to_socket_addrs()?.next();
         found.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
     }
-}
-
-pub(crate) fn is_loopback(host: &str) -> bool {
-    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 impl FromStr for Address {

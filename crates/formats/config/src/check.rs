@@ -56,6 +56,14 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     list.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&list.round_trips_ms)?;
     counts(list.replicas.len(), list.gateways.len(), list.followers.len())?;
+    let tables: [(_, Vec<_>); 3] = [
+        ("replica", list.replicas.iter().map(|it| it.number.map(|id| id.0.into())).collect()),
+        ("gateway", list.gateways.iter().map(|it| it.number.map(|id| id.0)).collect()),
+        ("follower", list.followers.iter().map(|it| it.number.map(|id| id.0)).collect()),
+    ];
+    if tables.iter().any(|(_, lines)| lines.iter().any(Option::is_some)) {
+        tables.iter().try_for_each(|(table, lines)| numbers(table, lines))?;
+    }
     Mistake::unless(list.first_port > 0, "first_port", "must be from 1 to 65535")?;
     for (index, replica) in list.replicas.iter().enumerate() {
         region(replica.region, &list.round_trips_ms, format!("replica[{index}].region"))?;
@@ -68,12 +76,11 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
         }
     }
     for (index, it) in list.gateways.iter().enumerate() {
-        gateway(
-            index,
-            it.home,
-            it.follower.is_none_or(|id| usize::from(id.0) < list.followers.len()),
-            &it.names,
-        )?;
+        // In a list with no numbers, it is a place.
+        let is_listed = |id: FollowerId| {
+            (0..).zip(&list.followers).any(|(place, it)| it.number.unwrap_or(FollowerId(place)) == id)
+        };
+        gateway(index, it.home, it.follower.is_none_or(is_listed), &it.names)?;
         host(&it.host, format!("gateway[{index}].host"))?;
     }
     for (index, follower) in list.followers.iter().enumerate() {
@@ -127,6 +134,27 @@ fn counts(replicas: usize, gateways: usize, followers: usize) -> Result<(), Mist
     )?;
     Mistake::unless(gateways <= MAX_EDGE_NODES, "gateway", format!("the limit is {MAX_EDGE_NODES}"))?;
     Mistake::unless(followers <= MAX_EDGE_NODES, "follower", format!("the limit is {MAX_EDGE_NODES}"))
+}
+
+fn numbers(table: &str, lines: &[Option<u16>]) -> Result<(), Mistake> {
+    let end = if table == "replica" { REPLICAS as u16 } else { u16::MAX };
+    let mut places = HashMap::new();
+    for (place, number) in lines.iter().enumerate() {
+        let key = format!("{table}[{place}].number");
+        let Some(number) = number else {
+            let above = lines.iter().flatten().max().map_or(0, |last| last.saturating_add(1));
+            let free = (above..end).chain(0..end).find(|it| !lines.contains(&Some(*it))).unwrap_or(0);
+            let problem = format!(
+                "every line needs one: that of the node which it is or succeeds, or for a new node `number = {free}`"
+            );
+            return Err(Mistake { key, problem });
+        };
+        Mistake::unless(*number < end, &key, format!("must be below {end}"))?;
+        if let Some(first) = places.insert(number, place) {
+            return Err(Mistake { key, problem: format!("{number} is also `{table}[{first}].number`") });
+        }
+    }
+    Ok(())
 }
 
 fn rising(table: &str, numbers: Vec<u16>) -> Result<(), Mistake> {

@@ -11,10 +11,15 @@ use tidewater_types::{
     Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec,
 };
 
-use crate::{Address, Error, Folder, check, durable, keys, read_toml};
+use crate::toml_file::parse_toml;
+use crate::{Address, Error, Folder, check, durable, keys, read_text, released};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
+/// Marks a file in which a gateway that does not say `private = true` is public. It is a comment, since clients read this
+/// file too, and those of 0.3.0 refuse another `version` and any new key. A file that loses it still means the same, as
+/// long as every gateway says which it is.
+const MINOR_VERSION: &str = "#:minor-version 1";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -79,8 +84,8 @@ pub struct GenesisKeys {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Replica {
-    /// Its place in the host list, from 0, if that differs from its number. Only `init` reads it.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    /// Release 0.3.0 wrote this, and nothing reads it.
+    #[serde(default, skip_serializing)]
     pub listed: Option<u8>,
     pub region: u8,
     pub primary: Address,
@@ -114,21 +119,12 @@ pub struct Gateway {
     /// Takes feeds and queries off the replicas.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerId>,
-    /// See [`Self::is_private`].
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub private: Option<bool>,
+    /// It faces no internet, so replicas take its word for the operator and the oracle.
+    #[serde(default)]
+    pub private: bool,
     /// Other names and addresses by which clients reach it, as through NAT or a load balancer.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
-}
-
-impl Gateway {
-    /// Whether it faces no internet, so that replicas take its word for the operator and the oracle.
-    /// Unless the file says, that holds only for one that listens on loopback and has no other name, in a venue
-    /// that is all on loopback. In any other, a proxy may stand in front of it, and loading the file says no.
-    pub fn is_private(&self) -> bool {
-        self.private.unwrap_or(self.names.is_empty() && self.clients.is_loopback() && self.http.is_loopback())
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -161,17 +157,19 @@ impl ClusterFile {
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let mut file: Self = read_toml(path, VERSION, check::cluster)?;
+        Self::parse(&read_text(path).map_err(Error::at(path))?, path)
+    }
+
+    /// `text` was read from `path`.
+    pub fn parse(text: &str, path: &Path) -> Result<Self, Error> {
+        let mut file: Self = parse_toml(text, path, VERSION, check::cluster)?;
         file.folder = Folder::new(path.parent().unwrap_or(Path::new("")));
         let (gateways, followers): (Vec<_>, Vec<_>) =
             (file.gateway_ids().collect(), file.follower_ids().collect());
         file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
         file.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(id));
-        if !file.is_on_loopback() {
-            file.gateways
-                .iter_mut()
-                .filter(|it| it.is_private())
-                .for_each(|it| _ = it.private.get_or_insert(false));
+        if !text.contains(MINOR_VERSION) {
+            released::migrate(&mut file, text, path)?;
         }
         Ok(file)
     }
@@ -180,22 +178,8 @@ impl ClusterFile {
     pub fn save(&self, folder: &Folder) -> Result<(), Error> {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
-        let mut file = self.clone();
-        // Without numbers, a table that is deleted by hand would move every later one onto another's certificate. But
-        // programs built with 0.1.0 know of no `number`, and can otherwise read the file of a venue that faces nobody.
-        if self.is_on_loopback() && self.gateways.iter().all(|it| it.private.is_none() && it.is_private()) {
-            if self.gateway_ids().zip(0..).all(|(id, place)| id.0 == place) {
-                file.gateways.iter_mut().for_each(|it| it.number = None);
-            }
-            if self.follower_ids().zip(0..).all(|(id, place)| id.0 == place) {
-                file.followers.iter_mut().for_each(|it| it.number = None);
-            }
-        }
-        durable::replace(&path, &toml::to_string(&file).map_err(Error::at(&path))?)
-    }
-
-    fn is_on_loopback(&self) -> bool {
-        self.replicas.iter().all(|replica| replica.primary.is_loopback())
+        let text = toml::to_string(self).map_err(Error::at(&path))?;
+        durable::replace(&path, &format!("{MINOR_VERSION}\n{text}"))
     }
 
     pub fn layout(&self) -> Layout {
@@ -314,7 +298,7 @@ impl ClusterFile {
 
     /// False for a gateway that the file lacks.
     pub fn is_private(&self, id: GatewayId) -> bool {
-        self.gateway_index(id).is_some_and(|index| self.gateways[index].is_private())
+        self.gateway_index(id).is_some_and(|index| self.gateways[index].private)
     }
 
     pub fn follower(&self, id: FollowerId) -> &Follower {

@@ -1,14 +1,11 @@
 //! The host list: the short description of a venue that a cluster file and keys are made from.
 
-use std::collections::HashSet;
 use std::path::Path;
 
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, GatewayId, Micros, NodeId, REPLICAS, ReplicaId};
 
-use crate::address::is_loopback;
-use crate::revise::{self, Likeness};
 use crate::{
     Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION,
     Worker, check, keys, read_toml,
@@ -46,16 +43,14 @@ pub struct HostList {
     pub followers: Vec<FollowerHost>,
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct ReplicaHosts {
-    /// See [`Replica::listed`].
-    #[serde(skip)]
-    pub listed: Option<u8>,
+    pub number: Option<ReplicaId>,
     pub region: u8,
     pub host: String,
     /// One for each shard. Without them the workers run on `host`.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub workers: Vec<String>,
 }
 
@@ -65,34 +60,28 @@ impl ReplicaHosts {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayHost {
-    /// It is not in the list, and stands in for the private gateways that the list lacks.
-    #[serde(skip)]
-    pub is_added: bool,
+    pub number: Option<GatewayId>,
     pub home: ReplicaId,
     pub host: String,
     pub follower: Option<FollowerId>,
-    /// See [`Gateway::is_private`].
-    pub private: Option<bool>,
+    /// See [`Gateway::private`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub private: bool,
     /// See [`Gateway::names`].
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub names: Vec<String>,
 }
 
-impl GatewayHost {
-    fn is_private(&self) -> bool {
-        self.private.unwrap_or(self.names.is_empty() && is_loopback(&self.host))
-    }
-}
-
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct FollowerHost {
+    pub number: Option<FollowerId>,
     pub region: u8,
     pub host: String,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub archive: bool,
     /// See [`Follower::archive_from`].
     pub archive_from: Option<u64>,
@@ -116,43 +105,12 @@ impl HostList {
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
-        let mut list: Self = read_toml(path, VERSION, check::hosts)?;
-        if !list.replicas.iter().all(|replica| is_loopback(&replica.host)) {
-            list.gateways
-                .iter_mut()
-                .filter(|it| it.is_private())
-                .for_each(|it| _ = it.private.get_or_insert(false));
-        }
-        Ok(list)
+        read_toml(path, VERSION, check::hosts)
     }
 
-    /// This list as an edit of the venue `before`: its replicas in the order of their numbers there.
-    pub(crate) fn after(&self, before: Option<&ClusterFile>) -> Self {
-        let replicas = before.map(|before| revise::replicas_by_number(&before.replicas, &self.replicas));
-        Self { replicas: replicas.unwrap_or_else(|| self.replicas.clone()), ..self.clone() }
-            .with_private_gateways()
-    }
-
-    /// The operator and the oracle need a private gateway. A list without any gets one in each region, on
-    /// the host of its first replica, which faces no internet either.
-    fn with_private_gateways(mut self) -> Self {
-        if !self.gateways.iter().any(GatewayHost::is_private) {
-            let mut regions = HashSet::new();
-            for (home, replica) in ReplicaId::all().zip(&self.replicas) {
-                if regions.insert(replica.region) {
-                    let host = replica.host.clone();
-                    self.gateways.push(GatewayHost {
-                        is_added: true,
-                        home,
-                        host,
-                        follower: None,
-                        private: Some(true),
-                        names: Vec::new(),
-                    });
-                }
-            }
-        }
-        self
+    /// Panics unless the list [has numbers](Self::has_numbers).
+    pub(crate) fn replica(&self, id: ReplicaId) -> &ReplicaHosts {
+        self.replicas.iter().find(|it| it.number == Some(id)).expect("each replica has a line")
     }
 
     /// The cluster file for `folder`, with a port from `next_port` for each listener on a host. It
@@ -162,10 +120,10 @@ impl HostList {
         folder: &Folder,
         next_port: impl FnMut(&str) -> Result<u16, String>,
     ) -> Result<ClusterFile, Error> {
-        self.after(None).plan_after(None, folder, next_port)
+        self.numbered(None).map_err(Error::at(&folder.cluster_file()))?.plan_after(None, folder, next_port)
     }
 
-    /// Gateways and followers keep the numbers that they had `before`.
+    /// For a list that [has numbers](Self::has_numbers).
     pub(crate) fn plan_after(
         &self,
         before: Option<&ClusterFile>,
@@ -198,7 +156,7 @@ impl HostList {
             followers: Vec::new(),
         };
         // Replicas come first, so that adding a gateway or a follower moves none of their ports.
-        for replica @ ReplicaHosts { listed, region, host, .. } in &self.replicas {
+        for replica @ ReplicaHosts { region, host, .. } in ReplicaId::all().map(|id| self.replica(id)) {
             let (primary, executor, admin) =
                 (address(host, false)?, address(host, false)?, address(host, true)?);
             let mut workers = Vec::new();
@@ -207,7 +165,7 @@ impl HostList {
                 workers.push(Worker { address: address(host, false)?, admin: address(host, true)? });
             }
             cluster.replicas.push(Replica {
-                listed: *listed,
+                listed: None,
                 region: *region,
                 primary,
                 executor,
@@ -215,21 +173,14 @@ impl HostList {
                 workers,
             });
         }
-        let (gateway_numbers, follower_numbers) = self.numbers(before);
-        for (it, number) in self.gateways.iter().zip(gateway_numbers) {
-            let GatewayHost { home, host, follower, private, names, .. } = it.clone();
+        for GatewayHost { number, home, host, follower, private, names } in self.gateways.iter().cloned() {
             let (clients, http, admin) =
                 (address(&host, false)?, address(&host, false)?, address(&host, true)?);
-            let follower = follower.map(|place| FollowerId(follower_numbers[usize::from(place.0)]));
-            let number = Some(GatewayId(number));
             cluster.gateways.push(Gateway { number, home, clients, http, admin, follower, private, names });
         }
-        for (&FollowerHost { region, ref host, archive, archive_from }, &number) in
-            self.followers.iter().zip(&follower_numbers)
-        {
+        for &FollowerHost { number, region, ref host, archive, archive_from } in &self.followers {
             let (address, admin) = (address(host, false)?, address(host, true)?);
-            let (upstreams, number) =
-                (self.upstreams(region, number, &follower_numbers), Some(FollowerId(number)));
+            let upstreams = self.upstreams(region, number);
             cluster.followers.push(Follower {
                 number,
                 region,
@@ -245,55 +196,16 @@ impl HostList {
         Ok(cluster)
     }
 
-    /// Whether this list has turned the line of the private gateway `old` public. Its address may face the internet, so
-    /// no gateway that is added may inherit that.
-    fn makes_public(&self, before: &ClusterFile, old: &Gateway) -> bool {
-        let place = (old.clients.host(), old.home);
-        let listed = || self.gateways.iter().filter(|it| !it.is_added && (&*it.host, it.home) == place);
-        let were_public =
-            before.gateways.iter().filter(|it| !it.is_private() && (it.clients.host(), it.home) == place);
-        old.is_private() && !listed().any(GatewayHost::is_private) && listed().count() > were_public.count()
-    }
-
-    /// Of the gateways and of the followers, in the order of this list.
-    fn numbers(&self, before: Option<&ClusterFile>) -> (Vec<u16>, Vec<u16>) {
-        let (mut gateways, mut followers, mut unused) = (Vec::new(), Vec::new(), (0, 0));
-        if let Some(file) = before {
-            for (id, it) in
-                file.gateway_ids().zip(&file.gateways).filter(|(_, it)| !self.makes_public(file, it))
-            {
-                gateways
-                    .push((id.0, Likeness::gateway(it.clients.host(), it.home, it.is_private(), &it.names)));
-            }
-            for (id, it) in file.follower_ids().zip(&file.followers) {
-                followers.push((id.0, Likeness::follower(it.address.host(), it.region, it.archive)));
-            }
-            for node in file.nodes().chain(file.generations.keys().map(|name| name.0)) {
-                match node {
-                    NodeId::Gateway(id) => unused.0 = id.0.saturating_add(1).max(unused.0),
-                    NodeId::Follower(id) => unused.1 = id.0.saturating_add(1).max(unused.1),
-                    _ => {}
-                }
-            }
-        }
-        let listed =
-            self.gateways.iter().map(|it| Likeness::gateway(&it.host, it.home, it.is_private(), &it.names));
-        let gateways = revise::numbers(&gateways, &listed.collect::<Vec<_>>(), unused.0);
-        let listed = self.followers.iter().map(|it| Likeness::follower(&it.host, it.region, it.archive));
-        (gateways, revise::numbers(&followers, &listed.collect::<Vec<_>>(), unused.1))
-    }
-
     /// A region's followers form two trees, each fed by one executor. Each follower can fall back on
     /// its parent's neighbour, and then on its parent's cousin, so no node is ever asked by more than twelve.
-    fn upstreams(&self, region: u8, number: u16, numbers: &[u16]) -> Vec<NodeName> {
-        let neighbours = self.followers.iter().zip(numbers).filter(|(it, _)| it.region == region);
-        let mut earlier: Vec<u16> =
-            neighbours.map(|(_, &other)| other).filter(|&other| other < number).collect();
+    fn upstreams(&self, region: u8, number: Option<FollowerId>) -> Vec<NodeName> {
+        let earlier = self.followers.iter().filter(|it| it.region == region && it.number < number);
+        let mut earlier: Vec<FollowerId> = earlier.filter_map(|it| it.number).collect();
         earlier.sort_unstable();
         let place = earlier.len();
 
         let distance_ms = |replica: &ReplicaId| {
-            self.round_trips_ms[usize::from(region)][usize::from(self.replicas[replica.index()].region)]
+            self.round_trips_ms[usize::from(region)][usize::from(self.replica(*replica).region)]
         };
         let mut replicas: Vec<ReplicaId> = ReplicaId::all().collect();
         replicas.rotate_left(place % REPLICAS);
@@ -302,8 +214,7 @@ impl HostList {
         let parent = place.checked_sub(2).map(|child| child / FAN_OUT);
         let cousin = parent.and_then(|parent| parent.checked_sub(2)).map(|child| (child ^ FAN_OUT) + 2);
         let parents = [parent, parent.map(|parent| parent ^ 1), cousin];
-        let parents =
-            parents.into_iter().flatten().map(|parent| NodeId::Follower(FollowerId(earlier[parent])));
+        let parents = parents.into_iter().flatten().map(|parent| NodeId::Follower(earlier[parent]));
         parents.chain(replicas.into_iter().map(NodeId::Executor)).take(3).map(NodeName).collect()
     }
 }

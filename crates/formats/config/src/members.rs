@@ -77,6 +77,12 @@ impl ClusterFile {
         self.nodes().filter(|node| matches!(node, NodeId::Primary(_))).all(|node| self.generation(node) > 0)
     }
 
+    /// The public gateways of `before` whose keys this file shuts out. Clients that have no such file still trust those keys.
+    pub fn public_gateways_shut_out_since(&self, before: &Self) -> Vec<NodeId> {
+        let public = before.gateway_ids().filter(|&id| !before.is_private(id)).map(NodeId::Gateway);
+        public.filter(|&node| self.admits(node, before.generation(node)).is_err()).collect()
+    }
+
     /// A node whose address this file gives to another node's certificate, as when a table with no `number` is deleted.
     pub fn renumbered_since(&self, before: &Self) -> Option<NodeId> {
         let address = |file: &Self, node| file.listeners(node).first().map(ToString::to_string);

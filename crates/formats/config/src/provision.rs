@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::fs;
 
-use tidewater_types::{NodeId, QUORUM, REPLICAS};
+use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId};
 
 use crate::revise::{self, Change};
 use crate::tls::Authority;
@@ -34,7 +34,7 @@ impl HostList {
     ) -> Result<(ClusterFile, Option<Vec<Change>>), Error> {
         let path = folder.cluster_file();
         let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
-        let list = self.after(before.as_ref());
+        let list = self.numbered(before.as_ref()).map_err(Error::at(&path))?;
         list.check_against(before.as_ref()).map_err(Error::at(&path))?;
         let mut next_ports = HashMap::new();
         let mut cluster = list.plan_after(before.as_ref(), folder, |host| {
@@ -50,13 +50,7 @@ impl HostList {
         if let Some(before) = &before {
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
-            revise::check_no_address_passes(&before.replicas, &list.replicas, *is_stopped)
-                .map_err(Error::at(&path))?;
-            revise::check_archives_stay(before, &cluster, &list.followers, *is_stopped)
-                .map_err(Error::at(&path))?;
-            if *is_stopped {
-                revise::check_no_guess(&before.replicas, &list.replicas).map_err(Error::at(&path))?;
-            } else {
+            if !is_stopped {
                 revise::check_quorum_stays(before, &cluster).map_err(Error::at(&path))?;
             }
         }
@@ -74,7 +68,7 @@ impl HostList {
                 before.shards
             ));
         }
-        let regions: Vec<u8> = self.replicas.iter().map(|replica| replica.region).collect();
+        let regions: Vec<u8> = ReplicaId::all().map(|id| self.replica(id).region).collect();
         // A venue that is already so must still be able to replace a machine.
         if before.is_some_and(|before| before.layout().regions == regions[..]) {
             return Ok(());

@@ -27,7 +27,16 @@ pub fn read_toml<T: DeserializeOwned>(
     version: u32,
     check: impl FnOnce(&T) -> Result<(), Mistake>,
 ) -> Result<T, Error> {
-    let text = read_text(path).map_err(Error::at(path))?;
+    parse_toml(&read_text(path).map_err(Error::at(path))?, path, version, check)
+}
+
+/// As [`read_toml`], for the `text` that was read from `path`.
+pub(crate) fn parse_toml<T: DeserializeOwned>(
+    text: &str,
+    path: &Path,
+    version: u32,
+    check: impl FnOnce(&T) -> Result<(), Mistake>,
+) -> Result<T, Error> {
     if text.trim().is_empty() {
         return Err(Error::at(path)(
             "the file is empty, as a copy may be if the power failed before it was synced",
@@ -40,8 +49,8 @@ pub fn read_toml<T: DeserializeOwned>(
     };
     let start = |error: &toml::de::Error| error.span().map_or(0, |span| span.start);
 
-    let table = DeTable::parse(&text).map_err(|error| {
-        let code = code_on_line(&text, start(&error));
+    let table = DeTable::parse(text).map_err(|error| {
+        let code = code_on_line(text, start(&error));
         let key = code.split_once('=').map_or("", |(key, _)| key.trim());
         // Pasted text brings no-break spaces and curly quotes, which look right.
         let stray = code.chars().find(|character| !character.is_ascii());

@@ -74,24 +74,29 @@ fn nodes_one_step_apart_link_and_the_old_authority_ends_with_the_last() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a removed gateway's key still passes for a gateway")]
-fn known_issue_a_client_with_only_the_authority_refuses_a_removed_gateway() {
+fn a_client_with_only_the_authority_trusts_a_removed_gateway_until_that_is_replaced() {
     let dir = tempfile::tempdir().unwrap();
     let (folder, path) = (Folder::new(dir.path()), dir.path().join("hosts.toml"));
     let init = |hosts: &str| {
         fs::write(&path, hosts).unwrap();
         HostList::load(&path).unwrap().provision_replacing(&folder, &Default::default()).unwrap().0
     };
-    let is_trusted = |server| {
+    let is_trusted = |server: &Arc<ServerConfig>| {
         let client = tls::client_config(&folder.ca_certificate()).unwrap();
         can_connect(&client, server, tls::GATEWAY_NAME.try_into().unwrap())
     };
     let (hosts, gateway) = (include_str!("../../../../deploy/hosts.toml"), GatewayId(1));
-    let host = folder.host(init(hosts).host(NodeId::Gateway(gateway)));
-    let stolen = tls::gateway_config(&host, gateway).unwrap();
-    assert!(is_trusted(&stolen));
+    let before = init(hosts);
+    let own_key = |id| tls::gateway_config(&folder.host(before.host(NodeId::Gateway(id))), id).unwrap();
+    let stolen = own_key(gateway);
 
-    let after = init(&hosts.replace(r#"{ home = 3, host = "10.0.1.30" },"#, ""));
-    assert!(!after.contains(NodeId::Gateway(gateway)));
-    assert!(!is_trusted(&stolen), "known issue: a removed gateway's key still passes for a gateway");
+    let hosts = hosts.replace(r#"{ number = 1, home = 3, host = "10.0.1.30" },"#, "");
+    assert_eq!(init(&hosts).public_gateways_shut_out_since(&before), [NodeId::Gateway(gateway)]);
+    for step in [Rotation::Add, Rotation::Switch, Rotation::Drop] {
+        assert!(is_trusted(&stolen), "before {step:?}");
+        Authority::rotate(&folder, step).unwrap();
+        init(&hosts);
+        assert!(is_trusted(&own_key(GatewayId(0))));
+    }
+    assert!(!is_trusted(&stolen));
 }

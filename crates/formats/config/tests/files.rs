@@ -79,10 +79,12 @@ fn moving_a_replica_changes_only_its_addresses() {
 #[test]
 fn a_hundred_followers_cost_the_replicas_two_streams() {
     let dir = tempdir().unwrap();
-    let followers = "{ region = 1, host = \"10.0.1.40\" },".repeat(100);
+    let followers = (0..100)
+        .map(|it| format!("{{ number = {it}, region = 1, host = '10.0.1.40' }},"))
+        .collect::<String>();
     let cluster = provision(
         &dir,
-        &EXAMPLE.replace("{ region = 0, host = \"10.0.0.40\", archive = true },", &followers),
+        &EXAMPLE.replace("{ number = 0, region = 0, host = \"10.0.0.40\", archive = true },", &followers),
     );
     let fed_by = |node| cluster.followers.iter().filter(|follower| follower.upstreams[0].0 == node).count();
     let executors = ReplicaId::all().map(|replica| (replica, fed_by(NodeId::Executor(replica))));

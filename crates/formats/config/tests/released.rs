@@ -25,25 +25,47 @@ fn the_host_list_puts_every_node_where_it_was() {
     let mut today =
         HostList::load(&released("hosts.toml")).unwrap().provision(&Folder::new(folder.path())).unwrap();
     // A list with no private gateway gains some, after its own.
-    assert!(today.gateways.drain(before.gateways.len()..).all(|gateway| gateway.is_private()));
+    assert!(today.gateways.drain(before.gateways.len()..).all(|gateway| gateway.private));
     assert_eq!(
         (today.replicas, today.gateways, today.followers),
         (before.replicas, before.gateways, before.followers)
     );
 }
 
-/// A released SDK program or command line refuses a cluster file with any key that it does not know.
+/// The release's SDK and command line refuse a cluster file of another version, or with any key that they do not know.
 #[test]
-fn a_venue_on_loopback_gets_a_cluster_file_that_the_release_can_read() {
+fn release_0_3_0_can_read_todays_cluster_file() {
     let keys = |path: PathBuf| -> BTreeSet<String> {
         let text = fs::read_to_string(path).unwrap();
-        text.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect()
+        assert!(text.lines().any(|line| line == "version = 1"));
+        text.lines()
+            .filter(|it| !it.starts_with('#'))
+            .filter_map(|it| it.split(' ').next())
+            .map(String::from)
+            .collect()
     };
     let folder = tempfile::tempdir().unwrap();
-    let (list, text) =
-        (folder.path().join("hosts.toml"), fs::read_to_string(released("hosts.toml")).unwrap());
-    fs::write(&list, text.replace("\"10.", "\"127.")).unwrap();
-    HostList::load(&list).unwrap().provision(&Folder::new(folder.path())).unwrap();
+    HostList::load(&released("hosts.toml")).unwrap().provision(&Folder::new(folder.path())).unwrap();
     let new = &keys(folder.path().join("cluster.toml")) - &keys(released("cluster.toml"));
-    assert!(new.is_empty(), "{new:?}");
+    assert_eq!(Vec::from_iter(new), ["number", "private"], "0.3.0 knows these two");
+}
+
+#[test]
+fn a_released_file_keeps_its_private_gateways_and_then_says_which_they_are() {
+    let text = fs::read_to_string(released("cluster.toml")).unwrap();
+    let on_loopback = text.replace("\"10.", "\"127.");
+    for (text, private) in [
+        (text.replace("10.0.1.30", "127.0.1.30"), [false; 3]),
+        (on_loopback.replace("home = 3", "home = 3\nprivate = false"), [true, false, true]),
+        (on_loopback.replace("home = 5", "home = 5\nnames = ['a.example.com']"), [true, true, false]),
+        (on_loopback.replace("region = 2", "region = 2\nlisted = 0"), [true; 3]),
+    ] {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("cluster.toml");
+        let file = ClusterFile::parse(&text, &path).unwrap();
+        assert_eq!(Vec::from_iter(file.gateways.iter().map(|it| it.private)), private);
+        file.save(&file.folder).unwrap();
+        assert_eq!(fs::read_to_string(&path).unwrap().matches("\nprivate = ").count(), 3);
+        assert_eq!(ClusterFile::load(&path).unwrap().gateways, file.gateways);
+    }
 }

@@ -91,24 +91,23 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         open_admin: false,
         history: options.history.or(before.map(|before| before.history)).unwrap_or_default(),
         replicas: Topology::REGIONS
-            .map(|region| ReplicaHosts { listed: None, region, host: host(), workers: Vec::new() })
+            .map(|region| ReplicaHosts { number: None, region, host: host(), workers: Vec::new() })
             .into(),
         gateways: homes
             .enumerate()
             .map(|(number, home)| {
-                let private = (options.public_gateway == Some(number)).then_some(false);
-                GatewayHost {
-                    is_added: false,
-                    home,
-                    host: host(),
-                    follower: None,
-                    private,
-                    names: Vec::new(),
-                }
+                let private = options.public_gateway != Some(number);
+                GatewayHost { number: None, home, host: host(), follower: None, private, names: Vec::new() }
             })
             .collect(),
         followers: regions
-            .map(|region| FollowerHost { region, host: host(), archive: false, archive_from: None })
+            .map(|region| FollowerHost {
+                number: None,
+                region,
+                host: host(),
+                archive: false,
+                archive_from: None,
+            })
             .collect(),
     };
     let mut cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };

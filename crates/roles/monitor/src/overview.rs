@@ -1,5 +1,5 @@
 use serde::Serialize;
-use tidewater_config::{ClusterFile, Gateway, NodeName};
+use tidewater_config::{ClusterFile, NodeName};
 use tidewater_types::machine::HolderLoad;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
@@ -124,7 +124,7 @@ fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)
 fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     let most = |name| now.metrics(name, &[]).map(|(_, it)| it.value).reduce(f64::max);
     let mut warnings = Vec::new();
-    if !cluster.gateways.iter().any(Gateway::is_private) {
+    if !cluster.gateways.iter().any(|it| it.private) {
         warnings.push("No gateway is private, so the operator and the oracle cannot log in. Run `tidewater init` again.".into());
     }
     // The clock stands still while no block is made.

@@ -11,7 +11,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tidewater_config::{Address, ClusterFile, Gateway, NodeName, tls};
+use tidewater_config::{Address, ClusterFile, NodeName, tls};
 use tidewater_net::now;
 use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
@@ -67,7 +67,7 @@ pub(crate) fn open(
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
-        for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(Gateway::is_private)),
+        for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(|it| it.private)),
         throttles: Mutex::new(ThrottleLog::new(now().wall_ms)),
     });
     if let NodeId::Worker(..) = node {

@@ -45,11 +45,11 @@ pub(crate) fn run(
     let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes);
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
-    if !config.is_private() {
+    if !config.private {
         gateway.face_the_public();
     }
 
-    let listen = |address| listen(cluster.listen_address(address, !config.is_private())?);
+    let listen = |address| listen(cluster.listen_address(address, !config.private)?);
     let wake = driver.net.waker();
     let mut sockets = Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone())?;
     let mut drain = Drain::new(shutdown);
