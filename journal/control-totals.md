@@ -30,3 +30,5 @@ The plain actions on the wire stay, since released programs send them under keys
 
 **Tests.** `src/commands/trade/operator/sheet/tests.rs`. `no_slip_in_one_amount_credits_anybody_a_wrong_sum` tries every edit of one character in
 three spellings, with each separator and mark.
+Of 69 ways to save or type one file, 56 gave the same result, and 13 were refused with their cause. None was misread. An exponent is refused on purpose, since a
+spreadsheet that shows one has usually rounded the amount.

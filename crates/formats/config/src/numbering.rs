@@ -35,7 +35,8 @@ impl HostList {
             list.number_in_order(before);
         }
         let had_private = before.is_some_and(|file| file.gateways.iter().any(|it| it.private));
-        if !list.gateways.iter().any(|it| it.private) && !(had_private && self.has_numbers()) {
+        let may_add = !had_private || !self.has_numbers();
+        if may_add && list.gateways.iter().all(|it| !it.private) {
             list.add_private_gateways(before);
         }
         let Some(before) = before else { return Ok(list) };

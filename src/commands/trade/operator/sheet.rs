@@ -152,7 +152,9 @@ fn customer(row: &StringRecord, columns: &Columns, mark: Option<DecimalMark>) ->
     columns.check(row)?;
     let [key, deposit, weight, reference] =
         [Some(columns.key), columns.deposit, columns.weight, columns.reference].map(|place| cell(row, place));
-    let public_key = public_key(key.unwrap_or_default())?;
+    let public_key = public_key(
+        key.context("it has no public key: add one, or remove the row if it is a total or a note")?,
+    )?;
     let reference = reference.map_or_else(|| hex::encode(public_key.0), str::to_owned);
     ensure!(
         reference.len() <= MAX_REFERENCE_BYTES,
