@@ -33,6 +33,9 @@ pub struct Details {
     /// What the message used of its share, if that is more than its list price.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cost: Option<u32>,
+    /// True if a take was cut short because its holder's share was spent.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -67,6 +70,7 @@ impl Details {
                     all.refused_prices.push(RefusedPrice { place, market, reason: reason.into(), message });
                 }
                 Detail::Cost(cost) => all.cost = Some(cost),
+                Detail::Cut => all.cut = Some(true),
             }
         }
         Ok(all)

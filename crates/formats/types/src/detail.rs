@@ -17,6 +17,8 @@ pub enum Detail {
     PriceRefused { place: u16, market: MarketId, reason: Rejection },
     /// What the message used of its share, if that is more than its list price.
     Cost(u32),
+    /// A take was cut short because its holder's share was spent. What it had not filled by then was dropped.
+    Cut,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -50,8 +50,15 @@ pub(crate) fn of_run(
         weights: policy.weights.clone(),
         gateways: site.gateways().map(|id| history::Gateway { id, region: site.region(id) }).collect(),
         bursts: bursts.collect(),
+        group_edges_us: group_edges_us(workload).map(|at_us| start_us + at_us).collect(),
         ..Facts::default()
     }
+}
+
+/// A group with no steady rate starts and stops with each of its bursts. Any other sends throughout.
+fn group_edges_us(workload: &Workload) -> impl Iterator<Item = Micros> {
+    let lone_bursts = workload.bursts().filter(|(_, burst)| workload.groups[burst.group].rate_per_s == 0.0);
+    lone_bursts.flat_map(|(at_us, burst)| [at_us, at_us + burst.over_us])
 }
 
 fn senders(population: &Population, roster: &Roster) -> Vec<history::Sender> {
@@ -94,6 +101,7 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
         label: label(spec, struck),
         start_us,
         killed: matches!(spec.harm, Harm::Kill(_) | Harm::Restart),
+        holds_clients: spec.harm == Harm::Deafen,
         planned: spec.harm == Harm::Restart,
         ..history::Fault::default()
     };

@@ -56,6 +56,14 @@ impl<'a> Faults<'a> {
         self.excused.iter().any(|excused| overlap(excused, &span))
     }
 
+    /// For how long the workload held up a copy on its way to this gateway. One that was never released never arrived.
+    pub fn held_us(&self, sent_us: Micros, gateway: GatewayId) -> Micros {
+        let holds = |fault: &&Fault| {
+            fault.holds_clients && fault.gateways.contains(&gateway) && lasts(fault).contains(&sent_us)
+        };
+        self.faults.iter().filter(holds).map(|fault| lasts(fault).end - sent_us).fold(0, Micros::max)
+    }
+
     pub fn is_live(&self, gateway: GatewayId, span: Range<Micros>) -> bool {
         !self.during(span).any(|fault| fault.gateways.contains(&gateway))
     }

@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashSet};
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::query::Audit;
-use tidewater_types::{Action, Class, Fate, Height, Micros};
+use tidewater_types::{Action, Fate, Height, Micros};
 
 use crate::certificates::Certificates;
 use crate::findings::{Findings, Promise};
@@ -35,7 +35,6 @@ pub(crate) struct Summary {
 /// A copy that has had no final reply yet.
 struct Open {
     name: OrderRef,
-    class: Option<Class>,
     cost: u32,
     connection: ConnectionId,
     copy: Transmission,
@@ -130,6 +129,7 @@ impl Intake<'_> {
             meant_for: gateway,
             seen,
             kind: Kind::of(&entry.action),
+            class: entry.action.class(),
             content: entry.action.fingerprint(),
             arrived: None,
             acked_us: None,
@@ -140,8 +140,8 @@ impl Intake<'_> {
         if copy.kind == Kind::CancelAll {
             self.summary.cancel_alls.push((name, sent_us));
         }
-        let (class, cost) = (entry.action.class(), list_price(&entry.action));
-        self.open.insert(CopyId(number.index), Open { name, class, cost, connection, copy });
+        let cost = list_price(&entry.action);
+        self.open.insert(CopyId(number.index), Open { name, cost, connection, copy });
         Ok(())
     }
 
@@ -166,8 +166,8 @@ impl Intake<'_> {
         self.file(open, admitted)
     }
 
-    fn file(&mut self, Open { name, class, cost, copy, .. }: Open, admitted: bool) -> io::Result<()> {
-        if let (Some(sender), Some(class)) = (self.run.sender(name.sender), class)
+    fn file(&mut self, Open { name, cost, copy, .. }: Open, admitted: bool) -> io::Result<()> {
+        if let (Some(sender), Some(class)) = (self.run.sender(name.sender), copy.class)
             && let Some(offset_us) = self.run.offset_us(copy.sent_us)
             && !copy.end.is_duplicate()
         {
@@ -177,8 +177,12 @@ impl Intake<'_> {
                 holder: sender.holder,
                 class,
                 name: short_name(name),
+                held_us: self.run.faults.held_us(copy.sent_us, copy.gateway).try_into().unwrap_or(u32::MAX),
+                list_price: cost.try_into().unwrap_or(u16::MAX),
                 cost,
+                ran: admitted || matches!(copy.end, End::Outcome { .. }),
                 admitted,
+                cut: false,
                 throttled: copy.end.is_throttled(),
                 served: self.run.is_served(sender),
                 unjudged: (copy.end == End::Unheard && !admitted)

@@ -16,8 +16,9 @@
 //! - `lost`: an acked key that is in no block, or whose listening client is never told; an outcome that
 //!   differs from the block's.
 //! - `unanswered`: each copy that got none.
-//! - `refused_but_executed`: a key that ran with every copy refused, or that was said to have expired or
-//!   never run; an order that ran after its own deadline.
+//! - `refused_but_executed`: a key that ran with every copy refused, before any other had arrived, or though it was
+//!   said to have expired or never run; a refused copy that was acknowledged, or claimed its key; an order that ran after
+//!   its own deadline.
 //! - `executed_twice`: a key that ran twice; an outcome given to other content; that error given to a true
 //!   retry.
 //! - `diverged`: two headers for one height; a body or a parent that does not match its hash.
@@ -37,6 +38,9 @@
 //!   over its share throughout if it is in each 100 ms.
 //! - In the exceptions to `unfair`, "over 200 ms" is any three slices, or one stretch as measured in steps of
 //!   10 ms. A holder's rate is its part, spread evenly.
+//! - The bounds for the whole of a steady overload are the sums of those of its windows, laid end to end from its start,
+//!   before they are widened.
+//! - A cancel or an exit is taken to have arrived as late as it can have: when the block after its `arrived` was first seen.
 //! - It follows the capacity that the blocks commit, down to the workload's `capacity_floor`.
 //! - It takes weights as fixed for the length of a run. A message that did not run counts at its list price.
 //! - It compares state hashes, and does not recompute them. It does not judge matching or margin.
@@ -126,7 +130,7 @@ pub fn check(history: &History) -> io::Result<Report> {
     let capacity = Capacity::new(&run, &chain, &headers, run.facts.capacity_floor);
 
     let judge_shares = || -> io::Result<(Shares, Findings)> {
-        let offers = Offers { by_second: &by_second, costs: &chain.costs };
+        let offers = Offers { by_second: &by_second, bills: &chain.bills };
         let shares = Shares::find(&run, &capacity, &copies, &offers)?;
         let findings = fairness::check(&run, &capacity, &shares, &offers)?;
         Ok((shares, findings))
@@ -138,7 +142,7 @@ pub fn check(history: &History) -> io::Result<Report> {
     findings.merge(money_findings?);
     drop(by_second);
 
-    let (tally, stale) = keys::check(&run, &chain, &shares, &cancel_alls, &by_key, &mut findings)?;
+    let (tally, stale) = keys::check(&run, &chain, &headers, &shares, &cancel_alls, &by_key, &mut findings)?;
     let mut report = Report::new(&run, &chain, &headers, &tally, &stale, findings);
     report.stale_fills_by_arrival.take_if(|_| !compared_arrivals);
     Ok(report)

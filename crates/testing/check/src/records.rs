@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
@@ -12,6 +11,7 @@ use tidewater_types::{
     TimeInForce,
 };
 
+use crate::chain::Bills;
 use crate::spill::{Spill, SpillWriter};
 
 /// Names a copy in the whole history.
@@ -144,6 +144,7 @@ pub(crate) struct Transmission {
     pub meant_for: GatewayId,
     pub seen: Height,
     pub kind: Kind,
+    pub class: Option<Class>,
     pub content: Fingerprint,
     /// From its first reply.
     pub arrived: Option<Height>,
@@ -224,14 +225,35 @@ pub(crate) struct Offer {
     pub class: Class,
     /// Its message's [`short_name`].
     pub name: u64,
+    /// For how long the workload held it up on its link.
+    pub held_us: u32,
+    pub list_price: u16,
     /// The list price, until [`Offers`] reads it.
     pub cost: u32,
+    /// It was admitted, or else it is the copy that got its key's outcome.
+    pub ran: bool,
     pub admitted: bool,
     pub throttled: bool,
+    /// It was a take that was cut short for its share. What it cost was admitted, and the rest throttled.
+    pub cut: bool,
     /// Its group is marked as served.
     pub served: bool,
     /// A fault excuses it, or its replies went unheard, so that nobody knows whether it was admitted.
     pub unjudged: bool,
+}
+
+impl Offer {
+    /// The most that a take can cost. One that was cut does not show how much it wanted.
+    const WHOLE_TAKE: u32 = 32_768;
+
+    pub fn released_us(&self) -> Micros {
+        self.sent_us + Micros::from(self.held_us)
+    }
+
+    /// What `unfair` takes it to have offered.
+    pub fn demand(&self) -> u32 {
+        if self.cut { Self::WHOLE_TAKE } else { self.cost }
+    }
 }
 
 pub(crate) fn short_name(name: OrderRef) -> u64 {
@@ -241,14 +263,16 @@ pub(crate) fn short_name(name: OrderRef) -> u64 {
 /// Each second's offers. Those that ran count by the cost that their blocks show.
 pub(crate) struct Offers<'a> {
     pub by_second: &'a Spill<Offer>,
-    pub costs: &'a HashMap<u64, u32>,
+    pub bills: &'a Bills,
 }
 
 impl Offers<'_> {
     pub fn read(&self, second: usize, mut visit: impl FnMut(Offer)) -> io::Result<()> {
         self.by_second.read(second, |offer| {
-            let cost = offer.admitted.then(|| self.costs.get(&offer.name)).flatten();
-            visit(Offer { cost: *cost.unwrap_or(&offer.cost), ..offer })
+            let cut = offer.ran && self.bills.is_cut(offer.name);
+            let (admitted, throttled) = (offer.admitted || cut, offer.throttled || cut);
+            let cost = admitted.then(|| self.bills.cost(offer.name)).flatten().unwrap_or(offer.cost);
+            visit(Offer { cost, admitted, throttled, cut, ..offer })
         })
     }
 }

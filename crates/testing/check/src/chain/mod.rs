@@ -1,6 +1,7 @@
 //! Replays the recorded blocks: their hashes, the order within each, and what each key did.
 
 mod authority;
+mod bills;
 mod ledger;
 mod money;
 mod orders;
@@ -11,12 +12,11 @@ mod solvency;
 use std::io;
 use std::ops::RangeInclusive;
 
-use foldhash::HashMap;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
-use tidewater_types::detail::Detail;
 use tidewater_types::{Action, Digest, Effect, Entry, Height, Outcome, Rejection, TimeInForce, UnixMillis};
 
+pub(crate) use bills::Bills;
 pub(crate) use money::replay_money;
 pub(crate) use orders::replay_orders;
 pub(crate) use reopening::check_reopenings;
@@ -28,15 +28,14 @@ use self::reopening::{Markets, Trading};
 use crate::findings::{Findings, Promise};
 use crate::headers;
 use crate::history::{Stream, invalid};
-use crate::records::{Evidence, KeyRecord, Position, short_name};
+use crate::records::{Evidence, KeyRecord, Position};
 use crate::spill::Spill;
 
 #[derive(Default)]
 pub(crate) struct Chain {
     blocks: Vec<BlockSummary>,
+    pub bills: Bills,
     /// How many fills had an order on both sides.
-    /// Of the messages that cost more than their list price, by [`short_name`].
-    pub costs: HashMap<u64, u32>,
     pub fills: u32,
 }
 
@@ -127,6 +126,7 @@ pub(crate) fn index(
                 Record::Ran { ref entry, effect, .. } => {
                     let (content, outcome) = (entry.action.fingerprint(), Outcome { height, effect });
                     check_deadline(entry, outcome, &ran, &mut findings);
+                    chain.bills.note_outcome(entry, outcome, &mut findings);
                     by_key.file(name(entry), Evidence::Ran { position, content, outcome })?;
                     summary.entries += 1;
                     summary.has_run_any = true;
@@ -137,9 +137,7 @@ pub(crate) fn index(
                 }
                 Record::Expired { .. } => summary.entries += 1,
                 Record::Capacity { per_s } => summary.found = Some(per_s),
-                Record::Detail { message, detail: Detail::Cost(cost) } => {
-                    chain.costs.insert(short_name(message), cost);
-                }
+                Record::Detail { message, detail } => chain.bills.note_detail(message, detail),
                 Record::Fill(fill) => {
                     if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order) {
                         by_key.file(maker, Evidence::Made { fill: chain.fills })?;

@@ -1,28 +1,38 @@
-//! The `unfair` promise, for every 2 s that follow 2 s of steady overload, in steps of 100 ms.
+//! The `unfair` promise: for every 2 s that follow 2 s of steady overload, in steps of 100 ms, and for each such
+//! overload as a whole.
 
+mod due;
 mod usage;
+mod window;
 
+use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 
 use rayon::prelude::*;
 use tidewater_types::{Class, HolderId, Micros};
 
-use self::usage::{Traffic, Usage};
+use self::due::Due;
+use self::usage::Traffic;
+use self::window::Window;
 use crate::capacity::Capacity;
 use crate::findings::{Findings, Promise};
 use crate::records::Offers;
-use crate::run::{CONTEXT_SECONDS, Run, SECOND_US};
+use crate::run::{CONTEXT_SECONDS, Run};
 use crate::share::{Shares, TENTH_US};
 
-const WINDOW_SLICES: usize = 20;
+const WINDOW_TENTHS: usize = 20;
+/// Tenths of a second count from this many before the measured time.
+const CONTEXT_TENTHS: usize = CONTEXT_SECONDS * 10;
 
-struct Window<'a> {
-    run: &'a Run<'a>,
-    /// Its place in a [`Usage`].
-    slices: Range<usize>,
-    start_s: f64,
-    overloaded: Vec<Class>,
+/// A holder in a class, or else the whole venue.
+type Subject = Option<(Class, HolderId)>;
+
+/// What a subject was due in some windows that lie end to end.
+#[derive(Clone, Copy)]
+struct Stretch {
+    first_tenth: usize,
+    windows: usize,
+    due: Due,
 }
 
 pub(crate) fn check(
@@ -31,131 +41,124 @@ pub(crate) fn check(
     shares: &Shares,
     offers: &Offers,
 ) -> io::Result<Findings> {
-    let check_second = |second: usize| -> io::Result<Findings> {
-        let mut findings = Findings::default();
-        let windows: Vec<Window> =
-            (0..10).filter_map(|slice| Window::new(run, shares, second, slice)).collect();
-        if windows.is_empty() {
-            return Ok(findings);
+    let overloads = Overloads::find(run, shares);
+    let check_second = |second: usize| -> io::Result<(Findings, Vec<(Subject, Stretch)>)> {
+        let (mut findings, mut tiles) = (Findings::default(), Vec::new());
+        let tenths: Vec<usize> =
+            (second * 10..second * 10 + 10).filter(|&it| overloads.0[it].is_some()).collect();
+        if tenths.is_empty() {
+            return Ok((findings, tiles));
         }
-        let traffic = Traffic::read(shares, offers, second)?;
-        let slice_capacity = |slice: usize| {
-            let start_us = second as Micros * SECOND_US + slice as Micros * TENTH_US;
-            capacity.total(start_us..start_us + TENTH_US)
-        };
-        for window in &windows {
-            let has_lull = window.check_total(&traffic.venue, slice_capacity, &mut findings);
-            for &class in &window.overloaded {
-                window.check_parts(class, &traffic, has_lull, &mut findings);
-            }
-        }
-        Ok(findings)
-    };
-    let parts: Vec<_> = (CONTEXT_SECONDS..run.seconds()).into_par_iter().map(check_second).collect();
-    parts.into_iter().collect()
-}
-
-impl<'a> Window<'a> {
-    /// The window that starts here, if it is one to judge.
-    fn new(run: &'a Run, shares: &Shares, second: usize, slice: usize) -> Option<Self> {
-        let first = second * 10 + slice;
-        let start_us = run.facts.start_us + (first - CONTEXT_SECONDS * 10) as u64 * TENTH_US;
-        let end_us = start_us + WINDOW_SLICES as u64 * TENTH_US;
-        let before = &shares.throttled[first - WINDOW_SLICES..first];
-        let steady = |&class: &Class| before.iter().all(|throttled| throttled[class as usize]);
-        let overloaded: Vec<Class> = Class::ALL.into_iter().filter(steady).collect();
-        let judged = !overloaded.is_empty()
-            && end_us <= run.facts.end_us
-            && !run.faults.excuse_part_of(start_us..end_us);
-        judged.then(|| Self {
-            run,
-            slices: slice..slice + WINDOW_SLICES,
-            start_s: run.clock_s(start_us),
-            overloaded,
-        })
-    }
-
-    fn sum(&self, costs: &[u32]) -> f64 {
-        costs[self.slices.clone()].iter().copied().map(f64::from).sum()
-    }
-
-    /// Says whether offers stayed at or below capacity for over 200 ms.
-    fn check_total(&self, venue: &Usage, capacity: impl Fn(usize) -> f64, findings: &mut Findings) -> bool {
-        let (offered, admitted) = (self.sum(&venue.offered), self.sum(&venue.admitted));
-        let whole: f64 = self.slices.clone().map(&capacity).sum();
-        let dues = self.slices.clone().map(|slice| capacity(slice).min(venue.offered[slice].into()));
-        let has_lull = venue.stays_within(self.slices.clone(), &capacity);
-        let least = 0.9 * if has_lull { dues.sum() } else { whole.min(offered) };
-        let most = 1.1 * whole.max(self.sum(&venue.within_share));
-        if !(least..=most).contains(&admitted) {
-            findings.add(Promise::Unfair, || {
-                format!(
-                    "in 2 s from {:.1} s the venue admitted {admitted} of {offered}; it must admit {least:.0} to {most:.0}",
-                    self.start_s
-                )
-            });
-        }
-        has_lull
-    }
-
-    fn check_parts(&self, class: Class, traffic: &Traffic, has_lull: bool, findings: &mut Findings) {
-        let holders = traffic.holders.range((class, HolderId(0))..=(class, HolderId(u32::MAX)));
-        let holders =
-            holders.map(|(&(_, holder), usage)| (holder, f64::from(self.run.weight(holder)), usage));
-        let level = |amount: &dyn Fn(&[u32]) -> f64| {
-            let demands = holders.clone().map(|(_, weight, usage)| (amount(&usage.offered), weight));
-            max_min_level(
-                demands.collect(),
-                holders.clone().map(|(_, _, usage)| amount(&usage.admitted)).sum(),
-            )
-        };
-        let window_level = level(&|costs| self.sum(costs));
-        let rate_per_slice = |weight: f64| window_level * weight / WINDOW_SLICES as f64;
-        let eases_off = |(_, weight, usage): (HolderId, f64, &Usage)| {
-            self.sum(&usage.throttled) > 0.0
-                && usage.stays_within(self.slices.clone(), |_| rate_per_slice(weight))
-        };
-        let slice_levels: Option<Vec<f64>> = (has_lull || holders.clone().any(eases_off))
-            .then(|| self.slices.clone().map(|slice| level(&|costs| costs[slice].into())).collect());
-        for (holder, weight, usage) in holders.clone() {
-            let offered = usage.offered[self.slices.clone()].iter().copied().map(f64::from);
-            if !offered.clone().all(|offered| offered > rate_per_slice(weight)) {
-                continue;
-            }
-            let part = window_level * weight;
-            let lawful = match &slice_levels {
-                None => part - f64::max(0.1 * part, 5.0)..=part + f64::max(0.1 * part, 5.0),
-                Some(levels) => {
-                    let sliced: f64 =
-                        offered.zip(levels).map(|(offered, level)| offered.min(level * weight)).sum();
-                    0.9 * part.min(sliced) - 5.0..=1.1 * part.max(sliced) + 5.0
+        let traffic = Traffic::read(run, shares, offers, second)?;
+        for first_tenth in tenths {
+            let window = Window::new(run, capacity, &traffic, first_tenth % 10);
+            let mut judge = |subject: Subject, due| {
+                let stretch = Stretch { first_tenth, windows: 1, due };
+                stretch.check(run, subject, &mut findings);
+                if overloads.age(first_tenth, subject).is_some_and(|age| age % WINDOW_TENTHS == 0) {
+                    tiles.push((subject, stretch));
                 }
             };
-            let got = self.sum(&usage.admitted);
-            if !lawful.contains(&got) {
-                findings.add(Promise::Unfair, || {
+            judge(None, window.venue());
+            for class in Class::ALL.into_iter().filter(|&it| overloads.class_age(first_tenth, it).is_some()) {
+                window.holders(class).into_iter().for_each(|(holder, due)| judge(Some((class, holder)), due));
+            }
+        }
+        Ok((findings, tiles))
+    };
+    let seconds = (CONTEXT_SECONDS..run.seconds()).into_par_iter().map(check_second);
+    let (findings, tiles): (Vec<_>, Vec<_>) = seconds.collect::<io::Result<Vec<_>>>()?.into_iter().unzip();
+    let mut findings: Findings = findings.into_iter().collect();
+    for (subject, stretch) in join(&overloads, tiles.into_iter().flatten()) {
+        // A breach of one window has been counted already.
+        if stretch.windows > 1 {
+            stretch.check(run, subject, &mut findings);
+        }
+    }
+    Ok(findings)
+}
+
+/// Joins each subject's windows that follow each other in one overload. They come in order of time.
+fn join(overloads: &Overloads, tiles: impl Iterator<Item = (Subject, Stretch)>) -> Vec<(Subject, Stretch)> {
+    let (mut open, mut ended) = (BTreeMap::<Subject, Stretch>::new(), Vec::new());
+    for (subject, next) in tiles {
+        let goes_on = |last: &&mut Stretch| {
+            last.first_tenth + last.windows * WINDOW_TENTHS == next.first_tenth
+                && overloads.age(next.first_tenth, subject) > Some(0)
+        };
+        match open.get_mut(&subject).filter(goes_on) {
+            Some(last) => (last.windows, last.due) = (last.windows + 1, last.due.and(next.due)),
+            None => ended.extend(open.insert(subject, next).map(|last| (subject, last))),
+        }
+    }
+    ended.extend(open);
+    ended
+}
+
+impl Stretch {
+    fn check(&self, run: &Run, subject: Subject, findings: &mut Findings) {
+        if self.due.is_met() {
+            return;
+        }
+        findings.add(Promise::Unfair, || {
+            let (Due { admitted, offered, .. }, lawful) = (self.due, self.due.lawful());
+            let what = match subject {
+                None => format!("the venue admitted {admitted} of {offered}; it must admit"),
+                Some((class, holder)) => {
                     format!(
-                        "in 2 s from {:.1} s holder {holder} got {got} of its {} {} messages; it must get {lawful:.0?}",
-                        self.start_s,
-                        self.sum(&usage.offered),
+                        "holder {holder} got {admitted} of its {offered} {} messages; it must get",
                         class.name()
                     )
-                });
-            }
+                }
+            };
+            let (seconds, start_s) =
+                (self.windows * WINDOW_TENTHS / 10, run.clock_s(start_us(run, self.first_tenth)));
+            format!("in {seconds} s from {start_s:.1} s {what} {:.0} to {:.0}", lawful.start(), lawful.end())
+        });
+    }
+}
+
+/// For each tenth of a second at which a window is judged: how many in a row were judged before it.
+struct Overloads(Vec<Option<Ages>>);
+
+#[derive(Clone, Copy)]
+struct Ages {
+    venue: usize,
+    /// Of those that are overloaded.
+    classes: [Option<usize>; 4],
+}
+
+impl Overloads {
+    fn find(run: &Run, shares: &Shares) -> Self {
+        let mut ages = vec![None; CONTEXT_TENTHS];
+        for tenth in CONTEXT_TENTHS..shares.throttled.len() {
+            let last: Option<Ages> = ages[tenth - 1];
+            let before = &shares.throttled[tenth - WINDOW_TENTHS..tenth];
+            let classes = Class::ALL.map(|class| {
+                let is_steady = before.iter().all(|throttled| throttled[class as usize]);
+                is_steady.then(|| last.and_then(|it| it.classes[class as usize]).map_or(0, |age| age + 1))
+            });
+            let span_us = start_us(run, tenth)..start_us(run, tenth + WINDOW_TENTHS);
+            let is_judged = classes.iter().any(Option::is_some)
+                && span_us.end <= run.facts.end_us
+                && !run.faults.excuse_part_of(span_us);
+            ages.push(is_judged.then(|| Ages { venue: last.map_or(0, |it| it.venue + 1), classes }));
+        }
+        Self(ages)
+    }
+
+    fn class_age(&self, tenth: usize, class: Class) -> Option<usize> {
+        self.0[tenth]?.classes[class as usize]
+    }
+
+    fn age(&self, tenth: usize, subject: Subject) -> Option<usize> {
+        match subject {
+            None => Some(self.0[tenth]?.venue),
+            Some((class, _)) => self.class_age(tenth, class),
         }
     }
 }
 
-/// The part for each unit of weight at which `(demand, weight)` pairs use up `supply`.
-fn max_min_level(mut demands: Vec<(f64, f64)>, mut supply: f64) -> f64 {
-    demands.sort_by(|a, b| (a.0 / a.1).total_cmp(&(b.0 / b.1)));
-    let mut weights: f64 = demands.iter().map(|&(_, weight)| weight).sum();
-    for (demand, weight) in demands {
-        if demand / weight > supply / weights {
-            return supply / weights;
-        }
-        supply -= demand;
-        weights -= weight;
-    }
-    f64::INFINITY
+fn start_us(run: &Run, tenth: usize) -> Micros {
+    run.facts.start_us + (tenth - CONTEXT_TENTHS) as Micros * TENTH_US
 }

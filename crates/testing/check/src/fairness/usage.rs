@@ -8,85 +8,151 @@ use foldhash::HashMap;
 use tidewater_types::{Class, HolderId, Micros};
 
 use crate::records::{Offer, Offers};
-use crate::run::SECOND_US;
-use crate::share::{Shares, TENTH_US};
+use crate::run::{Run, SECOND_US};
+use crate::share::{Mark, Shares, TENTH_US};
 
 const SECONDS: usize = 3;
-const SLICES: usize = SECONDS * 10;
-pub(super) const STEPS_PER_SLICE: usize = 10;
-const STEP_US: Micros = TENTH_US / STEPS_PER_SLICE as u64;
-
-/// Cost in each slice of 100 ms.
-#[derive(Default)]
-pub(super) struct Usage {
-    pub offered: [u32; SLICES],
-    pub admitted: [u32; SLICES],
-    pub within_share: [u32; SLICES],
-    pub throttled: [u32; SLICES],
-    /// What was offered in each step of 10 ms. Empty for a holder that was never throttled.
-    steps: Vec<u32>,
-}
+const TENTHS: usize = SECONDS * 10;
+const STEPS_PER_TENTH: usize = 10;
+const STEP_US: Micros = TENTH_US / STEPS_PER_TENTH as u64;
 
 pub(super) struct Traffic {
+    pub slices: Slices,
     pub venue: Usage,
     pub holders: BTreeMap<(Class, HolderId), Usage>,
 }
 
+/// A slice ends at each tenth of a second, and where a group starts or stops. Times are as [`Run::offset_us`] gives them.
+pub(super) struct Slices {
+    /// When each begins, and then when the last ends.
+    starts_us: Vec<Micros>,
+    edges_us: Vec<Micros>,
+}
+
+pub(super) struct Usage {
+    pub slices: Vec<Cost>,
+    /// What was offered in each step of 10 ms. Empty for a holder that was never throttled.
+    steps: Vec<u32>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Cost {
+    pub offered: u32,
+    pub admitted: u32,
+    pub within_share: u32,
+    pub near_floor: u32,
+    pub largest_list_price: u16,
+    pub throttled: bool,
+}
+
 impl Traffic {
-    pub fn read(shares: &Shares, offers: &Offers, second: usize) -> io::Result<Self> {
-        let each_offer = |visit: &mut dyn FnMut(&Offer, usize)| {
+    pub fn read(run: &Run, shares: &Shares, offers: &Offers, second: usize) -> io::Result<Self> {
+        let start_us = second as Micros * SECOND_US;
+        let each_offer = |visit: &mut dyn FnMut(&Offer)| {
             (second..second + SECONDS).try_for_each(|bucket| {
                 offers.read(bucket, |offer| {
                     if !offer.unjudged {
-                        visit(&offer, ((offer.sent_us - second as u64 * SECOND_US) / STEP_US) as usize);
+                        visit(&offer);
                     }
                 })
             })
         };
-        let (mut venue, mut holders) = (Usage::default(), HashMap::<(Class, HolderId), Usage>::default());
+        let slices = Slices::new(run, start_us);
+        let unused =
+            || Usage { slices: vec![Cost::default(); slices.starts_us.len() - 1], steps: Vec::new() };
+        let (mut venue, mut holders) = (unused(), HashMap::<(Class, HolderId), Usage>::default());
         venue.keep_steps();
-        each_offer(&mut |offer, step| {
-            for usage in [&mut venue, holders.entry((offer.class, offer.holder)).or_default()] {
-                usage.add(offer, step / STEPS_PER_SLICE, shares.is_within(offer.copy));
+        each_offer(&mut |offer| {
+            let slice = slices.at(offer.sent_us);
+            for usage in [&mut venue, holders.entry((offer.class, offer.holder)).or_insert_with(unused)] {
+                usage.slices[slice].add(offer, shares);
+                if offer.throttled {
+                    usage.keep_steps();
+                }
             }
         })?;
-        each_offer(&mut |offer, step| {
+        each_offer(&mut |offer| {
             for usage in holders.get_mut(&(offer.class, offer.holder)).into_iter().chain([&mut venue]) {
-                usage.steps.get_mut(step).into_iter().for_each(|offered| *offered += offer.cost);
+                if let Some(offered) = usage.steps.get_mut(((offer.sent_us - start_us) / STEP_US) as usize) {
+                    *offered = offered.saturating_add(offer.demand());
+                }
             }
         })?;
-        Ok(Self { venue, holders: holders.into_iter().collect() })
-    }
-}
-
-impl Usage {
-    fn add(&mut self, offer: &Offer, slice: usize, within_share: bool) {
-        self.offered[slice] += offer.cost;
-        self.admitted[slice] += offer.cost * u32::from(offer.admitted);
-        self.within_share[slice] += offer.cost * u32::from(within_share);
-        if offer.throttled {
-            self.throttled[slice] += offer.cost;
-            self.keep_steps();
-        }
+        Ok(Self { slices, venue, holders: holders.into_iter().collect() })
     }
 
-    fn keep_steps(&mut self) {
-        self.steps.resize(SLICES * STEPS_PER_SLICE, 0);
+    /// What `usage` offered in one tenth of a second.
+    pub fn offered_in(&self, usage: &Usage, tenth: usize) -> f64 {
+        usage.sum(self.slices.of(tenth..tenth + 1), |cost| cost.offered)
     }
 
-    /// Whether its offers stay at or below each slice's limit for over 200 ms: in three of the slices, or
-    /// for one stretch that begins or ends inside a slice.
-    pub fn stays_within(&self, slices: Range<usize>, limit: impl Fn(usize) -> f64) -> bool {
-        const SLICES_ALLOWED: usize = 2;
-        let steps = slices.start * STEPS_PER_SLICE..slices.end * STEPS_PER_SLICE;
+    /// Whether its offers stay at or below each tenth's limit for over 200 ms: in three of the tenths, or for one
+    /// stretch that begins or ends inside one.
+    pub fn stays_within(&self, usage: &Usage, tenths: Range<usize>, limit: impl Fn(usize) -> f64) -> bool {
+        const TENTHS_ALLOWED: usize = 2;
+        let steps = tenths.start * STEPS_PER_TENTH..tenths.end * STEPS_PER_TENTH;
         let is_low = |step: usize| {
-            f64::from(self.steps[step]) * STEPS_PER_SLICE as f64 <= limit(step / STEPS_PER_SLICE)
+            f64::from(usage.steps[step]) * STEPS_PER_TENTH as f64 <= limit(step / STEPS_PER_TENTH)
         };
         let mut stretches = steps.scan(0, |length, step| {
             *length = if is_low(step) { *length + 1 } else { 0 };
             Some(*length)
         });
-        slices.filter(|&slice| f64::from(self.offered[slice]) <= limit(slice)).count() > SLICES_ALLOWED
-            || stretches.any(|length| length > SLICES_ALLOWED * STEPS_PER_SLICE)
+        tenths.filter(|&tenth| self.offered_in(usage, tenth) <= limit(tenth)).count() > TENTHS_ALLOWED
+            || stretches.any(|length| length > TENTHS_ALLOWED * STEPS_PER_TENTH)
+    }
+}
+
+impl Slices {
+    fn new(run: &Run, start_us: Micros) -> Self {
+        let edges_us = run.facts.group_edges_us.iter().filter_map(|&at_us| run.offset_us(at_us));
+        let span_us = start_us..start_us + SECONDS as Micros * SECOND_US;
+        let edges_us: Vec<_> = edges_us.filter(|at_us| span_us.contains(at_us)).collect();
+        let mut starts_us = edges_us.clone();
+        starts_us.extend((0..=TENTHS as Micros).map(|tenth| start_us + tenth * TENTH_US));
+        starts_us.sort_unstable();
+        starts_us.dedup();
+        Self { starts_us, edges_us }
+    }
+
+    fn at(&self, at_us: Micros) -> usize {
+        self.starts_us.partition_point(|&start_us| start_us <= at_us) - 1
+    }
+
+    /// The slices that make up these tenths of a second.
+    pub fn of(&self, tenths: Range<usize>) -> Range<usize> {
+        let first = |tenth: usize| self.at(self.starts_us[0] + tenth as Micros * TENTH_US);
+        first(tenths.start)..first(tenths.end)
+    }
+
+    pub fn span_us(&self, slices: Range<usize>) -> Range<Micros> {
+        self.starts_us[slices.start]..self.starts_us[slices.end]
+    }
+
+    /// Whether a group starts or stops after the start of these, and before their end.
+    pub fn have_edge(&self, slices: Range<usize>) -> bool {
+        let span_us = self.span_us(slices);
+        self.edges_us.iter().any(|&at_us| span_us.start < at_us && at_us < span_us.end)
+    }
+}
+
+impl Usage {
+    pub fn sum(&self, slices: Range<usize>, amount: impl Fn(&Cost) -> u32) -> f64 {
+        self.slices[slices].iter().map(|cost| f64::from(amount(cost))).sum()
+    }
+
+    fn keep_steps(&mut self) {
+        self.steps.resize(TENTHS * STEPS_PER_TENTH, 0);
+    }
+}
+
+impl Cost {
+    fn add(&mut self, offer: &Offer, shares: &Shares) {
+        self.offered = self.offered.saturating_add(offer.demand());
+        self.admitted += offer.cost * u32::from(offer.admitted);
+        self.within_share += offer.cost * u32::from(shares.is(Mark::WithinShare, offer.copy));
+        self.near_floor += offer.cost * u32::from(shares.is(Mark::NearFloor, offer.copy));
+        self.largest_list_price = self.largest_list_price.max(offer.list_price);
+        self.throttled |= offer.throttled;
     }
 }

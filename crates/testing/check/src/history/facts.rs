@@ -32,6 +32,9 @@ pub struct Facts {
     pub weights: Vec<(HolderId, u32)>,
     pub gateways: Vec<Gateway>,
     pub bursts: Vec<Burst>,
+    /// When a group began or ceased to send, within the measured time.
+    #[serde(default)]
+    pub group_edges_us: Vec<Micros>,
     pub faults: Vec<Fault>,
     /// When each term of the measured time was seen to have begun, if the replicas could be asked.
     #[serde(default)]
@@ -116,6 +119,9 @@ pub struct Fault {
     /// What that adds to a round trip between two of them.
     #[serde(default)]
     pub added_round_trip_us: Micros,
+    /// What clients sent to its `gateways` was held up on their own links, and released at its end.
+    #[serde(default)]
+    pub holds_clients: bool,
     /// The disks were near full.
     #[serde(default)]
     pub disks_full: bool,

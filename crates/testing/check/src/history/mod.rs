@@ -4,8 +4,8 @@
 //! whole blocks from height 1. Each thread of a load generator writes a stream of its own, so that
 //! recording takes no lock, and the streams of many machines merge by sharing a folder.
 //!
-//! This is version 4 of the layout, written down so that another program can judge a run too. Version 3, which
-//! lacks `catching_up_us`, and version 2, which lacks some events and other facts too, are still read.
+//! This is version 5 of the layout, written down so that another program can judge a run too. Versions 2 to 4 lack
+//! some events and facts, and are still read.
 //!
 //! | file | content |
 //! |---|---|
@@ -21,7 +21,7 @@
 //!
 //! | key | value |
 //! |---|---|
-//! | `version` | 4 |
+//! | `version` | 5 |
 //! | `name`, `seed`, `topology` | Labels for the report |
 //! | `start_us`, `end_us` | The measured time. Keys first due outside it are held to the safety promises only |
 //! | `capacity`, `budgets` | Messages a second, and the guaranteed percentages of exit, cancel, make and take |
@@ -32,8 +32,9 @@
 //! | `weights` | `[holder, weight]` for each weight that is not 1 |
 //! | `gateways` | `{id, region}` |
 //! | `bursts` | `{start_us, end_us, cancels}` |
+//! | `group_edges_us` | When a group began or ceased to send, within the measured time |
 //! | `faults` | `{label, start_us, end_us, killed, primaries, workers, gateways}`: when it really began and ended (null for never), and the nodes that it killed, froze, slowed or cut off. A worker is `[replica, shard]` |
-//! | in each fault, optional | `slowed` and `added_round_trip_us`: the replicas that it delayed, and by how much. `catching_up_us`: `{start, end}`, from the restart of its primaries until [four had caught up](CatchingUp). `disks_full`. `affected`: the gateways whose senders the report sets apart |
+//! | in each fault, optional | `slowed` and `added_round_trip_us`: the replicas that it delayed, and by how much. `catching_up_us`: `{start, end}`, from the restart of its primaries until [four had caught up](CatchingUp). `disks_full`. `holds_clients`: what clients sent to its gateways was held up until its end. `affected`: the gateways whose senders the report sets apart |
 //! | `takeovers_us` | When each new term was seen, or null |
 //! | `resources` | Consensus message sizes, memory and CPU, which pass into the report unchecked |
 //!
@@ -44,7 +45,7 @@
 //! | bytes | content |
 //! |---|---|
 //! | 8 | `TWHISTRY` |
-//! | 4 | The version, 4 |
+//! | 4 | The version, 5 |
 //! | 4 + *n* | A frame: its length *n*, then whole values laid end to end. Repeated |
 //! | 4 | 0. A file without this was cut short |
 //!
@@ -90,7 +91,7 @@ pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;
 
 /// The version of every file in a history.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
 /// Later versions only add events, and facts with defaults.
 const OLDEST_VERSION: u32 = 2;
 

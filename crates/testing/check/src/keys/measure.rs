@@ -57,7 +57,7 @@ impl Case<'_> {
 
     fn count_key(&self, scope: Scope, tally: &mut Tally) {
         tally.count(scope, Count::Keys);
-        if self.copies.iter().any(|copy| copy.end.is_throttled()) {
+        if self.copies.iter().any(|copy| copy.end.is_throttled()) || self.is_cut() {
             tally.count(scope, Count::Throttled);
         }
         if let Some(ran) = self.executions.first() {

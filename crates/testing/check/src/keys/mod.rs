@@ -16,9 +16,10 @@ use tidewater_types::{Fate, Micros, Outcome};
 
 use crate::chain::Chain;
 use crate::findings::Findings;
-use crate::records::{End, Evidence, KeyRecord, Position, Transmission};
+use crate::headers::Headers;
+use crate::records::{End, Evidence, KeyRecord, Position, Transmission, short_name};
 use crate::run::Run;
-use crate::share::Shares;
+use crate::share::{Mark, Shares};
 use crate::spill::Spill;
 use crate::stale::StaleFills;
 use crate::tally::Tally;
@@ -30,6 +31,7 @@ pub(crate) type FirstSent = HashMap<OrderRef, Micros>;
 struct Case<'a> {
     run: &'a Run<'a>,
     chain: &'a Chain,
+    headers: &'a Headers,
     shares: &'a Shares,
     name: OrderRef,
     /// In order of sending.
@@ -53,6 +55,7 @@ struct Execution {
 pub(crate) fn check(
     run: &Run,
     chain: &Chain,
+    headers: &Headers,
     shares: &Shares,
     cancel_alls: &FirstSent,
     by_key: &Spill<KeyRecord>,
@@ -67,7 +70,7 @@ pub(crate) fn check(
             records.iter().zip(0..).map(|((name, _), at)| (name.key.as_u128(), name.sender, at)).collect();
         order.sort_unstable();
         let (mut tally, mut findings) = (Tally::default(), Findings::default());
-        let mut case = Case::new(run, chain, shares);
+        let mut case = Case::new(run, chain, headers, shares);
         for places in order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
             let evidence = places.iter().map(|&(_, _, at): &(_, _, u32)| &records[at as usize]);
             case.load(evidence.clone(), cancel_alls);
@@ -87,11 +90,12 @@ pub(crate) fn check(
 }
 
 impl<'a> Case<'a> {
-    fn new(run: &'a Run, chain: &'a Chain, shares: &'a Shares) -> Self {
+    fn new(run: &'a Run, chain: &'a Chain, headers: &'a Headers, shares: &'a Shares) -> Self {
         let name = OrderRef { sender: Default::default(), key: Default::default() };
         Self {
             run,
             chain,
+            headers,
             shares,
             name,
             copies: Vec::new(),
@@ -133,7 +137,9 @@ impl<'a> Case<'a> {
 
     fn note_fills<'r>(&self, records: impl Iterator<Item = &'r KeyRecord> + Clone, stale: &StaleFills) {
         let cancels = records.clone().filter_map(|(_, evidence)| match *evidence {
-            Evidence::CancelSent { copy, sent_us } if self.shares.is_within(copy) => Some(sent_us),
+            Evidence::CancelSent { copy, sent_us } if self.shares.is(Mark::WithinShare, copy) => {
+                Some(sent_us)
+            }
             _ => None,
         });
         let cancel_us = cancels.min();
@@ -162,6 +168,10 @@ impl<'a> Case<'a> {
             _ => None,
         });
         replies.chain(answers)
+    }
+
+    fn is_cut(&self) -> bool {
+        self.chain.bills.is_cut(short_name(self.name))
     }
 
     /// `problem`, and then the key's whole story.

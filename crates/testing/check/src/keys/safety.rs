@@ -4,7 +4,7 @@ use tidewater_types::{Effect, Fate};
 
 use super::{Case, Execution};
 use crate::findings::{Findings, Promise};
-use crate::records::End;
+use crate::records::{End, Transmission};
 
 impl Case<'_> {
     pub(super) fn check_safety(&self, findings: &mut Findings) {
@@ -18,6 +18,7 @@ impl Case<'_> {
                 Promise::Unanswered,
                 (copy.end == End::Silent && copy.acked_us.is_none()).then_some("no reply"),
             );
+            broken(Promise::RefusedButExecuted, self.refusal_left_a_trace(copy));
         }
         broken(Promise::Lost, self.lost());
         if let Some(&first) = self.executions.first() {
@@ -48,8 +49,27 @@ impl Case<'_> {
         {
             return Some("ran, though it was said never to");
         }
-        let explained = self.copies.iter().any(|copy| copy.content == ran.content && copy.end.may_have_run());
-        (!self.copies.is_empty() && !explained).then_some("ran, though no copy with that content got in")
+        let alike = self.copies.iter().filter(|copy| copy.content == ran.content);
+        let mut got_in = alike.clone().filter(|copy| copy.end.may_have_run()).peekable();
+        if !self.copies.is_empty() && got_in.peek().is_none() {
+            return Some("ran, though no copy with that content got in");
+        }
+        let came_after =
+            |copy: &Transmission| copy.seen.max(copy.arrived.unwrap_or(copy.seen)) >= ran.outcome.height;
+        (alike.clone().any(|copy| copy.end.is_refusal()) && got_in.all(came_after))
+            .then_some("ran before any copy had arrived that was not refused")
+    }
+
+    /// A refused copy changes nothing but its holder's usage.
+    fn refusal_left_a_trace(&self, copy: &Transmission) -> Option<&'static str> {
+        if copy.end.is_refusal() && copy.acked_us.is_some() {
+            return Some("acknowledged, and then refused");
+        }
+        let mut rivals = self.copies.iter().filter(|other| other.content != copy.content).peekable();
+        let was_refused_first =
+            |other: &Transmission| other.end.is_refusal() && other.ended_us <= copy.sent_us;
+        (copy.end == End::KeyReused && rivals.peek().is_some() && rivals.all(was_refused_first))
+            .then_some("a refused copy claimed its key")
     }
 
     fn executed_twice(&self, ran: Execution) -> Option<&'static str> {

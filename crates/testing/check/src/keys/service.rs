@@ -1,10 +1,11 @@
 //! The promises to a key that is within its share: it is not refused, and it is not late.
 
-use tidewater_types::{Height, Micros};
+use tidewater_types::{Class, Height, Micros};
 
 use super::Case;
 use crate::findings::{Findings, Promise};
 use crate::records::{End, Kind, Transmission};
+use crate::share::Mark;
 use crate::tally::{Count, Scope, Tally};
 
 const MOST_BLOCKS: u64 = 3;
@@ -24,13 +25,16 @@ impl Case<'_> {
         };
         let within = self.copies.iter().filter(|copy| self.is_within_share(copy));
         let excused = |copy: &Transmission| self.run.faults.excuse(copy.sent_us, copy.gateway);
-        for copy in within.clone() {
-            if copy.end.is_throttled() || (copy.end == End::Unavailable && !excused(copy)) {
+        for copy in &self.copies {
+            let is_unavailable = copy.end == End::Unavailable && self.is_within_share(copy) && !excused(copy);
+            if self.shares.is(Mark::WronglyThrottled, copy.number) || is_unavailable {
                 broken(Promise::WronglyThrottled, Count::WronglyThrottled, "refused within its share");
+            } else if self.is_throttled_too_late(copy) && !excused(copy) {
+                broken(Promise::WronglyThrottled, Count::WronglyThrottled, "throttled too late");
             }
         }
         let is_order = matches!(first.kind, Kind::Quote | Kind::Take);
-        for copy in self.copies.iter().filter(|copy| copy.end.is_overloaded()) {
+        for copy in self.copies.iter().filter(|copy| copy.end.is_overloaded() && !self.is_cut()) {
             if !is_order || copy.ended_us < first.sent_us + LEAST_WAIT_US {
                 broken(
                     Promise::WronglyThrottled,
@@ -66,7 +70,16 @@ impl Case<'_> {
     }
 
     pub(super) fn is_within_share(&self, copy: &Transmission) -> bool {
-        self.shares.is_within(copy.number)
+        self.shares.is(Mark::WithinShare, copy.number)
+    }
+
+    /// Takes hit a maker's quotes for as long as it does not know that its cancel was refused.
+    fn is_throttled_too_late(&self, copy: &Transmission) -> bool {
+        copy.end == End::Throttled && matches!(copy.class, Some(Class::Cancel | Class::Exit)) && {
+            let next_us = copy.arrived.and_then(|height| self.headers.first_seen_from(Height(height.0 + 1)));
+            let wait = copy.sent_us.max(next_us.unwrap_or(0))..copy.ended_us;
+            wait.end.saturating_sub(wait.start) > self.run.longest_gap_us(&wait)
+        }
     }
 
     fn had_time_to_run(&self, copy: &Transmission) -> bool {

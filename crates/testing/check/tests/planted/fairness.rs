@@ -259,3 +259,97 @@ fn only_messages_within_their_share_raise_the_most_to_admit() {
     assert_eq!([7, 8].map(|admitted| is_unfair_beside_exits(QUIET, admitted)), [false, true]);
     assert!(is_unfair_beside_exits(AGENT, 7));
 }
+
+/// The maker's share is 55 a second. It offers a message of 200 in each 100 ms, and gets those that `admits`. The taker
+/// gets the rest of the capacity.
+fn with_large_messages(end_us: Micros, admits: impl Fn(Micros) -> bool) -> Script {
+    let mut script = Script::new();
+    script.facts.end_us = end_us;
+    script.facts.weights.push((HolderId(TAKER.0), 17));
+    for at_us in (0..end_us).step_by(100 * MS as usize) {
+        offer(&mut script, at_us, TAKER, 200, 94);
+        let orders = vec![OrderRef { sender: MAKER, key: Key::default() }; 200];
+        let entry = script.entry(at_us, MAKER, Action::CancelMany { orders });
+        if admits(at_us) {
+            script.run_in(next(at_us), at_us, &entry, Effect::Swept { orders: 0 });
+        } else {
+            script.answer(at_us, &entry, THROTTLED);
+        }
+    }
+    script
+}
+
+#[test]
+fn bounds_widen_by_one_large_message_but_only_once_in_a_steady_overload() {
+    let (none, every_2_s) = (|_| false, |at_us| at_us % (2 * T) == 0);
+    with_large_messages(4 * T, none).holds();
+    with_large_messages(4 * T, every_2_s).holds();
+    with_large_messages(4 * T, |at_us| at_us % T == 0).breaks(Unfair);
+    with_large_messages(10 * T, |at_us| at_us % (4 * T) == 0).holds();
+    with_large_messages(10 * T, none).breaks(Unfair);
+    with_large_messages(10 * T, every_2_s).breaks(Unfair);
+}
+
+#[test]
+fn one_holders_large_messages_widen_no_other_holders_bounds() {
+    let mut script = overload([56, 44]);
+    let orders = vec![OrderRef { sender: AGENT, key: Key::default() }; 500];
+    for at_us in [3 * T, 5 * T] {
+        let entry = script.entry(at_us, AGENT, Action::CancelMany { orders: orders.clone() });
+        script.answer(at_us, &entry, THROTTLED);
+    }
+    script.breaks(Unfair);
+}
+
+/// Cancels have all the capacity, so each of ten holders' floors is its share: 10 in 100 ms. The maker sends evenly. The
+/// taker has the weight of the other nine, and gets the rest.
+fn beside_a_flood(offered_per_s: u64, admitted_per_s: u64) -> Script {
+    let mut script = Script::new();
+    (script.facts.end_us, script.facts.budgets) = (6 * T, [0, 100, 0, 0]);
+    script.facts.weights.push((HolderId(TAKER.0), 9));
+    for number in 0..5 * offered_per_s {
+        let is_admitted = number < 20 || number * admitted_per_s % offered_per_s < admitted_per_s;
+        offer(&mut script, T + number * T / offered_per_s, MAKER, 1, is_admitted.into());
+    }
+    for at_us in (T..6 * T).step_by(100 * MS as usize) {
+        offer(&mut script, at_us, TAKER, 200, if at_us == T { 91 } else { 88 });
+    }
+    script
+}
+
+#[test]
+fn what_cannot_be_told_from_the_floor_may_be_admitted_but_a_flooder_gets_no_such_room() {
+    beside_a_flood(116, 116).holds();
+    beside_a_flood(119, 119).breaks(Unfair);
+    beside_a_flood(1000, 108).holds();
+    beside_a_flood(1000, 113).breaks(Unfair);
+}
+
+/// The maker floods alone until a crowd, with the weight of nine, joins 50 ms into the only window that is judged. The
+/// maker then gets `after` in each 100 ms, and the crowd the rest.
+fn joined_by_a_crowd(after: u64) -> Script {
+    let mut script = Script::new();
+    script.facts.end_us = 6 * T;
+    script.facts.weights.push((HolderId(TAKER.0), 9));
+    script.facts.group_edges_us.push(4050 * MS);
+    for at_us in (2 * T..6 * T).step_by(50 * MS as usize) {
+        if at_us <= 4 * T {
+            offer(&mut script, at_us, MAKER, 100, 50);
+        } else {
+            offer(&mut script, at_us, MAKER, 100, after / 2);
+            offer(&mut script, at_us, TAKER, 100, 50 - after / 2);
+        }
+    }
+    script
+}
+
+#[test]
+fn a_slice_ends_where_a_group_starts_and_old_flooders_do_not_keep_their_level() {
+    let mut script = joined_by_a_crowd(10);
+    script.holds();
+    script.facts.group_edges_us.clear();
+    script.breaks(Unfair);
+    // Its sliced part is 245, so it may get 274.
+    joined_by_a_crowd(12).breaks(Unfair);
+    joined_by_a_crowd(50).breaks(Unfair);
+}

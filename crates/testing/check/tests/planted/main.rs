@@ -2,7 +2,10 @@
 //! Most first show that the nearest lawful history passes.
 
 mod certificates;
+mod cuts;
+mod excuses;
 mod fairness;
+mod refusals;
 mod report;
 mod safety;
 mod script;

@@ -98,11 +98,11 @@ fn files_give_the_same_report_and_damaged_ones_are_refused_by_name() {
     let mut bytes = fs::read(folder.join("a.events")).unwrap();
     fs::write(folder.join("a.events"), &bytes[..bytes.len() - 4]).unwrap();
     assert!(report().unwrap_err().to_string().ends_with("a.events: the file is cut short"));
-    assert_eq!(bytes[8], 4);
+    assert_eq!(bytes[8], 5);
     let facts = fs::read_to_string(folder.join("facts.json")).unwrap();
-    assert!(facts.contains(r#""version":4"#));
-    fs::write(folder.join("facts.json"), facts.replace(r#""version":4"#, r#""version":3"#)).unwrap();
-    for released in [2, 3] {
+    assert!(facts.contains(r#""version":5"#));
+    fs::write(folder.join("facts.json"), facts.replace(r#""version":5"#, r#""version":3"#)).unwrap();
+    for released in [2, 3, 4] {
         bytes[8] = released;
         fs::write(folder.join("a.events"), &bytes).unwrap();
         assert!(report().unwrap().ok, "the released versions are still read");

@@ -347,3 +347,10 @@ pub fn assert_breaks_only(report: &Report, promise: Promise) {
     assert_eq!(broken, [promise], "{report}");
     assert!(!report.ok && report.to_string().contains(promise.name()));
 }
+
+/// Another class offers more than half the capacity for a moment.
+pub fn busy_at(script: &mut Script, at_us: Micros) {
+    for _ in 0..51 {
+        script.run(at_us, MAKER, quote(), RESTS);
+    }
+}

@@ -17,13 +17,6 @@ fn throttled_after(admitted: u64, prepare: impl FnOnce(&mut Script)) -> Script {
     script
 }
 
-/// Another class offers more than half the capacity for a moment.
-fn busy_at(script: &mut Script, at_us: Micros) {
-    for _ in 0..51 {
-        script.run(at_us, MAKER, quote(), RESTS);
-    }
-}
-
 #[test]
 fn the_floor_is_the_budget_over_the_weight_of_those_who_sent_within_two_seconds() {
     let floor_allows = |allowed: u64, prepare: &dyn Fn(&mut Script)| {
