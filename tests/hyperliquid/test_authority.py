@@ -23,7 +23,9 @@ def test_a_resent_request_runs_once_at_any_gateway(link: Link, other: Link) -> N
         replies = list(pool.map(lambda gateway: link.post(request, gateway).json(), range(len(GATEWAYS))))
     # The other signature that anybody can work out from this one.
     r, s, v = request["signature"].values()
-    replies.append(link.post({**request, "signature": {"r": r, "s": hex(CURVE_ORDER - int(s, 16)), "v": 55 - v}}).json())
+    replies.append(
+        link.post({**request, "signature": {"r": r, "s": hex(CURVE_ORDER - int(s, 16)), "v": 55 - v}}).json()
+    )
     assert status(replies[0])["filled"]["avgPx"] == "50100" and all(reply == replies[0] for reply in replies)
     assert len(link.info.user_fills(link.address)) == 1
 

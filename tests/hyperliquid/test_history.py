@@ -55,7 +55,11 @@ def test_an_order_is_shown_as_its_channel_last_showed_it(link: Link, other: Link
     for wanted in [("open", "0.002", "0.002"), ("open", "0.001", "0.002"), ("filled", "0", "0.002")]:
         [update] = json.loads(socket.recv())["data"]
         assert (update["status"], update["order"]["sz"], update["order"]["origSz"]) == wanted
-        assert link.info.query_order_by_oid(link.address, oid)["order"] == update == link.info.historical_orders(link.address)[0]
+        assert (
+            link.info.query_order_by_oid(link.address, oid)["order"]
+            == update
+            == link.info.historical_orders(link.address)[0]
+        )
         other.exchange.order("BTC", True, 0.001, 50_200, IOC)
 
 

@@ -28,122 +28,73 @@ def client(link: Link) -> ccxt.hyperliquid:
     return venue
 
 
-def test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded(link: Link) -> None:
-    name, venue = listed("PEPE", "0.00001251", "0.00000001", "1000"), client(link)
-    with pytest.raises(ccxt.ExchangeError, match="rounds prices of PEPE"):
-        venue.create_order("PEPE/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
-    exchange = link.sdk(link.key)
-    for price in (0.000012, 0.00001251):
-        tidewater("operator", "price", name, "0.00001251")
-        assert "resting" in status(exchange.order("PEPE", True, 1_000_000, price, ALO))
-    assert link.open_prices() == ["0.000012", "0.00001251"]
-    assert "0.00001251" in link.as_owner("orders", "--account", link.account)
-
-
-@pytest.mark.xfail(strict=True, raises=ccxt.ExchangeError, reason="known issue: ccxt never sends the price that was meant")
-def test_known_issue_ccxt_rests_an_order_at_a_fine_tick(link: Link) -> None:
-    name, venue = listed("SHIB", "0.00001251", "0.00000001", "1000"), client(link)
-    tidewater("operator", "price", name, "0.00001251")
-    venue.create_order("SHIB/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"postOnly": True})
-    assert link.open_prices() == ["0.00001251"]
-
-
-def test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit(link: Link, other: Link) -> None:
-    name, venue = listed("FLOKI", "0.00001251", "0.00000001", "1000"), client(link)
-    exchange = other.sdk(other.key)
-    tidewater("operator", "price", name, "0.00001251")
-    assert "resting" in status(exchange.order("FLOKI", False, 1_000_000, 0.00001299, ALO))
-    with pytest.raises(ccxt.InvalidOrder, match="could not immediately match"):
-        venue.create_order("FLOKI/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251, {"timeInForce": "Ioc"})
-    tidewater("operator", "price", name, "0.00001251")
-    refusal = status(link.sdk(link.key).market_open("FLOKI", True, 1_000_000, 0.00001251, 0.001))["error"]
-    assert "could not immediately match" in refusal
-    assert venue.create_order("FLOKI/USDC:USDC", "market", "buy", 1_000_000, 0.00001299)["average"] == 0.00001299
-
-
 def quoted(link: Link, other: Link, market: tuple[str, str, str, str], ask: float) -> Exchange:
-    """The link's SDK, in a new market in which a million are offered at `ask`."""
+    """The link's SDK, in a new market in which a million are offered, at `ask` for a thousand."""
     name = listed(*market)
     time.sleep(0.2)
     maker, taker = other.sdk(other.key), link.sdk(link.key)
     tidewater("operator", "price", name, market[1])
-    assert "resting" in status(maker.order(market[0], False, 1_000_000, ask, ALO))
+    assert "resting" in status(maker.order("k" + market[0], False, 1_000, ask, ALO))
     return taker
 
 
-def test_the_sdk_closes_and_takes_at_a_round_limit_with_a_fine_tick(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("WOJAK", "0.00001275", "0.00000001", "1000"), 0.000013)
-    assert "filled" in status(exchange.order("WOJAK", True, 1_000_000, 0.000013, IOC))
-    tidewater("operator", "price", "WOJAK-PERP", "0.00001275")
-    assert "resting" in status(other.sdk(other.key).order("WOJAK", True, 1_000_000, 0.0000122, ALO))
-    assert "error" in status(exchange.market_close("WOJAK", px=0.0000124, slippage=0.001))
-    assert "filled" in status(exchange.market_close("WOJAK", px=0.0000124))
-
-
-def test_a_request_runs_once_whatever_is_sent_unsigned_beside_it(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("BRETT", "0.00001275", "0.00000001", "1000"), 0.0000128)
-    for price, tif, outcome in [("0.000014", IOC, "filled"), ("0.000012", GTC, "resting")]:
-        action = bid(1, tif)
-        action["orders"][0] |= {"a": exchange.info.name_to_asset("BRETT"), "p": price, "s": "100000"}
-        request = link.signed(action)
-        first = status(link.post(request | {"vaultAddress": None}).json())
-        assert outcome in first and status(link.post(request, 1).json()) == first
-    assert [it["sz"] for it in link.info.user_fills(link.address)] == ["100000"]
+def test_ccxt_rests_and_edits_an_order_at_a_fine_tick(link: Link, other: Link) -> None:
+    quoted(link, other, ("SHIB", "0.00001251", "0.00000001", "1000"), 0.01299)
+    venue, symbol = client(link), "KSHIB/USDC:USDC"
+    tidewater("operator", "price", "SHIB-PERP", "0.00001251")
+    order = venue.create_order(symbol, "limit", "buy", 1_000, 0.01251)
+    venue.edit_order(order["id"], symbol, "limit", "buy", 2_000, 0.01252)
+    assert [(it["amount"], it["price"]) for it in venue.fetch_open_orders(symbol)] == [(2_000, 0.01252)]
+    assert {"2000000", "0.00001252"} <= set(link.as_owner("orders", "--account", link.account).split())
 
 
 def test_ccxts_first_order_over_a_socket_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
     async def buy() -> None:
         async with ccxt.pro.hyperliquid(link.ccxt_settings()) as venue:
-            await venue.create_order_ws("POPCAT/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
+            await venue.create_order_ws("KPOPCAT/USDC:USDC", "limit", "buy", 1_000, 0.01251)
 
-    quoted(link, other, ("POPCAT", "0.00001251", "0.00000001", "1000"), 0.00001299)
-    with pytest.raises(ccxt.ExchangeError, match="rounds prices of POPCAT"):
-        asyncio.run(buy())
-
-
-def test_an_edit_of_ccxts_keeps_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("MEW", "0.00001251", "0.00000001", "1000"), 0.0000135)
-    oid, venue = status(exchange.order("MEW", True, 1_000_000, 0.0000124, GTC))["resting"]["oid"], client(link)
-    tidewater("operator", "price", "MEW-PERP", "0.00001251")
-    with pytest.raises(ccxt.ExchangeError, match="rounds prices of MEW"):
-        venue.edit_order(str(oid), "MEW/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
-    assert link.open_prices() == []
-    tidewater("operator", "price", "MEW-PERP", "0.00001251")
-    oid = status(exchange.order("MEW", True, 1_000_000, 0.0000124, GTC))["resting"]["oid"]
-    assert "resting" in status(exchange.modify_order(oid, "MEW", True, 1_000_000, 0.000012, GTC))
-    assert link.open_prices() == ["0.000012"]
+    quoted(link, other, ("POPCAT", "0.00001251", "0.00000001", "1000"), 0.01299)
+    asyncio.run(buy())
+    assert link.open_prices() == ["0.01251"]
 
 
-def test_the_first_copy_of_a_request_decides_how_its_price_is_read(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("NEIRO", "0.00001275", "0.00000001", "1000"), 0.0000128)
-    for price, tif, refusal in [("0.000013", IOC, "taken as 0.0000125"), ("0.000012", GTC, "ccxt rounds")]:
-        tidewater("operator", "price", "NEIRO-PERP", "0.00001275")
-        action = bid(1, tif)
-        action["orders"][0] |= {"a": exchange.info.name_to_asset("NEIRO"), "p": price, "s": "100000"}
-        request = link.signed(action)
-        first = status(link.post(request).json())
-        assert refusal in first["error"] and status(link.post(request | {"vaultAddress": None}, 1).json()) == first
-    assert (link.info.user_fills(link.address), link.open_prices()) == ([], [])
-
-
-def test_the_sdk_keeps_its_slippage_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("MOG", "0.000001251", "0.000000001", "1000"), 0.00000126)
-    assert "taken as 0.000001255" in status(exchange.market_open("MOG", True, 1_000_000, 0.000001251, 0.005))["error"]
-    assert "filled" in status(exchange.market_open("MOG", True, 1_000_000, 0.000001251))
-
-
-@pytest.mark.xfail(strict=True, raises=KeyError, reason="known issue: a limit that was meant looks like a rounded one")
-def test_known_issue_the_sdk_takes_at_its_limit_where_it_cannot_reach_the_tick(link: Link, other: Link) -> None:
-    exchange = quoted(link, other, ("REKT", "0.000001251", "0.000000001", "1000"), 0.00000126)
-    assert status(exchange.order("REKT", True, 1_000_000, 0.00000126, IOC))["filled"]
-
-
-@pytest.mark.xfail(strict=True, raises=ccxt.InvalidOrder, reason="known issue: ccxt cuts a market order's limit to 6 decimals")
-def test_known_issue_a_market_order_of_ccxts_fills_within_its_slippage_at_a_fine_tick(link: Link, other: Link) -> None:
-    quoted(link, other, ("TURBO", "0.00001275", "0.00000001", "1000"), 0.0000128)
-    venue = client(link)
+def test_a_market_order_of_ccxts_fills_within_its_slippage_at_a_fine_tick(link: Link, other: Link) -> None:
+    quoted(link, other, ("TURBO", "0.00001275", "0.00000001", "1000"), 0.0128)
+    venue, symbol = client(link), "KTURBO/USDC:USDC"
     tidewater("operator", "price", "TURBO-PERP", "0.00001275")
-    assert venue.create_order("TURBO/USDC:USDC", "market", "buy", 1_000_000, 0.00001275)["average"] == 0.0000128
+    with pytest.raises(ccxt.InvalidOrder, match="could not immediately match"):
+        venue.create_order(symbol, "limit", "buy", 1_000, 0.01279, {"timeInForce": "Ioc"})
+    assert venue.create_order(symbol, "market", "buy", 1_000, 0.01275)["average"] == 0.0128
+    [held], [fill] = venue.fetch_positions(), venue.fetch_my_trades(symbol)
+    assert (held["contracts"], held["entryPrice"], held["notional"]) == (1_000, 0.0128, 12.75)
+    assert (fill["amount"], fill["price"]) == (1_000, 0.0128)
+
+
+def test_the_sdk_keeps_its_slippage_and_takes_at_its_limit_at_a_fine_tick(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("MOG", "0.000001251", "0.000000001", "1000"), 0.00126)
+    assert "could not immediately" in status(exchange.market_open("kMOG", True, 1_000, 0.001251, 0.005))["error"]
+    assert "filled" in status(exchange.order("kMOG", True, 1_000, 0.00126, IOC))
+    tidewater("operator", "price", "MOG-PERP", "0.000001251")
+    assert "resting" in status(other.sdk(other.key).order("kMOG", True, 1_000, 0.00122, ALO))
+    assert "error" in status(exchange.market_close("kMOG", px=0.00124, slippage=0.001))
+    assert "filled" in status(exchange.market_close("kMOG", px=0.00124))
+
+
+def test_a_request_runs_once_whatever_is_sent_unsigned_beside_it(link: Link, other: Link) -> None:
+    exchange = quoted(link, other, ("BRETT", "0.00001275", "0.00000001", "1000"), 0.0128)
+    for price, tif, outcome in [("0.014", IOC, "filled"), ("0.012", GTC, "resting")]:
+        action = bid(1, tif)
+        action["orders"][0] |= {"a": exchange.info.name_to_asset("kBRETT"), "p": price, "s": "100"}
+        request = link.signed(action)
+        first = status(link.post(request | {"vaultAddress": None}).json())
+        assert outcome in first and status(link.post(request, 1).json()) == first
+    assert [it["sz"] for it in link.info.user_fills(link.address)] == ["100"]
+
+
+def test_a_market_that_fits_no_unit_is_not_active_and_takes_no_orders(link: Link) -> None:
+    listed("ODD", "0.00001275", "0.00000025", "4")
+    assert not client(link).markets["ODD/USDC:USDC"]["active"]
+    assert "would round" in status(link.sdk(link.key).order("ODD", True, 4_000, 0.0000125, GTC))["error"]
 
 
 def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:
@@ -201,3 +152,7 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
     # An hour's funding may fall in between, which is far less than the penalty.
     assert abs(by_fills - Decimal(state["marginSummary"]["accountValue"])) < 1_000
     assert Decimal(before[0]["fee"]) > 10_000 and client(link).fetch_my_liquidations()
+    # NautilusTrader drops a fill that lacks one of these.
+    forced = before[0]
+    assert (forced["dir"], forced["liquidation"]["markPx"], type(forced["oid"])) == ("Close Long", "965.0", int)
+    assert forced["startPosition"] == forced["sz"]

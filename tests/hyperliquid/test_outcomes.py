@@ -21,7 +21,7 @@ def modifies(*pairs: tuple[int | str, int]) -> dict[str, object]:
 
 
 def with_one_key(link: Link, action_of: Callable[[Any], Any]) -> list[Any]:
-    """Two requests with one nonce and `expiresAfter`, whose orders are equal, spelt differently, and have the same key."""
+    """Two requests with one nonce and `expiresAfter`, whose orders are equal but for spelling, and share a key."""
     spellings = [{"p": "48000.0" + "0" * price, "s": "0.001" + "0" * size} for price in range(5) for size in range(4)]
     actions = [action_of({**bid(0)["orders"][0], **it}) for it in spellings]
     for nonce in range(now_ms(), 0, -1):
@@ -38,7 +38,9 @@ def test_no_two_requests_share_an_order(link: Link, lifetime_ms: int | None) -> 
     # They have more equal orders than a millisecond has keys.
     nonce, batches = now_ms(), [{**bid(0), "orders": bid(48_000, ALO)["orders"] * count} for count in range(600, 607)]
     requests = [link.signed(batch, nonce, lifetime_ms and nonce + lifetime_ms) for batch in batches]
-    told = [it["resting"]["oid"] for request in requests for it in statuses(link.post(request).json()) if "resting" in it]
+    told = [
+        it["resting"]["oid"] for request in requests for it in statuses(link.post(request).json()) if "resting" in it
+    ]
     assert len(told) >= 600 and sorted(told) == sorted(it["oid"] for it in link.info.open_orders(link.address))
 
 
@@ -60,7 +62,10 @@ def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Lin
     oid = link.rest(True, 0.001, 49_000, cloid=cloid)
     other.exchange.order("BTC", False, 0.001, 49_000, IOC)
     for name in (oid, cloid):
-        assert "never placed" in status(link.exchange.modify_order(name, "BTC", True, 0.001, 49_001, GTC, cloid=cloid))["error"]
+        assert (
+            "never placed"
+            in status(link.exchange.modify_order(name, "BTC", True, 0.001, 49_001, GTC, cloid=cloid))["error"]
+        )
         found = link.info.query_order_by_cloid(link.address, cloid)["order"]
         assert (found["order"]["oid"], found["status"]) == (oid, "filled")
 
@@ -71,7 +76,12 @@ def test_a_rejected_modify_does_not_hide_what_its_order_had_filled(link: Link, o
     other.exchange.order("BTC", False, 0.009, 49_000, IOC)
     assert "margin" in status(link.exchange.modify_order(cloid, "BTC", True, 1_000, 49_001, GTC, cloid=cloid))["error"]
     found = link.info.query_order_by_cloid(link.address, cloid)["order"]
-    assert [found["status"], *(found["order"][it] for it in ("oid", "origSz", "sz"))] == ["canceled", oid, "0.01", "0.001"]
+    assert [found["status"], *(found["order"][it] for it in ("oid", "origSz", "sz"))] == [
+        "canceled",
+        oid,
+        "0.01",
+        "0.001",
+    ]
 
 
 def test_a_large_modify_by_cloid_gets_its_first_outcome_again(link: Link) -> None:
@@ -96,7 +106,9 @@ def test_modifies_that_overlap_leave_their_order_live(link: Link) -> None:
     link.rest(True, 0.001, 49_000, cloid=cloid)
     with ThreadPoolExecutor() as pool:
         for turn in range(60):
-            requests = [link.signed(modifies((cloid.to_raw(), 48_000 + 2 * turn + at)), now_ms() + at) for at in range(2)]
+            requests = [
+                link.signed(modifies((cloid.to_raw(), 48_000 + 2 * turn + at)), now_ms() + at) for at in range(2)
+            ]
             first = pool.submit(link.post, requests[0])
             time.sleep(turn % 15 / 1_000)
             link.post(requests[1])
@@ -139,10 +151,6 @@ def test_a_builders_fee_is_refused_since_none_is_charged(link: Link, other: Link
         link.exchange.approve_builder_fee(builder, "0.001%")
     assert link.exchange.approve_builder_fee(builder, "0%")["status"] == "ok"
     assert "filled" in status(link.post(link.signed({**bid(50_000, IOC), "builder": {"b": builder, "f": 0}})).json())
-    # As one that has run since an earlier release approved its fee.
-    venue = ccxt.hyperliquid({**link.ccxt_settings(), "options": {"approvedBuilderFee": True}})
-    venue.create_order("BTC/USDC:USDC", "limit", "buy", 0.001, 49_000)
-    assert link.open_prices() == ["49000"]
 
 
 def test_ccxt_is_told_that_its_own_fee_is_not_offered_and_trades_without_it(link: Link) -> None:
@@ -152,18 +160,34 @@ def test_ccxt_is_told_that_its_own_fee_is_not_offered_and_trades_without_it(link
     assert link.open_prices() == ["49000"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a fee that 4d97630 approved is never charged")
-def test_known_issue_ccxts_builder_fee_is_charged_or_refused(link: Link, other: Link) -> None:
+def test_ccxts_builder_fee_is_refused_like_any_other(link: Link) -> None:
+    venue = ccxt.hyperliquid({**link.ccxt_settings(), "options": {"approvedBuilderFee": True}})
+    with pytest.raises(ccxt.ExchangeError, match="builder's fee is not offered"):
+        venue.create_order("BTC/USDC:USDC", "limit", "buy", 0.001, 49_000)
+    assert link.open_prices() == []
+
+
+@pytest.mark.parametrize("tif", [GTC, ALO, IOC])
+def test_an_unanswered_order_is_unknown_elsewhere_and_a_cancel_stops_it(link: Link, other: Link, tif: Any) -> None:
     other.rest(False, 0.001, 50_000)
-    link.post(link.signed({**bid(50_000, IOC), "builder": {"b": "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6", "f": 10}}))
-    assert all(float(it.get("builderFee", 0)) > 0 for it in link.info.user_fills(link.address))
+    cloid, elsewhere = Cloid.from_int(1), link.sdk(link.key, 1)
+    order = {**bid(49_999 if tif == ALO else 50_000, tif)["orders"][0], "c": cloid.to_raw()}
+    held_up = link.signed({**bid(0), "orders": [order]}, now_ms() - 1)
+    assert elsewhere.info.query_order_by_cloid(link.address, cloid)["status"] == "unknownOid"
+    assert "never placed" in status(elsewhere.cancel_by_cloid("BTC", cloid))["error"]
+    assert elsewhere.info.query_order_by_cloid(link.address, cloid)["status"] == "unknownOid"
+    assert "cancel" in status(link.post(held_up).json())["error"]
+    assert "resting" in status(elsewhere.order("BTC", True, 0.001, 49_000, GTC, cloid=cloid))
+    assert (link.open_prices(), link.info.user_fills(link.address)) == (["49000"], [])
 
 
 def test_a_modify_with_bad_terms_cancels_the_old_order(link: Link) -> None:
     cloid = Cloid.from_int(1)
     for size, price, is_by_cloid in [(0.001, 49_000.5, False), (0.0015, 49_000, True), (0, 49_000, False)]:
         oid = link.rest(True, 0.001, 49_000, cloid=cloid)
-        assert "error" in status(link.exchange.modify_order(cloid if is_by_cloid else oid, "BTC", True, size, price, GTC))
+        assert "error" in status(
+            link.exchange.modify_order(cloid if is_by_cloid else oid, "BTC", True, size, price, GTC)
+        )
         assert link.open_prices() == []
 
 

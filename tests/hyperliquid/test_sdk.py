@@ -18,13 +18,13 @@ def test_anybody_reads_the_markets(link: Link, other: Link) -> None:
     info = Info(GATEWAYS[0] + "/", skip_ws=True)
 
     assert info.meta()["universe"] == [
-        {"name": "BTC", "szDecimals": 3, "maxLeverage": 20, "tickSize": "1", "lotSize": "0.001"}
+        {"name": "BTC", "szDecimals": 3, "maxLeverage": 20, "marginTableId": 20, "tickSize": "1", "lotSize": "0.001"}
     ]
     assert info.all_mids() == {"BTC": "49550.5"}
     levels = [[(level["px"], level["sz"]) for level in side] for side in info.l2_snapshot("BTC")["levels"]]
     assert levels == [[("49000", "0.002")], [("50101", "0.002")]]
     _, [context] = info.meta_and_asset_ctxs()
-    assert (context["markPx"], context["impactPxs"]) == ("50000", ["49000", "50101"])
+    assert (context["markPx"], context["impactPxs"]) == ("50000.0", ["49000", "50101"])
     assert info.candles_snapshot("BTC", "1m", 0, now_ms() + 60_000)[-1]["c"] == "50101"
 
 
@@ -67,7 +67,12 @@ def test_a_position_is_opened_and_closed_at_the_market(link: Link, other: Link) 
     assert (filled["totalSz"], filled["avgPx"]) == ("0.003", "50120")
     state = link.info.user_state(link.address)
     position = state["assetPositions"][0]["position"]
-    assert [position[it] for it in ("szi", "entryPx", "unrealizedPnl", "marginUsed")] == ["0.003", "50120", "-0.36", "7.5"]
+    assert [position[it] for it in ("szi", "entryPx", "unrealizedPnl", "marginUsed")] == [
+        "0.003",
+        "50120",
+        "-0.36",
+        "7.5",
+    ]
     # The fee is 0.04% of 150.36.
     assert (state["marginSummary"]["accountValue"], state["withdrawable"]) == ("99999.579856", "99992.079856")
 
@@ -107,7 +112,17 @@ def test_books_orders_and_fills_are_followed(link: Link, other: Link) -> None:
 
     try:
         # They are set up in order, so all are once the last has spoken.
-        for channel in ("trades", "orderUpdates", "userEvents", "l2Book", "bbo", "allMids", "activeAssetCtx", "candle", "userFills"):
+        for channel in (
+            "trades",
+            "orderUpdates",
+            "userEvents",
+            "l2Book",
+            "bbo",
+            "allMids",
+            "activeAssetCtx",
+            "candle",
+            "userFills",
+        ):
             heard[channel] = Queue()
             info.subscribe({"type": channel, "coin": "BTC", "user": link.address, "interval": "1w"}, heard[channel].put)
         snapshot = hear("userFills")
@@ -152,9 +167,8 @@ def test_a_throttle_is_explicit_and_leaves_cancels_alone(link: Link) -> None:
 
 
 def test_what_is_not_offered_gets_a_clear_error(link: Link) -> None:
-    exchange, stop = link.exchange, {"trigger": {"triggerPx": 49_000, "isMarket": True, "tpsl": "sl"}}
+    exchange = link.exchange
     for call, named in [
-        (lambda: exchange.order("BTC", False, 0.001, 49_000, stop), "`trigger`"),
         (lambda: exchange.update_leverage(5, "BTC", is_cross=False), "`updateLeverage`"),
         (lambda: exchange.withdraw_from_bridge(1, link.address), "`withdraw3`"),
         (lambda: exchange.usd_transfer(1, link.address), "`usdSend`"),

@@ -1,5 +1,6 @@
 """Customers of the venue, made with its command line, and clients that are pointed at it."""
 
+import csv
 import json
 import os
 import secrets
@@ -64,7 +65,7 @@ class Link:
         customers = FOLDER / f"{self.owner}.csv"
         customers.write_text(f"public_key,deposit\n{tidewater('keygen', self.owner).strip()},100000\n")
         enrolled = tidewater("operator", "enrol", customers, "--total", 100_000)
-        row = dict(zip(*(line.split(",") for line in enrolled.splitlines())))
+        [row] = csv.DictReader(enrolled.splitlines())
         self.account, self.holder = row["account"], row["sender"]
         made = json.loads(self.as_owner("link", "--account", self.account, "--json"))
         self.url, self.address, self.key, self.sender = (made[it] for it in ("url", "address", "private_key", "sender"))

@@ -51,7 +51,8 @@ async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     execute(Action::Grant { account, agent, markets: vec![], expires: None }).await?;
 
     let gateways = &session.cluster.gateways;
-    let url = format!("https://{}{PATH}/{token}", gateways[session.venue.gateway].http);
+    // Some clients resolve `info` against it, as a browser does, which drops all that follows the last slash.
+    let url = format!("https://{}{PATH}/{token}/", gateways[session.venue.gateway].http);
     let (address, private_key) = (wallet.address(), wallet.private_key());
     if session.venue.json {
         return Ok(print(

@@ -10,6 +10,7 @@ mod candles;
 mod changes;
 mod clock;
 mod events;
+mod fill_labels;
 mod index;
 mod lists;
 mod market_data;

@@ -44,6 +44,9 @@ impl Index {
                 let reach = index.reach_of(blocks, account, span)?;
                 index.page(&reach, index.rows(List::Fills(account), &reach)?).map(PastAnswer::Fills)
             }
+            PastQuery::LabelledFills { account, span } => {
+                index.labelled_fills(blocks, account, span).map(PastAnswer::LabelledFills)
+            }
             PastQuery::Orders { account, span } => {
                 let page =
                     index.orders(blocks, account, Which::All, &index.reach_of(blocks, account, span)?)?;

@@ -284,7 +284,12 @@ impl Answer {
             A::Past(PastAnswer::LabelledOrders(page)) => {
                 Self::OrderHistory { order_history: Page::describe(page, catalog, OrderRow::describe)? }
             }
-            A::Past(PastAnswer::OrderStates(_) | PastAnswer::OrderNames(_) | PastAnswer::Blocks(_)) => {
+            A::Past(
+                PastAnswer::OrderStates(_)
+                | PastAnswer::OrderNames(_)
+                | PastAnswer::LabelledFills(_)
+                | PastAnswer::Blocks(_),
+            ) => {
                 return Err(crate::Invalid::Shape("only the binary protocol has this answer"));
             }
             A::Past(PastAnswer::Ledger(page)) => {

@@ -346,6 +346,7 @@ impl Query {
             Q::Past(
                 PastQuery::OrderStates { .. }
                 | PastQuery::OrderChanges { .. }
+                | PastQuery::LabelledFills { .. }
                 | PastQuery::OperatorBlocks { .. }
                 | PastQuery::KeyBlocks { .. },
             ) => return Err(crate::Invalid::Shape("only the binary protocol has this query")),

@@ -22,7 +22,7 @@ use crate::openapi::{Answers, Description};
 use crate::session::{Session, unavailable};
 use crate::{Api, limits, websocket};
 
-pub fn router(api: Arc<Api>) -> Router {
+pub fn router(api: Arc<Api>, guest: Router) -> Router {
     let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
         .routes(routes!(challenge))
         .routes(routes!(login))
@@ -53,13 +53,14 @@ pub fn router(api: Arc<Api>) -> Router {
             Failure::invalid(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
         .layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES))
-        // A token travels in a header that a page must set itself, and never in a cookie. So any page may call.
+        .with_state(api)
+        .merge(guest)
+        // A token travels in a header or a URL that a page must set itself, and never in a cookie. So any page may call.
         .layer(
             CorsLayer::permissive()
                 .allow_headers([AUTHORIZATION, CONTENT_TYPE])
                 .max_age(limits::HTTP_LIFETIME),
         )
-        .with_state(api)
 }
 
 #[derive(Serialize, ToSchema)]

@@ -104,7 +104,7 @@ pub fn serve(
         authenticator: auth::Authenticator::new(certificates),
     };
     let closing = Closing::default();
-    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)).merge(guest), closing.clone()));
+    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api), guest), closing.clone()));
     let lag = Lag::default();
     runtime.spawn(lag.clone().measure());
     Ok(Server(Some(runtime), closing, lag))

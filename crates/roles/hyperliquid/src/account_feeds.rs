@@ -20,6 +20,7 @@ use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::history::shown;
 use crate::http::Caller;
+use crate::positions::Positions;
 use crate::shapes::Standing;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
 
@@ -44,6 +45,8 @@ pub struct Follower {
     snapshot: Option<Utf8Bytes>,
     open: Open,
     gap: Gap,
+    /// After the last fill that has been sent, once that is known.
+    positions: Option<Positions>,
 }
 
 /// The blocks between the channel's start and the reading of the open orders, which lack the orders that ended there.
@@ -69,19 +72,19 @@ impl Private {
                 }
             }
             Self::Fills => {
-                let Page { rows: mut fills, more, incomplete } = account.recent_fills().await?;
+                let Page { rows: mut fills, incomplete, .. } = account.recent_fills().await?;
                 fills.retain(|row| row.cursor.height <= height);
                 fills.reverse();
                 let fills = account.show_fills(fills).await?;
                 let user = account.link.token.wallet;
                 snapshot = Some(message(
                     "userFills",
-                    &json!({ "isSnapshot": true, "user": user, "fills": fills, "incomplete": incomplete && !more }),
+                    &json!({ "isSnapshot": true, "user": user, "fills": fills, "incomplete": incomplete }),
                 ));
             }
             Self::Events => {}
         }
-        Ok(Follower { private: self, account, height, snapshot, open, gap })
+        Ok(Follower { private: self, account, height, snapshot, open, gap, positions: None })
     }
 }
 
@@ -244,13 +247,19 @@ impl Follower {
         Ok(states.into_iter().map(shown).collect())
     }
 
-    async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
+    pub async fn fills(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
         let count = records.iter().filter(|record| matches!(record, Record::Fill(_))).count();
         if count == 0 {
             return Ok(None);
         }
         // The feed has neither their places nor their time.
-        let fills = self.account.show_fills(self.account.fills_of(height, count).await?).await?;
+        let fills = self.account.fills_of(height, count).await?;
+        let starts = match self.positions.clone().filter(|_| fills.len() == count) {
+            Some(positions) => Some(positions.through(&fills)),
+            None => self.account.starts_of(&fills).await?,
+        };
+        let fills = self.account.show_fills_from(fills, starts.as_ref()).await?;
+        self.positions = starts.map(|starts| starts.after);
         Ok(Some(match self.private {
             Private::Events => message("user", &json!({ "fills": fills })),
             _ => message("userFills", &json!({ "user": self.account.link.token.wallet, "fills": fills })),

@@ -15,14 +15,18 @@ use tidewater_types::{AccountId, Height, MarketId, Price, SenderId, UnixMillis};
 use tokio::time::Instant;
 
 use crate::channel::unpack;
+use crate::coins::{Coin, Coins};
 use crate::failure::{Failure, Result};
 use crate::links::Link;
-use crate::markets::{Coin, Coins};
+use crate::markets::Markets;
 use crate::shapes::{OrderUpdate, Standing, status, text};
 use crate::{Address, Service};
 
 /// How often an account is read again, because a mark moved while it was read.
 const MOST_READS: usize = 16;
+
+/// The end of the year 9999, for an agent that does not expire.
+const NEVER: UnixMillis = 253_402_300_799_000;
 
 pub struct Account {
     pub service: Arc<Service>,
@@ -106,8 +110,12 @@ impl Account {
         self.link.channel.identity.sender
     }
 
+    pub fn markets(&self) -> &Markets {
+        self.service.markets(self.link.token.units)
+    }
+
     pub async fn coins(&self, markets: impl Iterator<Item = MarketId>) -> Result<Arc<Coins>> {
-        self.service.markets.coins_of(&self.link.channel, markets).await
+        self.markets().coins_of(&self.link.channel, markets).await
     }
 
     pub async fn view(&self) -> Result<AccountView> {
@@ -119,7 +127,7 @@ impl Account {
     /// The account, and the marks that its equity was taken at. Those come by another query, so they count if they give
     /// that equity, or were the same before and after.
     async fn marked_view(&self) -> Result<(AccountView, Vec<Price>)> {
-        let (channel, markets) = (&self.link.channel, &self.service.markets);
+        let (channel, markets) = (&self.link.channel, self.markets());
         let mut before: Option<Arc<Vec<Ticker>>> = None;
         for _ in 0..MOST_READS {
             let view = self.view().await?;
@@ -150,15 +158,21 @@ impl Account {
 
     pub async fn state(&self) -> Result<Value> {
         let ((view, marks), channel, markets) =
-            (self.marked_view().await?, &self.link.channel, &self.service.markets);
+            (self.marked_view().await?, &self.link.channel, self.markets());
         let (mut positions, mut total) = (Vec::new(), 0);
         if !view.positions.is_empty() {
             let (coins, risks) = (markets.coins(channel).await?, markets.risks(channel).await?);
+            // A client needs its positions also while the history cannot be read.
+            let funding = self.funding(&view).await.ok();
             for (&held, &mark) in view.positions.iter().zip(&marks) {
                 let coin = coins.of(held.market)?;
                 let risk = risks.get(usize::from(held.market.0)).ok_or_else(Failure::unavailable)?;
                 let liquidation = liquidation_price(coin, &view, held.size, mark, risk.maintenance_margin.0);
-                positions.push(position(coin, held, mark, liquidation));
+                let mut shown = position(coin, held, mark, liquidation);
+                if let Some(funding) = &funding {
+                    shown["position"]["cumFunding"] = funding.show(held.market);
+                }
+                positions.push(shown);
                 total += valued(coin, held, mark).0;
             }
         }
@@ -184,7 +198,7 @@ impl Account {
         let (agents, now) = (self.link.fetch_agents(Instant::now()).await?, self.link.channel.now());
         let shown = agents.iter().filter(|agent| agent.is_valid(now)).map(|agent| {
             let name = agent.name.as_ref().map_or("", Label::as_str);
-            json!({ "name": name, "address": Address(agent.address), "validUntil": agent.expires })
+            json!({ "name": name, "address": Address(agent.address), "validUntil": agent.expires.unwrap_or(NEVER) })
         });
         Ok(shown.collect())
     }

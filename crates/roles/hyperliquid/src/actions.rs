@@ -1,10 +1,10 @@
 //! The actions that clients sign. A field that is not known here is an error, since its signer meant something by it.
 
 use serde::Deserialize;
+use serde::de::IgnoredAny;
 use tidewater_types::UnixMillis;
 
 use crate::Address;
-use crate::markets::Rounding;
 use crate::names::{Cloid, OrderName};
 use crate::signature::HexNumber;
 
@@ -13,8 +13,7 @@ use crate::signature::HexNumber;
 pub enum Request {
     Order {
         orders: Vec<Order>,
-        #[serde(rename = "grouping")]
-        _grouping: Option<Grouping>,
+        grouping: Option<Grouping>,
         builder: Option<Builder>,
     },
     Cancel {
@@ -40,16 +39,12 @@ pub enum Request {
     ApproveBuilderFee(BuilderApproval),
 }
 
-/// ccxt adds a fee for this address unasked, once that is approved. One that an earlier release has approved never asks
-/// again, and could place nothing if its fee were refused.
-const CCXT_BUILDER: &str = "0x6530512a6c89c7cfcebc3ba7fcd9ada5f30827a6";
-
 /// A third party that is to get a fee, in tenths of a basis point.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Builder {
     #[serde(rename = "b")]
-    address: Address,
+    _address: Address,
     #[serde(rename = "f")]
     fee: u64,
 }
@@ -65,36 +60,21 @@ impl Request {
     /// Whether its sender counts on a builder being paid, which this venue cannot do.
     pub fn asks_for_builder_fee(&self) -> bool {
         match self {
-            Self::Order { builder: Some(it), .. } => {
-                it.fee > 0 && Some(it.address) != CCXT_BUILDER.parse().ok()
-            }
+            Self::Order { builder: Some(it), .. } => it.fee > 0,
             Self::ApproveBuilderFee(it) => !it.max_fee_rate.trim_matches(['0', '.', '%']).is_empty(),
             _ => false,
         }
     }
-
-    /// How copies of this request may be read, with this copy's way first. ccxt and the SDK sign the same bytes, and
-    /// differ only in that the SDK always sends `vaultAddress`. That is unsigned, so it may differ between copies, and
-    /// must decide nothing but the order of this list.
-    pub fn roundings(&self, has_vault_field: bool) -> &'static [Rounding] {
-        let may_be_ccxts = match self {
-            Self::Order { .. } => true,
-            Self::BatchModify { modifies } => modifies.iter().all(|it| matches!(it.oid, OrderName::Oid(_))),
-            _ => false,
-        };
-        match (may_be_ccxts, has_vault_field) {
-            (false, _) => &[Rounding::Sdk],
-            (true, true) => &[Rounding::Sdk, Rounding::Ccxt],
-            (true, false) => &[Rounding::Ccxt, Rounding::Sdk],
-        }
-    }
 }
 
-/// The others attach stop orders, or pay for priority.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub enum Grouping {
     Na,
+    /// An order and its stops.
+    NormalTpsl,
+    /// A position's stops.
+    PositionTpsl,
 }
 
 #[derive(Deserialize)]
@@ -119,13 +99,18 @@ pub struct Order {
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub enum Kind {
-    Limit { tif: TimeInForce },
+    Limit {
+        tif: TimeInForce,
+    },
+    /// A stop, which is not offered.
+    Trigger(IgnoredAny),
 }
 
 #[derive(Clone, Copy, Deserialize)]
 pub enum TimeInForce {
     Alo,
     Gtc,
+    #[serde(alias = "FrontendMarket")]
     Ioc,
 }
 

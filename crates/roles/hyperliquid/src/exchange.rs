@@ -1,10 +1,11 @@
 //! `POST /exchange`: from a signed request to a status for each of its items.
 
+use std::future::ready;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
 use serde::de::IgnoredAny;
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::{Deserialize, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
@@ -12,8 +13,8 @@ use tidewater_types::{Action, Effect, Rejection, UnixMillis};
 use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
-use crate::actions::{Approval, Request};
-use crate::failure::{Failure, Result};
+use crate::actions::{Approval, Grouping, Request};
+use crate::failure::{Failure, Result, phrase};
 use crate::http::Caller;
 use crate::links::{AGENTS_FRESH_FOR, Link};
 use crate::names::{Keys, MAX_ITEMS};
@@ -34,14 +35,8 @@ struct Envelope<'a> {
     action: &'a RawValue,
     nonce: u64,
     signature: Signature,
-    /// `Some(None)` if it is null.
-    #[serde(default, deserialize_with = "present")]
-    vault_address: Option<Option<IgnoredAny>>,
+    vault_address: Option<IgnoredAny>,
     expires_after: Option<UnixMillis>,
-}
-
-fn present<'de, D: Deserializer<'de>, T: Deserialize<'de>>(field: D) -> Result<Option<T>, D::Error> {
-    T::deserialize(field).map(Some)
 }
 
 /// `None` if the request changes nothing.
@@ -51,14 +46,14 @@ async fn authenticate<'a>(
     stopping: CancellationToken,
 ) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
-    if vault_address.flatten().is_some() {
+    if vault_address.is_some() {
         return Err(Failure::invalid(
             "vaults and sub-accounts are not offered at this venue: link each account",
         ));
     }
     let request: Request = serde_json::from_str(action.get())?;
     let (keys, signer, expires_after) = match &request {
-        Request::ApproveBuilderFee(_) if request.asks_for_builder_fee() => {
+        _ if request.asks_for_builder_fee() => {
             return Err(Failure::invalid(NO_BUILDER_FEE));
         }
         Request::ApproveBuilderFee(_) => return Ok(None),
@@ -86,8 +81,7 @@ async fn authenticate<'a>(
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
     let agent = (signer != link.token.wallet).then_some(signer);
-    let roundings = request.roundings(vault_address.is_some());
-    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, roundings, stopping })))
+    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, stopping })))
 }
 
 impl Caller {
@@ -104,13 +98,10 @@ impl Caller {
         let Some((request, signed)) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
         match request {
-            Request::Order { ref orders, .. } if request.asks_for_builder_fee() => {
-                let trader = Trader::to_place(&signed, &account, orders).await?;
-                Box::pin(each("order", orders, |at, it| {
-                    trader.refuse(at, it, None, Failure::invalid(NO_BUILDER_FEE))
-                }))
-                .await
-            }
+            // Its sender does not want the entry without its stops.
+            Request::Order {
+                orders, grouping: Some(Grouping::NormalTpsl | Grouping::PositionTpsl), ..
+            } => each("order", &orders, |_, _| ready(Err(Failure::declined(phrase::NO_STOPS)))).await,
             Request::Order { orders, .. } => {
                 let trader = Trader::to_place(&signed, &account, &orders).await?;
                 each("order", &orders, |at, it| trader.place(at, it)).await
@@ -186,10 +177,9 @@ async fn each<'a, T, F: Future<Output = Result<Status>>>(
     let results = join_all(items.iter().enumerate().map(|(at, item)| run(at, item))).await;
     let failures = || results.iter().filter_map(|result| result.as_ref().err());
     // A client takes an item's error as final, so one that is in doubt must fail the whole request.
-    let is_shared = |failure: &&Failure| failure.is_passing() || failure.message == NO_BUILDER_FEE;
-    let whole = failures()
-        .find(|failure| failure.is_in_doubt())
-        .or_else(|| failures().next().filter(|_| failures().filter(is_shared).count() == items.len()));
+    let whole = failures().find(|failure| failure.is_in_doubt()).or_else(|| {
+        failures().next().filter(|_| failures().filter(|it| it.is_passing()).count() == items.len())
+    });
     let whole = whole.cloned();
     let statuses =
         results.into_iter().map(|result| result.unwrap_or_else(|failure| Status::Error(failure.message)));

@@ -16,6 +16,7 @@ pub mod phrase {
     pub const GONE: &str = "Order was never placed, already canceled, or filled.";
     pub const NO_MATCH: &str = "Order could not immediately match against any resting orders.";
     pub const UNKNOWN_SIGNER: &str = "User or API Wallet ";
+    pub const NO_STOPS: &str = "Invalid TP/SL price. Stop orders are not offered at this venue";
     pub(super) const THROTTLED: &str = "Too many cumulative requests sent";
     pub(super) const OFF_TICK: &str = "Price must be divisible by tick size.";
     pub(super) const BAD_SIZE: &str = "Order has invalid size";

@@ -16,7 +16,7 @@ use crate::accounts::Account;
 use crate::channel::QUERIES_AT_ONCE;
 use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName, key_of, oid};
-use crate::pages::{MOST_SHOWN, back_from, newest_first, pages};
+use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages};
 use crate::shapes::{Standing, text};
 
 /// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
@@ -318,10 +318,8 @@ impl Account {
     /// The newest change comes first.
     pub async fn past_orders(&self) -> Result<String> {
         self.link.channel.sealed().await?;
-        let page =
-            pages(newest_first(), |span| self.orders(Which::All, span), |rows| rows.len() >= MOST_SHOWN)
-                .await?;
-        if page.incomplete && page.rows.len() < MOST_SHOWN {
+        let page = newest(MOST_SHOWN, newest_first(), |span| self.orders(Which::All, span)).await?;
+        if page.incomplete {
             return Err(not_kept());
         }
         let mut orders = if page.more { self.changed_since(&page.rows).await? } else { Vec::new() };

@@ -17,8 +17,10 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::channel::Channel;
+use crate::coins::Units;
 use crate::failure::{Failure, Result};
 use crate::links::Link;
+use crate::markets::Markets;
 use crate::{Address, PATH, Service, Token, lock, socket};
 
 pub fn router(service: Arc<Service>) -> Router {
@@ -38,7 +40,13 @@ pub fn router(service: Arc<Service>) -> Router {
     // Clients append to the URL that they are given, which may end in a slash.
     let prefixes =
         [String::new(), format!("{PATH}/{{token}}")].into_iter().flat_map(|it| [format!("{it}/"), it]);
+    let lost = async || {
+        let why = "the URL's token is missing. If the client was given it, end that URL with a slash";
+        Failure::new(StatusCode::UNAUTHORIZED, why)
+    };
     let router = prefixes.fold(Router::new(), routes);
+    let router =
+        ["info", "exchange"].iter().fold(router, |it, end| it.route(&format!("{PATH}/{end}"), post(lost)));
     router.layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES)).with_state(service)
 }
 
@@ -97,6 +105,10 @@ impl FromRequestParts<Arc<Service>> for Caller {
 impl Caller {
     pub fn connection(&self) -> &Connection {
         self.place.guest_state()
+    }
+
+    pub fn markets(&self) -> &Markets {
+        self.service.markets(self.token.map_or(Units::Fitted, |token| token.units))
     }
 
     pub fn has_token(&self) -> bool {

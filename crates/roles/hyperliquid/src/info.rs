@@ -15,6 +15,7 @@ use crate::shapes::{CURRENCY, text};
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Question {
     Meta {},
+    AllPerpMetas {},
     MetaAndAssetCtxs {},
     AllMids {},
     L2Book { coin: String },
@@ -76,14 +77,18 @@ impl Caller {
     pub async fn info(&self, body: &str) -> Result<String> {
         let (question, channel) = (serde_json::from_str(body)?, self.channel().await?);
         serde_json::from_str::<Options>(body)?.check()?;
-        let public = MarketData { markets: &self.service.markets, channel: &channel };
+        let public = MarketData { markets: self.markets(), channel: &channel };
         // Both clients look for spot markets as they start. There are none.
         let spot = || {
-            let currency = json!({ "name": CURRENCY, "index": 0, "szDecimals": 6, "weiDecimals": 6 });
+            let currency = json!({
+                "name": CURRENCY, "index": 0, "szDecimals": 6, "weiDecimals": 6, "isCanonical": true,
+                "tokenId": format!("0x{:032}", 0), "evmContract": null, "fullName": null, "deployerTradingFeeShare": "0",
+            });
             json!({ "universe": [], "tokens": [currency] })
         };
         Ok(match question {
             Question::Meta {} => text(&public.meta().await?),
+            Question::AllPerpMetas {} => text(&[public.meta().await?]),
             Question::MetaAndAssetCtxs {} => text(&public.meta_and_contexts().await?),
             Question::AllMids {} => text(&public.mids().await?),
             Question::L2Book { coin } => public.book(&coin).await?,

@@ -10,10 +10,12 @@ mod accounts;
 mod actions;
 mod authority;
 mod channel;
+mod coins;
 mod exchange;
 mod failure;
 mod feed;
 mod fills;
+mod funding;
 mod history;
 mod http;
 mod info;
@@ -23,6 +25,7 @@ mod market_feeds;
 mod markets;
 mod names;
 mod pages;
+mod positions;
 mod shapes;
 mod signature;
 mod socket;
@@ -40,6 +43,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use axum::Router;
 use tidewater_bridge::Bridge;
 
+use coins::Units;
 pub use signature::{Address, Wallet};
 pub use token::Token;
 
@@ -51,14 +55,25 @@ struct Service {
     bridge: Bridge,
     links: links::Links,
     gates: authority::Gates,
-    markets: markets::Markets,
+    markets: [markets::Markets; 2],
     feeds: market_feeds::Hub,
+}
+
+impl Service {
+    fn new(bridge: Bridge) -> Arc<Self> {
+        let (links, gates, feeds) = Default::default();
+        let markets = [Units::Listed, Units::Fitted].map(markets::Markets::new);
+        Arc::new(Self { bridge, links, gates, markets, feeds })
+    }
+
+    fn markets(&self, units: Units) -> &markets::Markets {
+        &self.markets[units as usize]
+    }
 }
 
 /// The routes to give to [`tidewater_api::serve`].
 pub fn router(bridge: Bridge) -> Router {
-    let (links, gates, markets, feeds) = Default::default();
-    http::router(Arc::new(Service { bridge, links, gates, markets, feeds }))
+    http::router(Service::new(bridge))
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

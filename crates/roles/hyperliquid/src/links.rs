@@ -15,6 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::channel::{Channel, unpack};
 use crate::failure::Result;
+use crate::funding::Funding;
 use crate::turns::{Turns, network};
 use crate::{Address, Service, Token, lock};
 
@@ -33,6 +34,7 @@ pub struct Link {
     /// With the time at which they were asked for.
     agents: Mutex<Option<(Instant, Vec<Signer>)>>,
     fetching: tokio::sync::Mutex<()>,
+    pub funding: Mutex<Vec<Arc<Funding>>>,
 }
 
 #[derive(Default)]
@@ -65,9 +67,15 @@ impl Service {
             if channel.is_err() {
                 sleep(LOGIN_PAUSE).await;
             }
-            let (signs_as_mainnet, agents, fetching) = Default::default();
-            let link =
-                Arc::new(Link { token, channel: Arc::new(channel?), signs_as_mainnet, agents, fetching });
+            let (signs_as_mainnet, agents, fetching, funding) = Default::default();
+            let link = Arc::new(Link {
+                token,
+                channel: Arc::new(channel?),
+                signs_as_mainnet,
+                agents,
+                fetching,
+                funding,
+            });
             lock(open).insert(key, link.clone());
             Ok(link)
         };

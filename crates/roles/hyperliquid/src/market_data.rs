@@ -1,20 +1,27 @@
 //! Answers about the markets, which anybody may have.
 
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
 use serde_json::{Map, Value, json};
 use tidewater_types::query::market::{
     Candle, Depth, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery, Trade,
 };
 use tidewater_types::query::past::{Row, Span};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::{MarketId, UnixMillis};
+use tidewater_types::risk::MarketRisk;
+use tidewater_types::{MarketId, Price, UnixMillis};
 
 use crate::channel::{Channel, unpack};
+use crate::coins::Coin;
 use crate::failure::{Failure, Result};
-use crate::markets::{Coin, Markets, size_decimals};
+use crate::markets::Markets;
+use crate::pages::{newest, newest_first};
 use crate::shapes::text;
 
 /// As at Hyperliquid.
 const MOST_CANDLES_SHOWN: usize = 5_000;
+const TRADES_SHOWN: usize = 100;
 
 pub struct MarketData<'a> {
     pub markets: &'a Markets,
@@ -28,38 +35,44 @@ pub fn minutes(interval: &str) -> Result<u32> {
     })
 }
 
-impl MarketData<'_> {
-    async fn universe(&self) -> Result<Vec<Value>> {
-        let (coins, risks) =
-            (self.markets.coins(self.channel).await?, self.markets.risks(self.channel).await?);
-        let listing = |coin: &Coin| {
-            let mut listing = json!({
-                "name": coin.name,
-                "szDecimals": size_decimals(&coin.spec),
-                "maxLeverage": coin.spec.max_leverage,
-                "tickSize": coin.spec.format_price(tidewater_types::Price(1)),
-                "lotSize": coin.spec.format_lots(1),
-            });
-            if risks.get(usize::from(coin.id.0)).is_some_and(|risk| risk.delisted) {
-                listing["isDelisted"] = true.into();
-            }
-            listing
-        };
-        Ok(coins.list.iter().map(listing).collect())
-    }
+/// A margin table has one tier, and its leverage for an id.
+fn meta(coins: &[Coin], risks: &[MarketRisk]) -> Value {
+    let listing = |coin: &Coin| {
+        let mut listing = json!({
+            "name": coin.name,
+            "szDecimals": coin.size_decimals(),
+            "maxLeverage": coin.spec.max_leverage,
+            "marginTableId": coin.spec.max_leverage,
+            "tickSize": coin.spec.format_price(Price(1)),
+            "lotSize": coin.spec.format_lots(1),
+        });
+        // A coin cannot be left out, since its place is its number.
+        if !coin.takes_orders() || risks.get(usize::from(coin.id.0)).is_some_and(|risk| risk.delisted) {
+            listing["isDelisted"] = true.into();
+        }
+        listing
+    };
+    let table = |leverage| json!([leverage, { "description": "", "marginTiers": [{ "lowerBound": "0", "maxLeverage": leverage }] }]);
+    let leverages: BTreeSet<_> = coins.iter().map(|coin| coin.spec.max_leverage).collect();
+    json!({
+        "universe": Vec::from_iter(coins.iter().map(listing)),
+        "marginTables": Vec::from_iter(leverages.into_iter().map(table)),
+        "collateralToken": 0,
+    })
+}
 
+impl MarketData<'_> {
     pub async fn meta(&self) -> Result<Value> {
-        Ok(json!({ "universe": self.universe().await?, "marginTables": [] }))
+        Ok(meta(&self.markets.coins(self.channel).await?.list, &self.markets.risks(self.channel).await?))
     }
 
     pub async fn meta_and_contexts(&self) -> Result<Value> {
-        let (mut universe, days) = (self.universe().await?, self.markets.days(self.channel).await?);
+        let (risks, days) = (self.markets.risks(self.channel).await?, self.markets.days(self.channel).await?);
         let (coins, tickers) =
             (self.markets.coins(self.channel).await?, self.markets.tickers(self.channel).await?);
-        let both = coins.list.iter().zip(tickers.iter()).take(universe.len());
+        let both = coins.list.iter().zip(tickers.iter());
         let contexts: Vec<_> = both.map(|(coin, ticker)| coin.context(ticker, (*days).as_ref())).collect();
-        universe.truncate(contexts.len());
-        Ok(json!([{ "universe": universe, "marginTables": [] }, contexts]))
+        Ok(json!([meta(&coins.list[..contexts.len()], &risks), contexts]))
     }
 
     pub async fn context(&self, coin: &Coin) -> Result<Value> {
@@ -97,8 +110,14 @@ impl MarketData<'_> {
     pub async fn trades(&self, name: &str) -> Result<String> {
         let coins = self.markets.coins_named(self.channel, name).await?;
         let coin = coins.named(name)?;
-        let rows = self.channel.trades(coin.id, Span { newest_first: true, ..Span::default() }).await?.rows;
-        Ok(text(&rows.iter().map(|row| coin.public_trade(row)).collect::<Vec<_>>()))
+        let page = newest(TRADES_SHOWN, newest_first(), |span| self.channel.trades(coin.id, span)).await?;
+        if page.incomplete {
+            return Err(Failure::new(
+                StatusCode::GONE,
+                "some of these trades may be in history that is not kept",
+            ));
+        }
+        Ok(text(&page.rows.iter().map(|row| coin.public_trade(row)).collect::<Vec<_>>()))
     }
 
     /// Both times are included. With no start, or 0, these are the newest candles. Otherwise they are the oldest, since

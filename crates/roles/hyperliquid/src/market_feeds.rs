@@ -17,10 +17,10 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::channel::Channel;
+use crate::coins::{Coin, Coins, Units};
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::market_data::MarketData;
-use crate::markets::{Coin, Coins};
 use crate::pages::of_blocks;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
 use crate::{Service, lock};
@@ -70,7 +70,7 @@ impl Drop for Source {
 #[derive(Default)]
 pub struct Hub {
     /// At most one entry for each channel of each market.
-    sources: Mutex<HashMap<Public, Weak<Source>>>,
+    sources: Mutex<HashMap<(Units, Public), Weak<Source>>>,
     /// When the next book may be read.
     next_read: Mutex<Option<Instant>>,
 }
@@ -96,12 +96,13 @@ pub fn follow(
 ) -> impl Future<Output = Failure> + use<> {
     let is_series = matches!(public, Public::Trades(_) | Public::Candle(..));
     let mut sources = lock(&service.feeds.sources);
-    let source = sources.get(&public).and_then(Weak::upgrade).unwrap_or_else(|| {
+    let name = (coins.units, public.clone());
+    let source = sources.get(&name).and_then(Weak::upgrade).unwrap_or_else(|| {
         let messages = broadcast::Sender::new(if is_series { MESSAGES_KEPT } else { 1 });
         let board = Arc::new(Board { newest: Mutex::default(), messages });
-        let task = tokio::spawn(publish(service.clone(), coins, public.clone(), from, board.clone()));
+        let task = tokio::spawn(publish(service.clone(), coins, public, from, board.clone()));
         let source = Arc::new(Source(board, task.abort_handle()));
-        sources.insert(public, Arc::downgrade(&source));
+        sources.insert(name, Arc::downgrade(&source));
         source
     });
     let (mut next, mut messages) = {
@@ -138,8 +139,8 @@ async fn publish(
     loop {
         let publishing = async {
             match public {
-                Public::Book(market) => book(&service, coins.of(market)?, false, &board).await,
-                Public::Best(market) => book(&service, coins.of(market)?, true, &board).await,
+                Public::Book(market) => book(&service, &coins, market, false, &board).await,
+                Public::Best(market) => book(&service, &coins, market, true, &board).await,
                 Public::Trades(market) => trades(&service, coins.of(market)?, &mut next, &board).await,
                 _ => poll(&service, &coins, &public, &mut since, &board).await,
             }
@@ -155,7 +156,14 @@ async fn publish(
 }
 
 /// The feed says when the book has changed. It does not count orders, so the book itself is then read.
-async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) -> Result<Infallible> {
+async fn book(
+    service: &Service,
+    coins: &Coins,
+    market: MarketId,
+    best_only: bool,
+    board: &Board,
+) -> Result<Infallible> {
+    let coin = coins.of(market)?;
     let mut feed = Feed::open(&service.bridge, None, Topic::Book(coin.id), None).await?;
     let (most, mut channel) = (if best_only { 1 } else { COUNTED_LEVELS }, None);
     let (mut shown, mut turn): (Option<Depth>, _) = (None, Instant::now());
@@ -175,8 +183,10 @@ async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) ->
         let mut depth = loop {
             turn = service.feeds.turn_from(turn + CHANNEL_READS_EVERY);
             sleep_until(turn).await;
-            let data =
-                MarketData { markets: &service.markets, channel: usable(service, &mut channel).await? };
+            let data = MarketData {
+                markets: service.markets(coins.units),
+                channel: usable(service, &mut channel).await?,
+            };
             match data.depth(coin.id).await {
                 Err(failure) if failure.status == StatusCode::TOO_MANY_REQUESTS => {}
                 Ok(depth) if depth.height < *heights.end() => {}
@@ -245,7 +255,7 @@ async fn poll(
     let mut channel = None;
     loop {
         let channel = usable(service, &mut channel).await?;
-        let data = MarketData { markets: &service.markets, channel };
+        let data = MarketData { markets: service.markets(coins.units), channel };
         match public {
             &Public::Context(market) => {
                 let coin = coins.of(market)?;

@@ -36,8 +36,6 @@ pub enum Void {
     Expired,
     /// It modifies a cloid that no open order has.
     Gone,
-    /// Its terms were turned down, though another copy's might not have been.
-    Terms,
 }
 
 /// A UUIDv7.
@@ -85,7 +83,21 @@ pub fn oid(order: OrderRef, own: SenderId) -> u64 {
     let plain = order.key.created().checked_sub(EPOCH_MS).map(|since| since * SLOTS + slot);
     plain
         .filter(|&oid| order.sender == own && key_of(oid) == Some(order.key))
-        .unwrap_or_else(|| FOREIGN | (hash(&codec::encode(&order)) % FOREIGN))
+        .unwrap_or_else(|| foreign_oid(&codec::encode(&order)))
+}
+
+/// Where the venue closed a position there was no order, but clients cannot read a fill that has no id for one.
+pub fn forced_oid(fill: Cursor) -> u64 {
+    foreign_oid(&codec::encode(&fill))
+}
+
+fn foreign_oid(name: &[u8]) -> u64 {
+    FOREIGN | (hash(name) % FOREIGN)
+}
+
+/// The `hash` of the fill at this cursor, which is that cursor. NautilusTrader takes it for a trade's id.
+pub fn trade_hash(Cursor { height, place }: Cursor) -> String {
+    format!("0x{:016x}{place:08x}{:040}", height.0, 0)
 }
 
 /// The id of the fill at this cursor. A cursor has too many bits for JavaScript, so a block's ids count up from a hash

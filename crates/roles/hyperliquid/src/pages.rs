@@ -23,9 +23,13 @@ pub fn newest_first() -> Span {
     Span { newest_first: true, ..oldest_first() }
 }
 
+pub fn end_of(height: Height) -> Cursor {
+    Cursor { height, place: u32::MAX }
+}
+
 /// From the end of this block. No cursor names its start, since the block before may be of another epoch.
 pub fn back_from(height: Height) -> Span {
-    Span { after: Some(Cursor { height, place: u32::MAX }), ..newest_first() }
+    Span { after: Some(end_of(height)), ..newest_first() }
 }
 
 /// Reads pages until they are `enough`, or no more may be read.
@@ -45,6 +49,24 @@ pub async fn pages<T, F: Future<Output = Result<Page<T>>>>(
         }
     }
     Ok(all)
+}
+
+/// The newest `count` rows of `span`. They are `incomplete` only if some of those may be missing, and not for what was
+/// lost before them.
+pub async fn newest<T, F: Future<Output = Result<Page<T>>>>(
+    count: usize,
+    span: Span,
+    read: impl Fn(Span) -> F,
+) -> Result<Page<T>> {
+    let span = Span { limit: count.min(MOST_ROWS.into()) as u16, ..span };
+    let mut page = pages(span, &read, |rows| rows.len() >= count).await?;
+    page.more |= page.rows.len() > count;
+    page.rows.truncate(count);
+    if page.incomplete && page.more {
+        let since = page.rows.iter().map(|row| row.time).min();
+        page.incomplete = read(Span { since, limit: 1, ..span }).await?.incomplete;
+    }
+    Ok(page)
 }
 
 /// The rows of these blocks, oldest first. About `count` are expected.

@@ -14,13 +14,12 @@ use tidewater_types::units::format_fixed;
 use tidewater_types::{Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce, UnixMillis};
 
 use crate::Address;
-use crate::markets::Coin;
-use crate::names::{Cloid, oid, tid};
+use crate::coins::Coin;
+use crate::fills::FillRow;
+use crate::names::{Cloid, forced_oid, oid, tid, trade_hash};
 
 /// What its clients call the quote currency.
 pub const CURRENCY: &str = "USDC";
-/// The venue has no hash for a single trade.
-const NO_HASH: &str = "0x0000000000000000000000000000000000000000000000000000000000000000";
 
 pub fn text(value: &impl Serialize) -> String {
     serde_json::to_string(value).expect("a reply is plain data")
@@ -28,6 +27,27 @@ pub fn text(value: &impl Serialize) -> String {
 
 fn side(side: Side) -> &'static str {
     if side == Side::Buy { "B" } else { "A" }
+}
+
+fn cloid(label: Option<Label>) -> Option<String> {
+    label.map(|label| label.to_string()).filter(|text| Cloid::parse(text).is_some())
+}
+
+/// What a fill did to a position of `start` lots, if that is known.
+fn direction(fill: &PastFill, start: Option<i64>) -> &'static str {
+    let size = i64::from(fill.size.0);
+    match (fill.kind, fill.side, start) {
+        (FillKind::Deleveraging, ..) => "Auto-Deleveraging",
+        (FillKind::Settlement, ..) => "Settlement",
+        (_, Side::Buy, None) => "Buy",
+        (_, Side::Sell, None) => "Sell",
+        (_, Side::Buy, Some(0..)) => "Open Long",
+        (_, Side::Sell, Some(..=0)) => "Open Short",
+        (_, Side::Buy, Some(start)) if size > -start => "Short > Long",
+        (_, Side::Sell, Some(start)) if size > start => "Long > Short",
+        (_, Side::Buy, _) => "Close Short",
+        (_, Side::Sell, _) => "Close Long",
+    }
 }
 
 #[derive(Serialize)]
@@ -52,8 +72,16 @@ pub struct Trade<'a> {
     px: String,
     sz: String,
     time: UnixMillis,
-    hash: &'static str,
+    hash: String,
     tid: u64,
+}
+
+#[derive(Serialize)]
+pub struct PublicTrade<'a> {
+    #[serde(flatten)]
+    trade: Trade<'a>,
+    /// Who trades is private, so both are the address 0.
+    users: [Address; 2],
 }
 
 #[derive(Serialize)]
@@ -61,8 +89,12 @@ pub struct Trade<'a> {
 pub struct Fill<'a> {
     #[serde(flatten)]
     trade: Trade<'a>,
+    start_position: Option<String>,
     dir: &'static str,
-    oid: Option<u64>,
+    oid: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    cloid: Option<String>,
+    twap_id: (),
     crossed: bool,
     fee: String,
     fee_token: &'static str,
@@ -123,7 +155,7 @@ impl Standing {
 pub struct ShownOrder<'a> {
     coin: &'a str,
     side: &'static str,
-    limit_px: Option<String>,
+    limit_px: String,
     sz: String,
     orig_sz: String,
     oid: u64,
@@ -133,6 +165,10 @@ pub struct ShownOrder<'a> {
     order_type: &'static str,
     tif: Option<&'static str>,
     is_trigger: bool,
+    trigger_px: &'static str,
+    trigger_condition: &'static str,
+    is_position_tpsl: bool,
+    children: [(); 0],
 }
 
 #[derive(Serialize)]
@@ -178,8 +214,8 @@ impl Coin {
         let day = days.map(|days| days.get(&self.id));
         let price = |price| self.spec.format_price(price);
         json!({
-            "markPx": price(ticker.mark),
-            "oraclePx": price(ticker.mark),
+            "markPx": self.format_mark(ticker.mark),
+            "oraclePx": self.format_mark(ticker.mark),
             "midPx": self.mid(ticker),
             "impactPxs": ticker.bid.zip(ticker.ask).map(|((bid, _), (ask, _))| [bid, ask].map(price)),
             "premium": null,
@@ -208,23 +244,30 @@ impl Coin {
             px,
             sz,
             time: row.time,
-            hash: NO_HASH,
+            hash: trade_hash(row.cursor),
             tid: tid(row.cursor),
         }
     }
 
-    pub fn public_trade(&self, row: &Row<market::Trade>) -> Trade<'_> {
-        self.trade((row.item.side, row.item.price, row.item.size), row)
+    pub fn public_trade(&self, row: &Row<market::Trade>) -> PublicTrade<'_> {
+        let trade = self.trade((row.item.side, row.item.price, row.item.size), row);
+        PublicTrade { trade, users: Default::default() }
     }
 
-    pub fn fill(&self, row: &Row<PastFill>, own: SenderId, user: Address) -> Fill<'_> {
-        let fill = &row.item;
+    /// `start` is the position before it.
+    pub fn fill(&self, row: &FillRow, start: Option<i64>, own: SenderId, user: Address) -> Fill<'_> {
+        let (fill, label) = &row.item;
         Fill {
             trade: self.trade((fill.side, fill.price, fill.size), row),
-            liquidation: (fill.kind == FillKind::Liquidation)
-                .then(|| json!({ "liquidatedUser": user, "markPx": null, "method": "market" })),
-            dir: if fill.side == Side::Buy { "Buy" } else { "Sell" },
-            oid: fill.order.map(|order| oid(order, own)),
+            // No block records the mark of a liquidation, and NautilusTrader drops a fill that gives none.
+            liquidation: (fill.kind == FillKind::Liquidation).then(|| {
+                json!({ "liquidatedUser": user, "markPx": self.format_mark(fill.price), "method": "market" })
+            }),
+            start_position: start.map(|lots| self.spec.format_lots(lots)),
+            dir: direction(fill, start),
+            oid: fill.order.map_or_else(|| forced_oid(row.cursor), |order| oid(order, own)),
+            cloid: cloid(*label),
+            twap_id: (),
             crossed: !fill.is_maker,
             fee: fill.fee.to_decimal(),
             fee_token: CURRENCY,
@@ -237,11 +280,11 @@ impl Coin {
         ShownOrder {
             coin: &self.name,
             side: side(order.side),
-            limit_px: (!is_market).then(|| self.spec.format_price(order.price)),
+            limit_px: self.spec.format_price(if is_market { Price(0) } else { order.price }),
             sz: self.spec.format_lots(order.unfilled.0),
             orig_sz: self.spec.format_lots(order.size.0),
             oid: oid(order.name, own),
-            cloid: order.label.map(|label| label.to_string()).filter(|text| Cloid::parse(text).is_some()),
+            cloid: cloid(order.label),
             timestamp: order.name.key.created(),
             reduce_only: order.reduce_only,
             order_type: if is_market { "Market" } else { "Limit" },
@@ -251,6 +294,10 @@ impl Coin {
                 TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill | TimeInForce::Market => "Ioc",
             }),
             is_trigger: false,
+            trigger_px: "0",
+            trigger_condition: "N/A",
+            is_position_tpsl: false,
+            children: [],
         }
     }
 }

@@ -11,14 +11,13 @@ use tidewater_types::client::Verdict;
 use tidewater_types::detail::Traded;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::login::LinkTerms;
-use tidewater_types::{Action, Effect, Fate, Key, Order, Refusal, Rejection, UnixMillis};
+use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::Address;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
-use crate::markets::Rounding;
 use crate::names::{Keys, Void};
 
 /// The pause between copies of an order that is in doubt.
@@ -31,8 +30,6 @@ pub struct Signed<'a> {
     /// Who signed it, unless the wallet did.
     pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
-    /// How copies of the request may be read, with this copy's way first.
-    pub roundings: &'static [Rounding],
     /// Set once the gateway is about to exit.
     pub stopping: CancellationToken,
 }
@@ -40,8 +37,6 @@ pub struct Signed<'a> {
 /// What a message did.
 pub struct Ran {
     pub key: Key,
-    /// The order that it had, if any.
-    pub order: Option<Order>,
     pub effect: Effect,
     /// It comes only to the copy that ran.
     pub traded: Option<Traded>,
@@ -92,7 +87,7 @@ impl Signed<'_> {
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
         let (verdict, traded) = self.verdict(key, action).await;
-        let ran = |effect| Ran { key, order: action.order().copied(), effect, traded };
+        let ran = |effect| Ran { key, effect, traded };
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),
@@ -126,11 +121,11 @@ impl Signed<'_> {
         }
     }
 
-    /// Runs the first of `forms` under `key`, or learns what any of them did. `None` if the key has run with other content.
-    pub async fn claim(&self, key: Key, forms: &[Action]) -> Result<Option<Ran>> {
+    /// Runs `action` under `key`, or learns what it did. `None` if the key has run with other content.
+    pub async fn claim(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
         let expiry = self.expires_after.map(|_| self.keys.void(Void::Expired));
         let (first, last) = if self.has_expired().await? { (&expiry, &None) } else { (&None, &expiry) };
-        for action in first.iter().chain(forms).chain(last) {
+        for action in first.iter().chain([action]).chain(last) {
             match self.submit(key, action).await? {
                 Some(_) if Some(action) == expiry.as_ref() => return Err(expired()),
                 Some(ran) if ran.effect == Effect::Rejected(Rejection::Late) && action.order().is_none() => {
@@ -145,9 +140,9 @@ impl Signed<'_> {
 
     /// Uses the first of `keys` that no other request has. A key that is taken stays taken, so every copy of a request
     /// ends at the same one.
-    pub async fn send(&self, keys: impl IntoIterator<Item = Key>, forms: &[Action]) -> Result<Ran> {
+    pub async fn send(&self, keys: impl IntoIterator<Item = Key>, action: &Action) -> Result<Ran> {
         for key in keys {
-            if let Some(ran) = self.claim(key, forms).await? {
+            if let Some(ran) = self.claim(key, action).await? {
                 return Ok(ran);
             }
         }
@@ -156,7 +151,7 @@ impl Signed<'_> {
 
     /// Sends a message that places nothing.
     pub async fn effect(&self, item: usize, action: Action) -> Result<Effect> {
-        Ok(self.send([self.keys.of_other(item)], &[action]).await?.effect)
+        Ok(self.send([self.keys.of_other(item)], &action).await?.effect)
     }
 
     /// As [`Self::effect`], but a rejection is a failure.

@@ -31,15 +31,33 @@ const MAX_BYTES: usize = 1024;
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase")]
 enum Subscription {
-    L2Book { coin: String },
-    Bbo { coin: String },
-    Trades { coin: String },
-    ActiveAssetCtx { coin: String },
-    Candle { coin: String, interval: String },
+    L2Book {
+        coin: String,
+    },
+    Bbo {
+        coin: String,
+    },
+    Trades {
+        coin: String,
+    },
+    ActiveAssetCtx {
+        coin: String,
+    },
+    Candle {
+        coin: String,
+        interval: String,
+    },
     AllMids {},
-    OrderUpdates { user: Address },
-    UserFills { user: Address },
-    UserEvents { user: Address },
+    OrderUpdates {
+        user: Address,
+    },
+    UserFills {
+        user: Address,
+    },
+    #[serde(alias = "user")]
+    UserEvents {
+        user: Address,
+    },
 }
 
 #[derive(PartialEq, Eq, Hash)]
@@ -58,13 +76,26 @@ pub struct Change {
     height: Option<Height>,
 }
 
+/// Clients tell by these words and the JSON which subscription an error is of.
+fn refusal(asked: &Value, failure: Failure) -> Failure {
+    if failure.is_passing() {
+        return failure;
+    }
+    // They take all up to the last brace for that JSON.
+    let why = failure.message.replace(['{', '}'], "");
+    Failure::new(failure.status, format!("Invalid subscription {asked}: {why}"))
+}
+
 impl Change {
     pub async fn new(bridge: &Bridge, is_start: bool, asked: Value) -> Result<Self> {
         if asked.to_string().len() > MAX_BYTES {
             return Err(Failure::invalid(format!("a subscription has at most {MAX_BYTES} bytes")));
         }
-        let subscription = Subscription::deserialize(&asked)?;
-        Options::deserialize(&asked)?.check()?;
+        let read = || {
+            Options::deserialize(&asked)?.check()?;
+            Ok(Subscription::deserialize(&asked)?)
+        };
+        let subscription = read().map_err(|failure| refusal(&asked, failure))?;
         let height = connect(bridge, None).await.ok().and_then(|it| it.height);
         Ok(Self { is_start, subscription, asked, height })
     }
@@ -107,7 +138,7 @@ impl Subscriptions {
     }
 
     async fn make(&mut self, Change { is_start, subscription, asked, height }: &Change) -> Result<()> {
-        let name = self.resolve(subscription).await?;
+        let name = self.resolve(subscription).await.map_err(|failure| refusal(asked, failure))?;
         let confirm =
             |method| message("subscriptionResponse", &json!({ "method": method, "subscription": asked }));
         if !is_start {
@@ -121,9 +152,12 @@ impl Subscriptions {
         }
         let most = if self.caller.has_token() { MAX_SUBSCRIPTIONS } else { MAX_PUBLIC_SUBSCRIPTIONS };
         if self.followed.len() >= most {
-            return Err(Failure::declined(format!("this connection may have {most} subscriptions")));
+            return Err(refusal(
+                asked,
+                Failure::declined(format!("this connection may have {most} subscriptions")),
+            ));
         }
-        let follower = self.follower(&name, *height).await?;
+        let follower = self.follower(&name, *height).await.map_err(|failure| refusal(asked, failure))?;
         _ = self.out.send(confirm("subscribe")).await;
         self.followed.insert(name, self.followers.spawn(follower));
         Ok(())
@@ -132,7 +166,7 @@ impl Subscriptions {
     async fn resolve(&self, subscription: &Subscription) -> Result<Name> {
         let market = async |name: &str| -> Result<_> {
             let channel = self.caller.channel().await?;
-            Ok(self.caller.service.markets.coins_named(&channel, name).await?.named(name)?.id)
+            Ok(self.caller.markets().coins_named(&channel, name).await?.named(name)?.id)
         };
         Ok(match subscription {
             Subscription::L2Book { coin } => Name::Public(Public::Book(market(coin).await?)),
@@ -154,7 +188,8 @@ impl Subscriptions {
         let (service, out) = (&self.caller.service, self.out.clone());
         Ok(match *name {
             Name::Public(ref public) => {
-                let coins = service.markets.coins_with(&*self.caller.channel().await?, |_| true).await?;
+                let coins =
+                    self.caller.markets().coins_with(&*self.caller.channel().await?, |_| true).await?;
                 let from = height.map(|height| Height(height.0 + 1));
                 Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
             }

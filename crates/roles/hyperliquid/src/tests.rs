@@ -2,7 +2,7 @@
 
 mod open_orders;
 mod order_updates;
-mod resends;
+mod positions;
 mod reused_cloids;
 
 use std::collections::HashMap;
@@ -33,10 +33,11 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::channel::Channel;
+use crate::coins::Units;
 use crate::failure::Failure;
 use crate::market_data::MarketData;
 use crate::market_feeds::{Public, follow};
-use crate::markets::{Markets, Rounding};
+use crate::markets::Markets;
 use crate::names::{Cloid, Keys, OrderName, oid};
 use crate::submit::Signed;
 use crate::{Address, Service, Token};
@@ -90,14 +91,7 @@ fn catching_up(
 
 fn signed(channel: &Channel, expires_after: Option<UnixMillis>) -> Signed<'_> {
     let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
-    Signed {
-        channel,
-        keys,
-        agent: None,
-        expires_after,
-        roundings: &[Rounding::Ccxt],
-        stopping: CancellationToken::new(),
-    }
+    Signed { channel, keys, agent: None, expires_after, stopping: CancellationToken::new() }
 }
 
 /// What the copies of a request are told that expires a second after [`START`], if the gateway's clock shows `times`.
@@ -200,11 +194,6 @@ pub fn spec(symbol: &str, tick: &str, lot: &str) -> MarketSpec {
     }
 }
 
-fn service(bridge: Bridge) -> Arc<Service> {
-    let (links, gates, markets, feeds) = Default::default();
-    Arc::new(Service { bridge, links, gates, markets, feeds })
-}
-
 fn answering(time: Arc<AtomicU64>, answer: impl Fn(Query) -> Answer + Send + 'static) -> Bridge {
     gateway(time, move |request| {
         let Request::Query { id, query, .. } = request else { unreachable!() };
@@ -218,7 +207,8 @@ async fn candles_are_read_from_their_start() {
     let starts: Vec<_> = minutes.map(|minute| START + minute * MINUTE_MS).collect();
     let trades: Vec<_> = starts.iter().map(|start| start + 30_000).collect();
     let bridge = answering(Arc::new(START.into()), move |query| market_answer(&trades, query));
-    let (markets, channel) = (Markets::default(), Channel::open(&bridge, None, || ()).await.unwrap());
+    let (markets, channel) =
+        (Markets::new(Units::Fitted), Channel::open(&bridge, None, || ()).await.unwrap());
     let data = MarketData { markets: &markets, channel: &channel };
     for (since, wanted) in
         [(1, 0..5_000), (starts[7] + 5, 7..5_007), (starts[4_321], 4_321..7_000), (0, 6_000..7_000)]
@@ -230,6 +220,22 @@ async fn candles_are_read_from_their_start() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn recent_trades_are_refused_if_some_may_be_missing() {
+    let bridge = answering(Arc::new(START.into()), |query| match query {
+        Query::Market(_) => {
+            Answer::Market(MarketAnswer::Trades(Page { incomplete: true, ..page(None, false) }))
+        }
+        query => market_answer(&[], query),
+    });
+    let (markets, channel) =
+        (Markets::new(Units::Fitted), Channel::open(&bridge, None, || ()).await.unwrap());
+    assert_eq!(
+        MarketData { markets: &markets, channel: &channel }.trades("BTC").await.unwrap_err().status,
+        410
+    );
+}
+
+#[tokio::test(start_paused = true)]
 async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
     let clock = Arc::new(AtomicU64::new(START + 2_000));
     let (time, trades) = (clock.clone(), [START + 1_000, START + 59_000, START + 70_000]);
@@ -237,9 +243,12 @@ async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
         60_000..70_000 => Answer::Error(QueryError::Unavailable),
         now => market_answer(&trades[..trades.partition_point(|&it| it <= START + now)], query),
     });
-    let service = service(bridge);
-    let coins =
-        service.markets.coins(&Channel::open(&service.bridge, None, || ()).await.unwrap()).await.unwrap();
+    let service = Service::new(bridge);
+    let coins = service
+        .markets(Units::Fitted)
+        .coins(&Channel::open(&service.bridge, None, || ()).await.unwrap())
+        .await
+        .unwrap();
     let (out, mut messages) = mpsc::channel(16);
     tokio::spawn(follow(&service, coins, Public::Candle(MarketId(0), "1m".into()), None, out));
     for now in [60_000, 70_000, 70_000] {
@@ -274,7 +283,7 @@ fn cloid(number: u8) -> Cloid {
 }
 
 async fn account(bridge: Bridge) -> Account {
-    let (service, token) = (service(bridge), Token::generate(AccountId(0), Address::default()));
+    let (service, token) = (Service::new(bridge), Token::generate(AccountId(0), Address::default()));
     Account { link: service.link(token, ([127, 0, 0, 1], 1).into()).await.unwrap(), service }
 }
 
@@ -382,7 +391,7 @@ async fn send_with_cloid(signed: &Signed<'_>) -> Result<Effect, Failure> {
     let keys = &signed.keys;
     let action =
         Placement { order: order(), after: None, deadline: Some(keys.tag()) }.labelled(Some(cloid(1).0));
-    Ok(signed.send([keys.of_order(0, 0)], &[action]).await?.effect)
+    Ok(signed.send([keys.of_order(0, 0)], &action).await?.effect)
 }
 
 async fn is_unknown(account: &Account, cloid: Cloid) -> bool {
@@ -447,28 +456,19 @@ async fn fills_are_paged_by_time_across_a_set_back() {
         .map(|(at, time)| Row { cursor: Cursor { height: Height(at), place: 0 }, time, item })
         .collect();
     let account = account(answering(Arc::new(START.into()), move |query| {
-        let Query::Past(PastQuery::Fills { span, .. }) = query else { unreachable!() };
+        let Query::Past(PastQuery::LabelledFills { span, .. }) = query else { unreachable!() };
         let is_within = |row: &&Row<_>| {
             Some(row.cursor) > span.after
                 && (span.since.unwrap()..span.until.unwrap_or(u64::MAX)).contains(&row.time)
         };
         let mut within = all.iter().filter(is_within).copied();
         let rows = within.by_ref().take(span.limit.into()).collect();
-        Answer::Past(PastAnswer::Fills(Page { rows, more: within.next().is_some(), incomplete: false }))
+        Answer::Past(PastAnswer::LabelledFills(
+            Page { rows, more: within.next().is_some(), incomplete: false }.map(|it| (it, None)),
+        ))
     }))
     .await;
     let first = account.fills_between(0, None).await.unwrap();
     let rest = account.fills_between(first.last().unwrap().time + 1, None).await.unwrap();
     assert_eq!((first.len(), rest.len()), (2_000, 520));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: another gateway calls an unanswered order unknown")]
-async fn known_issue_an_unanswered_order_is_not_unknown_at_another_gateway() {
-    let (first, other) = (doubting(START, vec![Verdict::InDoubt]).await, doubting(START, Vec::new()).await);
-    assert!(timeout(Duration::from_secs(1), place_with_cloid(&first, None)).await.is_err());
-    assert!(
-        !is_unknown(&other, cloid(1)).await,
-        "known issue: another gateway calls an unanswered order unknown"
-    );
 }

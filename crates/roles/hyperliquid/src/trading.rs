@@ -4,21 +4,21 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use serde::Serialize;
-use tidewater_types::action::{Fingerprint, SelfTrade};
+use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
 use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
-use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{Action, Effect, Fate, Key, Order, Rejection, Side, Size, TimeInForce};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::{QUERIES_AT_ONCE, unpack};
+use crate::coins::Coins;
 use crate::failure::{Failure, Result, phrase};
-use crate::markets::{Coins, Rounding};
 use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
 use crate::submit::{Ran, Signed, expired, nonce_is_taken};
 
@@ -79,7 +79,7 @@ impl<'a> Trader<'a> {
         orders: impl IntoIterator<Item = &actions::Order>,
     ) -> Result<Self> {
         let last = orders.into_iter().map(|it| it.asset).max().unwrap_or_default();
-        let coins = account.service.markets.coins_with(signed.channel, |it| it.asset(last).is_ok()).await?;
+        let coins = account.markets().coins_with(signed.channel, |it| it.asset(last).is_ok()).await?;
         let (open, open_after) = Default::default();
         Ok(Self { signed, account, coins, open, open_after, queries: Semaphore::new(QUERIES_AT_ONCE) })
     }
@@ -97,18 +97,15 @@ impl<'a> Trader<'a> {
         Ok(trader)
     }
 
-    /// With no `rounding`, this is the order as an earlier release read it.
-    fn order(&self, asked: &actions::Order, rounding: Option<Rounding>) -> Result<Order> {
+    fn order(&self, asked: &actions::Order) -> Result<Order> {
         let (coin, side) =
             (self.coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
+        coin.check_takes_orders()?;
         let time_in_force = match asked.kind {
             Kind::Limit { tif: actions::TimeInForce::Alo } => TimeInForce::PostOnly,
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
-        };
-        let price = match rounding {
-            Some(rounding) => coin.safe_limit(&asked.price, side, time_in_force, rounding)?,
-            None => asked.price.clone(),
+            Kind::Trigger(_) => return Err(Failure::of_terms(phrase::NO_STOPS)),
         };
         Ok(Order {
             account: self.account.link.token.account,
@@ -117,87 +114,24 @@ impl<'a> Trader<'a> {
             time_in_force,
             reduce_only: asked.reduce_only,
             self_trade: SelfTrade::CancelResting,
-            price: coin.limit(&price, side, time_in_force)?,
+            price: coin.limit(&asked.price, side, time_in_force)?,
             size: coin.spec.parse_size(&asked.size)?,
         })
     }
 
-    fn form(&self, asked: &actions::Order, old: Option<Key>, rounding: Option<Rounding>) -> Result<Action> {
-        let (after, label) = (old.map(Predecessor::Replace), asked.cloid.map(|it| it.0));
-        let deadline =
-            if rounding.is_some() { Some(self.signed.keys.tag()) } else { self.signed.expires_after };
-        Ok(Placement { order: self.order(asked, rounding)?, after, deadline }.labelled(label))
-    }
-
-    /// Why the item is turned down, by the first of the request's roundings that does so.
-    fn refusal(&self, asked: &actions::Order) -> Option<Failure> {
-        self.signed.roundings.iter().find_map(|&it| self.order(asked, Some(it)).err())
-    }
-
-    /// The item's action, then that of any copy that is read in another way, and then the untagged form in which an
-    /// earlier release may have run it. Where only some copies are turned down, theirs is a [`Void`], so that the first
-    /// copy decides for all.
-    fn forms(&self, asked: &actions::Order, old: Option<Key>) -> Result<Vec<Action>> {
-        let read: Vec<_> = self.signed.roundings.iter().map(|&it| self.form(asked, old, Some(it))).collect();
-        if read.iter().all(Result::is_err) {
-            return read.into_iter().collect();
-        }
-        let mut forms = Vec::from_iter(
-            read.into_iter().map(|it| it.unwrap_or_else(|_| self.signed.keys.void(Void::Terms))),
-        );
-        forms.dedup();
-        forms.push(self.form(asked, old, None)?);
-        Ok(forms)
-    }
-
-    /// The outcome of an item that an earlier release has run, and that this one refuses.
-    async fn earlier(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Option<Ran>> {
-        let Ok(form) = self.form(asked, old, None) else { return Ok(None) };
-        for key in (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt)) {
-            let Some((content, effect)) = self.ran(key).await? else { break };
-            if content == form.fingerprint() {
-                return Ok(Some(Ran { key, order: form.order().copied(), effect, traded: None }));
-            }
-        }
-        Ok(None)
-    }
-
-    /// It does not wait for a copy that may be on its way, since no gateway of this release sends one.
-    async fn ran(&self, key: Key) -> Result<Option<(Fingerprint, Effect)>> {
-        let _turn = self.queries.acquire().await;
-        match self.signed.channel.fate(key).await? {
-            Fate::Ran { content, outcome } => Ok(Some((content, outcome.effect))),
-            Fate::Committed { .. } => Err(Failure::in_doubt()),
-            Fate::TooOld => Err(QueryError::TooOld.into()),
-            Fate::Unseen | Fate::NeverRan => Ok(None),
-        }
-    }
-
-    /// An item's status by [`Self::earlier`], or else `refusal`.
-    pub async fn refuse(
-        &self,
-        item: usize,
-        asked: &actions::Order,
-        old: Option<Key>,
-        refusal: Failure,
-    ) -> Result<Status> {
-        self.status(self.earlier(item, asked, old).await?.ok_or(refusal)?, asked).await
+    /// A request must give the same action in every release, or be refused. A copy with other content would be taken for
+    /// another request, and run again.
+    fn action(&self, asked: &actions::Order, old: Option<Key>) -> Result<Action> {
+        let (after, deadline) = (old.map(Predecessor::Replace), Some(self.signed.keys.tag()));
+        Ok(Placement { order: self.order(asked)?, after, deadline }.labelled(asked.cloid.map(|it| it.0)))
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        match self.forms(asked, old) {
-            Ok(forms) => self.status(self.signed.send(keys, &forms).await?, asked).await,
-            Err(refusal) => Box::pin(self.refuse(item, asked, old, refusal)).await,
-        }
+        self.status(self.signed.send(keys, &self.action(asked, old)?).await?, asked).await
     }
 
-    async fn status(
-        &self,
-        Ran { key, order, effect, traded }: Ran,
-        asked: &actions::Order,
-    ) -> Result<Status> {
-        let Some(sent) = order else { return Err(self.refusal(asked).unwrap_or_else(nonce_is_taken)) };
+    async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
         let sender = self.signed.channel.identity.sender;
         let (oid, cloid) = (oid(OrderRef { sender, key }, sender), asked.cloid.map(|it| it.0.to_string()));
         match effect {
@@ -218,11 +152,6 @@ impl<'a> Trader<'a> {
                 "the action has expired, so the order was not placed. An order that it modifies may still be open",
             )),
             Effect::Rejected(rejection) => Err(rejection.into()),
-            _ if self.order(asked, None).is_ok_and(|read| read != sent) => Err(Failure::declined(format!(
-                "{} Its limit was taken as {}, since it may have been rounded. One with more digits is taken as it is",
-                phrase::NO_MATCH,
-                self.coins.asset(asked.asset)?.spec.format_price(sent.price)
-            ))),
             _ => Err(Failure::declined(phrase::NO_MATCH)),
         }
     }
@@ -258,19 +187,13 @@ impl<'a> Trader<'a> {
     }
 
     /// Each copy looks for the old order by itself, and may find another, or none. So all copies have one key to
-    /// share, and the first to take it decides. ccxt cannot modify by cloid, so all are read as the SDK's.
+    /// share, and the first to take it decides.
     async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
         let key = self.signed.keys.of_order(item, 0);
-        let refusal = self.refusal(asked);
+        self.order(asked)?;
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
-            // An earlier release may have run it.
-            _ if let Some(refusal) = &refusal => {
-                self.order(asked, None)?;
-                self.ran(key).await?.ok_or_else(|| refusal.clone())?;
-                None
-            }
-            Some(old) => self.signed.claim(key, &self.forms(asked, Some(old))?).await?.map(Some),
-            None => self.signed.claim(key, &[self.signed.keys.void(Void::Gone)]).await?.map(|_| None),
+            Some(old) => self.signed.claim(key, &self.action(asked, Some(old))?).await?.map(Some),
+            None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
         };
         let ran = match ran {
             Some(ran) => ran,
@@ -300,9 +223,8 @@ impl<'a> Trader<'a> {
         };
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
-        let mut forms = [Some(Rounding::Sdk), None].into_iter().flat_map(|it| self.form(asked, old, it));
-        if let Some(form) = forms.find(|it| old.is_some() && it.fingerprint() == content) {
-            return Ok(Some(Ran { key, order: form.order().copied(), effect: outcome.effect, traded: None }));
+        if old.is_some() && self.action(asked, old)?.fingerprint() == content {
+            return Ok(Some(Ran { key, effect: outcome.effect, traded: None }));
         }
         // One that came too late is in no account's history.
         Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })

@@ -119,6 +119,11 @@ pub enum PastQuery {
         account: AccountId,
         span: Span,
     },
+    /// As `Fills`, with the label of each order that a [link](crate::link) placed.
+    LabelledFills {
+        account: AccountId,
+        span: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -140,6 +145,7 @@ impl PastQuery {
             | Self::Ledger { account, .. }
             | Self::LabelledOrders { account, .. }
             | Self::OrderChanges { account, .. }
+            | Self::LabelledFills { account, .. }
             | Self::OrderStates { account, .. } => Some(account),
             Self::OperatorBlocks { .. }
             | Self::KeyBlocks { .. }
@@ -173,6 +179,7 @@ pub enum PastAnswer {
     /// Each row's cursor is the start of a block.
     Blocks(Page<()>),
     OrderNames(Page<OrderRef>),
+    LabelledFills(Page<(PastFill, Option<Label>)>),
 }
 
 impl PastAnswer {
@@ -184,6 +191,7 @@ impl PastAnswer {
             | Self::LabelledOrders(Page { incomplete, .. })
             | Self::OrderStates(Page { incomplete, .. })
             | Self::OrderNames(Page { incomplete, .. })
+            | Self::LabelledFills(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
             Self::Certificate(_) | Self::Certificates(_) => false,
         }

@@ -1,0 +1,116 @@
+"""Answers have the fields that typed clients need, with true values."""
+
+import json
+from typing import Any
+from urllib.parse import urljoin
+
+import ccxt
+import pytest
+import requests
+from hyperliquid.utils.types import Cloid
+from venue import GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, status, statuses
+
+STOP = {"trigger": {"isMarket": True, "triggerPx": "48000", "tpsl": "sl"}}
+
+
+def subscribed(link: Link, subscription: dict[str, str]) -> tuple[Any, Any]:
+    socket = link.socket()
+    socket.send(json.dumps({"method": "subscribe", "subscription": subscription}))
+    return socket, json.loads(socket.recv())
+
+
+def test_a_fill_has_its_start_direction_and_cloid_wherever_it_is_shown(link: Link, other: Link) -> None:
+    other.rest(False, 0.002, 50_000)
+    link.exchange.order("BTC", True, 0.002, 50_000, IOC)
+    sockets = [subscribed(link, {"type": kind, "user": link.address})[0] for kind in ("userFills", "user")]
+    snapshot = json.loads(sockets[0].recv())["data"]["fills"]
+
+    # The modify inherits its order's cloid.
+    oid = link.rest(False, 0.005, 50_002, cloid=Cloid.from_int(1))
+    link.exchange.modify_order(oid, "BTC", False, 0.005, 50_001, GTC)
+    for size in (0.001, 0.004):
+        other.exchange.order("BTC", True, size, 50_001, IOC)
+    other.rest(False, 0.003, 50_000)
+    link.exchange.order("BTC", True, 0.003, 50_000, IOC, cloid=Cloid.from_int(2))
+
+    fills = link.info.user_fills_by_time(link.address, 0)
+    assert [(it["startPosition"], it["dir"], it.get("cloid")) for it in fills] == [
+        ("0", "Open Long", None),
+        ("0.002", "Close Long", Cloid.from_int(1).to_raw()),
+        ("0.001", "Long > Short", Cloid.from_int(1).to_raw()),
+        ("-0.003", "Close Short", Cloid.from_int(2).to_raw()),
+    ]
+    assert link.info.user_fills(link.address) == fills[::-1]
+    assert link.info.user_fills_by_time(link.address, fills[1]["time"], fills[1]["time"]) == fills[1:2]
+    for socket in sockets:
+        assert snapshot + [json.loads(socket.recv())["data"]["fills"][0] for _ in range(3)] == fills
+
+
+def test_a_position_has_its_funding(link: Link, other: Link) -> None:
+    other.rest(False, 0.001, 50_000)
+    link.exchange.order("BTC", True, 0.001, 50_000, IOC)
+    [held] = link.info.user_state(link.address)["assetPositions"]
+    # An hour may just have ended.
+    funding = held["position"]["cumFunding"]
+    assert funding == dict.fromkeys(("allTime", "sinceOpen", "sinceChange"), funding["allTime"])
+
+
+def test_a_public_trade_has_a_hash_of_its_own_and_names_nobody(link: Link, other: Link) -> None:
+    for price in (50_000, 50_001):
+        other.rest(False, 0.001, price)
+    socket, _ = subscribed(link, {"type": "trades", "coin": "BTC"})
+    link.exchange.order("BTC", True, 0.002, 50_001, IOC)
+    trades = json.loads(socket.recv())["data"]
+    assert link.info.post("/info", {"type": "recentTrades", "coin": "BTC"})[1::-1] == trades
+    assert [it["users"] for it in trades] == [["0x" + "0" * 40] * 2] * 2
+    assert trades[0]["hash"][:36] != trades[1]["hash"][:36] and len(trades[0]["hash"]) == 66
+
+
+def test_all_metas_are_the_one_meta_and_each_coin_has_its_margin_table(link: Link) -> None:
+    meta = link.info.meta()
+    assert link.info.post("/info", {"type": "allPerpMetas"}) == [meta]
+    for coin in meta["universe"]:
+        [tier] = dict(meta["marginTables"])[coin["marginTableId"]]["marginTiers"]
+        assert tier["maxLeverage"] == coin["maxLeverage"]
+
+
+def test_a_stop_is_rejected_as_an_order_and_takes_only_its_group_with_it(link: Link) -> None:
+    orders = bid(49_000)["orders"] + bid(47_000, STOP)["orders"]
+    for grouping in ("normalTpsl", "positionTpsl"):
+        said = statuses(link.post(link.signed({**bid(0), "orders": orders, "grouping": grouping})).json())
+        assert ["not offered" in it["error"] for it in said] == [True, True] and link.open_prices() == []
+    limit, stop = statuses(link.post(link.signed({**bid(0), "orders": orders})).json())
+    assert "resting" in limit and "not offered" in stop["error"] and link.open_prices() == ["49000"]
+    # freqtrade closes its position on this error, and holds it with no stop on any other.
+    venue = ccxt.hyperliquid(link.ccxt_settings())
+    with pytest.raises(ccxt.InvalidOrder, match="not offered"):
+        venue.create_order("BTC/USDC:USDC", "limit", "sell", 0.001, 47_000, {"stopLossPrice": 48_000})
+
+
+def test_a_frontend_market_order_is_an_ioc(link: Link) -> None:
+    said = status(link.post(link.signed(bid(49_000, {"limit": {"tif": "FrontendMarket"}}))).json())
+    assert "could not immediately match" in said["error"]
+
+
+def test_a_refused_subscription_is_quoted_in_its_error(link: Link, other: Link) -> None:
+    for asked in [
+        {"type": "userTwapHistory", "user": link.address},
+        {"type": "l2Book", "coin": "{NONE}"},
+        {"type": "userFills", "user": other.address},
+    ]:
+        said = subscribed(link, asked)[1]["data"]
+        assert said.startswith("Invalid subscription {")
+        assert json.loads(said[said.index("{") : said.rindex("}") + 1]) == asked
+
+
+def test_a_page_can_call_the_printed_url(link: Link) -> None:
+    page = {"Origin": "https://page.example"}
+    asking = page | {"Access-Control-Request-Method": "POST", "Access-Control-Request-Headers": "content-type"}
+    for url in (urljoin(link.url, "info"), urljoin(link.url, "exchange"), f"{GATEWAYS[0]}/info"):
+        allowed = requests.options(url, headers=asking, timeout=PATIENCE_S)
+        assert allowed.ok and "content-type" in allowed.headers["Access-Control-Allow-Headers"]
+        answer = requests.post(url, json={"type": "allMids"}, headers=page, timeout=PATIENCE_S)
+        assert answer.status_code == (200 if url.endswith("info") else 422)
+        assert answer.headers["Access-Control-Allow-Origin"] == "*"
+    lost = requests.post(urljoin(link.url.rstrip("/"), "info"), json={"type": "allMids"}, timeout=PATIENCE_S)
+    assert lost.status_code == 401 and "slash" in lost.json()["msg"]
