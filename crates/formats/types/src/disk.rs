@@ -1,7 +1,7 @@
 //! A folder of files, as a state machine sees it. `tidewater-store` has the real one and a fake that
 //! can lose power.
 
-use std::io::{self, Read, Write};
+use std::io::{self, Read, Seek, Write};
 use std::sync::Arc;
 
 /// Names a request. Requests to one disk complete in order, so tickets rise.
@@ -21,11 +21,20 @@ pub trait Files: Send + Sync {
     /// Reads up to `length` bytes, fewer at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
-    /// Opens a file to read it from the start.
+    /// Opens a file to read it from the start. One in a folder stays whole for its reader, even if it is removed.
     fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(self.open_seekable(name)?)
+    }
+
+    /// The same, to read it in any order.
+    fn open_seekable(&self, name: &str) -> io::Result<Box<dyn Seekable>> {
         Ok(Box::new(io::Cursor::new(self.read(name, 0, usize::MAX)?)))
     }
 }
+
+pub trait Seekable: Read + Seek + Send {}
+
+impl<T: Read + Seek + Send> Seekable for T {}
 
 /// What [`Files::read`] gives of a file that is in memory.
 pub fn slice(file: &[u8], offset: u64, length: usize) -> Vec<u8> {

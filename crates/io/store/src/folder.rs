@@ -1,10 +1,10 @@
 //! Reads a folder on a real file system.
 
-use std::fs::{self, File};
+use std::fs::{self, File, TryLockError};
 use std::io::{self, BufReader, Read, Seek, SeekFrom};
 use std::path::PathBuf;
 
-use tidewater_types::disk::Files;
+use tidewater_types::disk::{Files, Seekable};
 
 /// Ends the name of a file that is being written or freed.
 pub(crate) const PARTIAL_SUFFIX: &str = ".partial";
@@ -42,7 +42,14 @@ impl Files for Folder {
         Ok(bytes)
     }
 
-    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(BufReader::with_capacity(READ_BYTES, File::open(self.0.join(name))?)))
+    /// A large file is cut down as it is removed, unless a reader has this lock on it.
+    fn open_seekable(&self, name: &str) -> io::Result<Box<dyn Seekable>> {
+        let path = self.0.join(name);
+        let file = File::open(&path)?;
+        // The remover renames it before it takes the lock. A file system may have no locks.
+        if matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock)) || !path.try_exists()? {
+            return Err(io::ErrorKind::NotFound.into());
+        }
+        Ok(Box::new(BufReader::with_capacity(READ_BYTES, file)))
     }
 }

@@ -1,6 +1,6 @@
 //! A folder on a real file system, written by a thread of its own.
 
-use std::fs::{self, File, OpenOptions};
+use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
@@ -287,7 +287,9 @@ impl Writer {
         fs::rename(path, &partial)?;
         File::open(&self.folder)?.sync_all()?;
         let file = OpenOptions::new().write(true).open(&partial)?;
-        while length > 0 {
+        // One that is being read is freed when its reader closes it.
+        let is_being_read = matches!(file.try_lock(), Err(TryLockError::WouldBlock));
+        while length > 0 && !is_being_read {
             length = length.saturating_sub(FREE_BYTES);
             file.set_len(length)?;
             file.sync_data()?;

@@ -54,6 +54,18 @@ fn removing_one_name_of_a_large_file_leaves_the_other_whole() {
 }
 
 #[test]
+fn a_large_file_stays_whole_for_a_reader_that_opened_it_before_its_removal() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("large"), vec![7; 20 << 20]).unwrap();
+    let mut disk = RealDisk::open(folder.path(), Arc::new(|| {})).unwrap();
+    let mut reader = disk.open("large").unwrap();
+    disk.remove("large");
+    drop(disk);
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 0);
+    assert_eq!(std::io::copy(&mut reader, &mut std::io::sink()).unwrap(), 20 << 20);
+}
+
+#[test]
 fn a_file_whose_zeros_do_not_fit_can_still_be_written() {
     let (folder, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
     let mut disk = RealDisk::open(folder.path(), Arc::new(move || _ = woken.send(()))).unwrap();
