@@ -9,7 +9,7 @@
 //! The entries can be read whatever becomes of the other types, since the block's records rest on them.
 
 use std::io::{self, Read};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use tidewater_types::batch::Routed;
@@ -17,10 +17,11 @@ use tidewater_types::codec;
 use tidewater_types::peer::{Replay, Step};
 
 use crate::columns::{self, Compressor, LEVEL};
-use crate::piece::Pause;
+use crate::piece::of_heights;
 use crate::table::{Table, invalid};
+use crate::{Kind, Piece};
 
-const PARTS: u64 = 3;
+pub const PARTS: u64 = 3;
 const PREFIX_BYTES: usize = 16 << 10;
 
 /// The room that input takes in the archive.
@@ -52,11 +53,33 @@ pub fn split(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-pub fn encode(replays: &[Arc<Replay>], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
+type Packed = Result<Vec<Vec<u8>>, String>;
+type Packing = Box<dyn FnOnce() -> Packed + Send>;
+
+/// The input of one or more consecutive blocks. It is compressed once, by the first thread that needs it, however many
+/// files it goes into.
+#[derive(Clone)]
+pub struct Input {
+    pub piece: Piece,
+    parts: Arc<LazyLock<Packed, Packing>>,
+}
+
+impl Input {
+    pub fn new(replays: Vec<Arc<Replay>>) -> Self {
+        let piece = of_heights(Kind::Input, replays.iter().map(|replay| replay.header.height.number()));
+        let packing: Packing = Box::new(move || encode(&replays).map_err(|error| error.to_string()));
+        Self { piece, parts: Arc::new(LazyLock::new(packing)) }
+    }
+
+    pub fn compress(&self) -> io::Result<&[Vec<u8>]> {
+        (**self.parts).as_deref().map_err(|cause| io::Error::other(cause.clone()))
+    }
+}
+
+fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
     let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
     for replay in replays {
-        pause()?;
         rows.clear();
         rows.extend(bodies(replay).flat_map(|body| split(body)));
         let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();

@@ -30,12 +30,14 @@ mod record_rows;
 mod records;
 mod store;
 mod table;
+mod tail;
 
 pub use archive::{Archive, ReadError};
 pub use catalog::{Catalog, Ranges};
 pub use fates::{Filed, fate_in};
 pub use fault::Fault;
-pub use input::InputBytes;
+pub use input::{Input, InputBytes};
 pub use piece::{Kind, NewPiece, Piece};
 pub use store::{Store, attempt_prefix};
 pub use table::{UnknownLayout, Whole, check, cut};
+pub use tail::join_tail;

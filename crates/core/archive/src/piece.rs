@@ -9,7 +9,7 @@ use tidewater_types::UnixMillis;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
 
-use crate::{Ranges, fates, input, records, table};
+use crate::{Input, Ranges, fates, records, table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -85,8 +85,21 @@ pub struct NewPiece {
 impl NewPiece {
     /// The input of one or more consecutive blocks.
     pub fn input(replays: Vec<Arc<Replay>>) -> Self {
-        let piece = of_heights(Kind::Input, replays.iter().map(|replay| replay.header.height.number()));
-        Self { piece, parts: Box::new(move |pause| input::encode(&replays, pause)) }
+        Self::joined(vec![Input::new(replays)])
+    }
+
+    /// The same, from stretches that follow each other.
+    pub fn joined(stretches: Vec<Input>) -> Self {
+        let piece = of_heights(Kind::Input, stretches.iter().flat_map(|input| input.piece.range()));
+        let parts = move |pause: Pause| {
+            let mut parts = Vec::new();
+            for input in &stretches {
+                pause()?;
+                parts.extend_from_slice(input.compress()?);
+            }
+            Ok(parts)
+        };
+        Self { piece, parts: Box::new(parts) }
     }
 
     /// One or more consecutive blocks. One that comes with its input takes far less room, and can be read
@@ -129,7 +142,7 @@ impl NewPiece {
     }
 }
 
-fn of_heights(kind: Kind, mut heights: impl Iterator<Item = u64>) -> Piece {
+pub(crate) fn of_heights(kind: Kind, mut heights: impl Iterator<Item = u64>) -> Piece {
     let start = heights.next().expect("a piece holds a block");
     let end = heights.fold(start + 1, |next, height| {
         assert_eq!(height, next, "a piece's blocks are consecutive");
