@@ -6,6 +6,7 @@ mod binary;
 mod browser;
 mod cli;
 mod customers;
+mod discarded;
 mod failover;
 mod generated;
 mod http;
@@ -22,6 +23,8 @@ mod sick;
 mod stolen_gateway;
 mod support;
 mod websocket;
+#[path = "../weed/mod.rs"]
+mod weed;
 
 use serde_json::{Value, json};
 

@@ -15,3 +15,5 @@ mod shards;
 mod store;
 mod support;
 mod up;
+#[path = "../weed/mod.rs"]
+mod weed;

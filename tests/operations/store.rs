@@ -1,69 +1,18 @@
 //! A venue that copies its archive to a real S3-compatible server: SeaweedFS, on loopback.
 
-use std::io::{BufRead, BufReader, Read, Write};
+use std::io::{BufRead, BufReader, Read};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::{fs, io};
 
 use tidewater_archive::Store;
-use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 
-use crate::deployment::host;
 use crate::support::{Running, all_agree, await_status, command, eventually, get, room_for_a_venue};
+use crate::weed::{KEY_ID, SECRET, Server, URL};
 
-const URL: &str = "s3://record/exchange";
-const KEY_ID: &str = "tidewater";
-const SECRET: &str = "only-for-this-test";
-
-struct Server<'a> {
-    folder: &'a Path,
-    host: String,
-    /// Of eight: for HTTP and gRPC, of S3, the master, the volume and the filer.
-    first_port: u16,
-}
-
-impl<'a> Server<'a> {
-    /// Its ports stay free until it starts, since they lie below those that the kernel hands out. No other server
-    /// has their numbers even at another address, because SeaweedFS names sockets in `/tmp` after them.
-    fn new(folder: &'a Path, number: u8) -> Self {
-        let first_port = 1_100 + 20 * (std::process::id() % 256) as u16 + 10 * u16::from(number);
-        Self { folder, host: host(110 + number), first_port }
-    }
-
-    fn endpoint(&self) -> String {
-        format!("http://{}:{}", self.host, self.first_port)
-    }
-
-    fn bucket(&self, url: &str, secret: &str) -> Bucket {
-        let credentials = Credentials { key_id: KEY_ID.into(), secret: secret.into(), token: None };
-        Bucket::open(url, &self.endpoint(), "us-east-1", credentials).unwrap()
-    }
-
-    fn start(&self) -> Running {
-        let (folder, config) = (self.folder.display(), self.folder.join("s3.json"));
-        let credentials = serde_json::json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
-        let admin = serde_json::json!({ "name": KEY_ID, "credentials": credentials, "actions": ["Admin"] });
-        write!(fs::File::create(&config).unwrap(), r#"{{"identities": [{admin}]}}"#).unwrap();
-        let ports = ["s3", "master", "volume", "filer"].into_iter().zip((self.first_port..).step_by(2));
-        let mut weed = Command::new("weed");
-        weed.args(["server", "-s3", "-master.telemetry=false", "-s3.port.iceberg=0"])
-            .args(["ip", "ip.bind"].map(|option| format!("-{option}={}", self.host)))
-            .args(["-master.volumeSizeLimitMB=256", "-volume.max=32", "-master.electionTimeout=1s"])
-            .args([format!("-dir={folder}"), format!("-s3.config={}", config.display())])
-            .args(["filer", "s3"].map(|part| format!("-{part}.localSocket={folder}/{part}.sock")))
-            .args(ports.flat_map(|(part, port)| {
-                [format!("-{part}.port={port}"), format!("-{part}.port.grpc={}", port + 1)]
-            }));
-        weed.current_dir(self.folder).stdout(Stdio::null()).stderr(Stdio::null());
-        let running = Running(weed.spawn().expect("`weed` is on the PATH"));
-        // The first write makes the bucket.
-        let probe = self.bucket("s3://record/probe", SECRET);
-        eventually("the server take a file", || probe.put(Epoch(0), "probe", &mut &b"1"[..]).is_ok());
-        running
-    }
-
+impl Server<'_> {
     fn command(&self, dir: &Path, words: &str) -> Command {
         let mut command = command(dir, words);
         command.env("TIDEWATER_STORE", URL).env("AWS_ENDPOINT_URL", self.endpoint()).env("NO_PROXY", "*");

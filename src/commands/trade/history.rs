@@ -104,13 +104,17 @@ fn show<const N: usize>(
 ) -> io::Result<()> {
     let last = rows.last().filter(|_| more).map(|row| row[0].clone());
     table(head, rows)?;
-    if incomplete {
-        remark("some blocks of this span were not kept, so rows may be missing");
-    }
+    remark_if(incomplete);
     if let Some(last) = last {
         remark(format_args!("there is more: add --after {last}"));
     }
     Ok(())
+}
+
+pub fn remark_if(incomplete: bool) {
+    if incomplete {
+        remark("incomplete: some blocks of this span were not kept, so rows may be missing");
+    }
 }
 
 pub fn utc(time_ms: u64) -> String {

@@ -6,7 +6,7 @@ use clap::builder::PossibleValuesParser;
 use tidewater_json::{Candle, Level, Page, Period, Query, Span, Ticker, TradeRow};
 use tidewater_types::query::market::INTERVALS;
 
-use super::history::{parse_time, utc};
+use super::history::{parse_time, remark_if, utc};
 use super::session::Venue;
 use super::show::{percent, word};
 use crate::commands::table::table;
@@ -84,7 +84,9 @@ pub fn show_trades(trades: Page<TradeRow>) -> io::Result<()> {
     let row = |it: TradeRow| {
         [it.cursor.0.to_string(), utc(it.time_ms), word(it.side), it.price.0, it.size.0, it.kind]
     };
-    table(["id", "time", "taker", "price", "size", "kind"], trades.rows.into_iter().map(row))
+    table(["id", "time", "taker", "price", "size", "kind"], trades.rows.into_iter().map(row))?;
+    remark_if(trades.incomplete);
+    Ok(())
 }
 
 pub fn show_candles(candles: Vec<Candle>) -> io::Result<()> {

@@ -34,7 +34,7 @@ impl Venue {
 
     pub async fn start_with(options: tidewater_cluster::Options) -> Self {
         let (turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
-        let executable = Some(env!("CARGO_BIN_EXE_tidewater").into());
+        let executable = options.executable.or(Some(env!("CARGO_BIN_EXE_tidewater").into()));
         let options = tidewater_cluster::Options { executable, ..options };
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
         cluster.wait_ready(Duration::from_secs(120)).unwrap();

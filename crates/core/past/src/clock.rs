@@ -63,10 +63,9 @@ impl Clock {
         starts.zip(ends).map(|(start, (end, set_back_to))| Run { numbers: start..end, set_back_to })
     }
 
-    /// The end of the latest stretch of lost blocks that reaches into these times.
-    pub fn last_lost(&self, since: UnixMillis, until: Option<UnixMillis>) -> Option<UnixMillis> {
-        let reaches = |&&(first, last): &&_| since <= last && until.is_none_or(|until| first < until);
-        self.lost.iter().filter(reaches).map(|&(_, last)| last).max()
+    /// Whether a stretch of lost blocks reaches into these times.
+    pub fn has_lost(&self, since: UnixMillis, until: Option<UnixMillis>) -> bool {
+        self.lost.iter().any(|&(first, last)| since <= last && until.is_none_or(|until| first < until))
     }
 }
 

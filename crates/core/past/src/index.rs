@@ -103,6 +103,11 @@ impl Index {
         self.progress.last
     }
 
+    /// The number of the block from which it lists every one.
+    pub fn whole_from(&self) -> u64 {
+        self.unlisted().last().map_or(1, |&(_, end)| end)
+    }
+
     /// The number of the oldest block that must not be discarded yet. Taking over from an older index may take long,
     /// and the blocks after its last are in neither meanwhile.
     pub fn needs_from(&self) -> u64 {

@@ -38,7 +38,7 @@ impl Index {
         })
     }
 
-    /// A candle has no way to say that it lacks trades, so none is given that might.
+    /// A list of candles has no way to say that it lacks trades or candles, so none is given that might.
     fn candles(
         &self,
         blocks: &dyn Blocks,
@@ -56,11 +56,8 @@ impl Index {
         let mut candles = join(parts, |start| floor(start, length_ms));
         candles.drain(..candles.len().saturating_sub(limit));
         let since = if candles.len() == limit { Some(candles[0].start) } else { span.since };
-        if let Some(lost) = self.progress.clock.last_lost(since.unwrap_or(0), span.until) {
-            candles.retain(|candle| candle.start > lost);
-            if candles.is_empty() || span.since.is_some() {
-                return Err(QueryError::TooOld.into());
-            }
+        if self.progress.clock.has_lost(since.unwrap_or(0), span.until) {
+            return Err(QueryError::TooOld.into());
         }
         Ok(candles)
     }
@@ -73,7 +70,7 @@ impl Index {
         if self.last() != blocks.newest().height.number() {
             return Err(QueryError::Unavailable.into());
         }
-        if clock.last_lost(start, Some(end)).is_some() {
+        if clock.has_lost(start, Some(end)) {
             return Err(QueryError::TooOld.into());
         }
         let mut reads = Vec::new();

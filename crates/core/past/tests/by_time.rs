@@ -329,7 +329,8 @@ fn no_candle_is_given_that_may_lack_trades() {
         other => panic!("got {other:?}"),
     };
     let later = whole.up_to(2_000).candles(|time| Some(time - time % HOUR).filter(|&start| start > after));
-    assert_eq!(hours(None, None, 99), Ok(later.clone()));
+    assert_eq!(hours(None, None, later.len() as u16), Ok(later.clone()));
+    assert_eq!(hours(None, None, 99), Err(QueryError::TooOld), "a short list would pass for all there is");
     assert_eq!(hours(Some(0), None, later.len() as u16), Ok(later));
     assert_eq!(hours(Some(0), None, 99), Err(QueryError::TooOld));
     assert_eq!(hours(None, Some(after), 99), Err(QueryError::TooOld));

@@ -121,6 +121,25 @@ fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)
     cluster.follower_ids().filter(is_archive).filter(has_fetched).filter_map(problem).collect()
 }
 
+/// With `discard_beyond_mb`, an index that is made anew lacks the blocks that its node no longer keeps.
+fn incomplete_past(cluster: &ClusterFile, now: &Sample) -> Option<String> {
+    let starts = || now.metrics("index_whole_from_block", &[]);
+    let before = starts().map(|(_, it)| it.value as u64).filter(|&from| from > 1).max()?;
+    let whole: Vec<_> =
+        starts().filter(|(_, it)| it.value == 1.0).map(|(node, _)| node.to_string()).collect();
+    let elsewhere = match (whole.is_empty(), &cluster.store) {
+        (false, _) => format!("Only {} still list them all, so keep those disks.", whole.join(", ")),
+        (true, Some(store)) => {
+            format!("No node lists them all. `tidewater export {}` reads the store.", store.url)
+        }
+        (true, None) => "No node lists them all.".to_owned(),
+    };
+    Some(format!(
+        "The past is incomplete: fills, withdrawals, trades and other rows from before block {before} are missing. \
+         {elsewhere}"
+    ))
+}
+
 fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     let most = |name| now.metrics(name, &[]).map(|(_, it)| it.value).reduce(f64::max);
     let mut warnings = Vec::new();
@@ -135,6 +154,7 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     {
         warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
     }
+    warnings.extend(incomplete_past(cluster, now));
     let digest = f64::from(cluster.members_digest());
     let others: Vec<_> = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest).collect();
     if let Some((first, _)) = others.first() {

@@ -80,6 +80,7 @@ enum Done {
     Loaded(Loaded),
     Indexed {
         last: u64,
+        whole_from: u64,
         needs_from: u64,
         written: u64,
         has_more: bool,
@@ -99,6 +100,8 @@ pub struct ArchiveReader {
     /// When that turn began.
     index_began_us: Micros,
     indexed: u64,
+    /// See [`Index::whole_from`]. `None` until the index has had a turn.
+    indexed_from: Option<u64>,
     /// See [`Index::needs_from`].
     pub index_needs_from: u64,
     /// See [`Index::written`]. `None` for an index in memory, which no restart finds.
@@ -116,6 +119,7 @@ impl ArchiveReader {
             index_us: Some(0),
             index_began_us: 0,
             indexed: 0,
+            indexed_from: None,
             index_needs_from: u64::MAX,
             index_written: None,
         }
@@ -194,7 +198,8 @@ impl ArchiveReader {
                     }
                 }
                 Done::Loaded(item) => loaded.push(item),
-                Done::Indexed { last, needs_from, written, has_more } => {
+                Done::Indexed { last, whole_from, needs_from, written, has_more } => {
+                    self.indexed_from = Some(whole_from);
                     self.index_written = self.index_written.and(Some(written));
                     self.index_needs_from = needs_from;
                     // An index that is behind takes half of a core at most.
@@ -232,6 +237,7 @@ impl ArchiveReader {
 
     pub fn describe(&self, newest: Height, status: &mut Status) {
         status.add("index_lag_blocks", &[], newest.number().saturating_sub(self.indexed) as f64);
+        self.indexed_from.inspect(|&from| status.add("index_whole_from_block", &[], from as f64));
     }
 }
 
@@ -272,6 +278,7 @@ impl ReadJob {
                 Done::Indexed {
                     has_more,
                     last: index.last(),
+                    whole_from: index.whole_from(),
                     needs_from: index.needs_from(),
                     written: index.written(),
                 }

@@ -1,6 +1,7 @@
 //! The side that faces the cluster: hands each node's message to the part that it concerns, and polls
 //! the parts in order.
 
+use tidewater_types::admin::AdminAnswer;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Reply;
 use tidewater_types::detail::Detail;
@@ -218,6 +219,13 @@ impl Machine for Gateway {
                 if self.routes.archive(from).is_some() =>
             {
                 self.queries.refer(id)
+            }
+            // That is final, and the follower may keep what the executors have discarded.
+            ToGateway::Answer {
+                id,
+                answer: Answer::Fate(Fate::TooOld) | Answer::Admin(AdminAnswer::Fate(Fate::TooOld)),
+            } if self.routes.lacks_its_follower() => {
+                self.answer(now, id, Answer::Error(QueryError::Unavailable))
             }
             ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
                 if self.queries.pass_on(id, from, &self.routes) => {}

@@ -54,6 +54,17 @@ fn a_key_that_the_executor_has_forgotten_is_looked_up_at_the_follower() {
 }
 
 #[test]
+fn a_key_is_not_too_old_while_the_follower_that_may_keep_it_is_out_of_reach() {
+    let mut rig = Rig::with_follower(Some(FollowerId(4)));
+    let key = Key::new(rig.venue_ms() - 60_000, 1);
+    rig.fates.insert((ALICE, key), Fate::TooOld);
+    rig.faults.insert(NodeId::Follower(FollowerId(4)), Fault::StuckAt(rig.height()));
+    rig.run_ms(150);
+    rig.send(CLIENT, ask(ALICE, Query::Fate { key }));
+    assert_eq!(rig.take_replies(), [Reply::Answer { id: 1, answer: Answer::Error(QueryError::Unavailable) }]);
+}
+
+#[test]
 fn what_one_node_is_getting_back_is_read_from_any_other_that_has_it() {
     for follower in [None, Some(FollowerId(0))] {
         let mut rig = Rig::with_follower(follower);

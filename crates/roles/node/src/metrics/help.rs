@@ -63,6 +63,7 @@ gateway_verdicts             Final replies to copies
 height                       The newest block executed, or at a gateway published
 history_bytes                The archive's size on disk
 index_lag_blocks             Blocks that the index by account has yet to cover
+index_whole_from_block       The number of the block from which the index by account has every one
 insurance_fund               The insurance fund, in the quote currency
 lag_anchors                  Committed anchors that are not executed yet
 lag_blocks                   Blocks by which this follower trails its upstream
