@@ -57,5 +57,5 @@ pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
     let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;
     let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    Ok(tidewater_executor::join_epochs(&stored.folders, stored.is_named, now)?)
+    Ok(tidewater_archivist::join_epochs(&stored.folders, stored.is_named, now)?)
 }

@@ -10,9 +10,9 @@ use anyhow::{Context, Result, ensure};
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName, Store};
-use tidewater_executor::{VerifyError, check_span};
 use tidewater_node::backup::{self, Manifest, Restored};
 use tidewater_types::{Epoch, Height, NodeId, ReplicaId};
+use tidewater_verify::{VerifyError, check_span};
 
 use super::table::{print, remark};
 

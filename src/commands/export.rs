@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use indicatif::ProgressIterator;
 use tidewater_archive::{Archive, Kind};
-use tidewater_executor::Replayer;
+use tidewater_runner::Replayer;
 use tidewater_types::Height;
 use tidewater_types::units::Catalog;
 

@@ -86,7 +86,7 @@ fn log_level(setting: &str) -> Option<LevelFilter> {
 fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
     let folder = cluster.folder.data(node.replica().map_or(node, NodeId::Executor));
     let files = tidewater_store::Folder(folder).list().unwrap_or_default();
-    let snapshots = files.iter().filter(|(name, _)| tidewater_executor::newest_snapshot([name]).is_some());
+    let snapshots = files.iter().filter(|(name, _)| tidewater_verify::newest_snapshot([name]).is_some());
     snapshots.map(|&(_, bytes)| bytes as usize).max().unwrap_or(0)
 }
 

@@ -5,8 +5,8 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tidewater_executor::{Verified, VerifyError, verify};
 use tidewater_node::backup;
+use tidewater_verify::{Verified, VerifyError, verify};
 
 use super::archive::Blocks;
 use super::table::print;

@@ -3,6 +3,7 @@
 //! Like the cores that use them, they know no socket, clock or thread. What nodes and clients say to each other is in
 //! `tidewater-types`.
 
+pub mod allowance;
 pub mod bucket;
 pub mod failover;
 pub mod occupancy;

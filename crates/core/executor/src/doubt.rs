@@ -13,10 +13,9 @@
 use std::collections::BTreeMap;
 
 use tidewater_types::block::BlockHeader;
+use tidewater_types::machine::{Context, Links};
 use tidewater_types::peer::{Guess, HeaderOffer, ToExecutor};
 use tidewater_types::{Height, Micros, NodeId, ReplicaId};
-
-use crate::feed::{Context, Links};
 
 const ASK_EVERY_US: Micros = 50_000;
 

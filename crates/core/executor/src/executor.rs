@@ -8,10 +8,17 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::Store;
+use tidewater_archivist::epochs::{Reclaim, SetAside};
+use tidewater_archivist::history::{Backlog, History};
+use tidewater_archivist::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
+use tidewater_archivist::snapshot::{Download, Downloaded, Schedule, SnapshotServer, Snapshots};
+use tidewater_archivist::space::SpaceWatch;
+use tidewater_archivist::{ArchiveReader, Loaded};
 use tidewater_past::{Index, Memory};
+use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
-use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::machine::{Context, Halt, Links, Outbox};
 use tidewater_types::peer::{Replay, Stored, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::seal::Rules;
@@ -20,18 +27,12 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::Retention;
 use crate::doubt::Doubt;
-use crate::epochs::{Reclaim, SetAside};
-use crate::feed::{Context, Feed, Links};
+use crate::feed::Feed;
 use crate::follower::FollowerFeed;
 use crate::given_hashes::GivenHashes;
-use crate::history::{Backlog, History, Sealed};
 use crate::load::Load;
-use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
-use crate::runner::{Progress, Runner};
-use crate::serve::{ArchiveReader, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
-use crate::snapshot::{Download, Downloaded, Schedule, SnapshotServer, Snapshots};
-use crate::space::SpaceWatch;
+use crate::serve::{Heartbeats, Notices, Reader, Requests, Streams};
 use crate::surge::Surge;
 
 /// The longest time between two polls, and so the grain of the feeds' timeouts.

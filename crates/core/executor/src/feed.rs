@@ -1,29 +1,9 @@
 //! What the executor needs from the source of its work.
 
-use std::collections::BTreeSet;
-
-use tidewater_types::machine::{Outbox, Status};
+use tidewater_runner::{Job, Runner};
+use tidewater_types::machine::{Context, Status};
 use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::{Micros, NodeId};
-
-use crate::runner::{Job, Runner};
-
-/// The peers whose links are up.
-pub type Links = BTreeSet<NodeId>;
-
-/// What a part of the executor may see and do during one call.
-pub struct Context<'a> {
-    pub now_us: Micros,
-    pub links: &'a Links,
-    pub out: &'a mut Outbox,
-}
-
-impl Context<'_> {
-    /// The place of the first linked peer after `peers[at]`, going round. `at` itself comes last.
-    pub fn next_linked(&self, peers: &[NodeId], at: usize) -> Option<usize> {
-        (1..=peers.len()).map(|step| (at + step) % peers.len()).find(|&at| self.links.contains(&peers[at]))
-    }
-}
 
 pub trait Feed: Send {
     /// The peers to keep links to.

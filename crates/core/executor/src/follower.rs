@@ -10,13 +10,13 @@ use std::sync::Arc;
 
 use tidewater_policy::failover::UsualWait;
 use tidewater_policy::timers::Timers;
-use tidewater_types::machine::Status;
+use tidewater_runner::{Job, Runner};
+use tidewater_types::machine::{Context, Status};
 use tidewater_types::peer::{Replay, Stored, ToExecutor};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Micros, NodeId};
 
-use crate::feed::{Context, Feed};
-use crate::runner::{Job, Runner};
+use crate::feed::Feed;
 use crate::upstreams::{FOLLOWER_PATIENCE_US, Upstreams};
 
 /// Serving starts within the first of these many blocks of the upstream's newest, and stops beyond the second.

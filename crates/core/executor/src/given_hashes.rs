@@ -12,13 +12,12 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use tidewater_archive::Kind;
+use tidewater_archivist::history::History;
 use tidewater_rules::AnyEngine;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 use tidewater_types::machine::Halt;
 use tidewater_types::{Height, Micros, codec};
-
-use crate::history::History;
 
 const FILE: &str = "hashes";
 const PER_SECTOR: usize = 255;

@@ -6,9 +6,8 @@
 
 use tidewater_policy::failover::{Executors, LONGEST_WAIT_US, Peers};
 use tidewater_policy::timers::Timers;
+use tidewater_types::machine::Context;
 use tidewater_types::{Height, Micros, NodeId};
-
-use crate::feed::Context;
 
 /// A follower that falls silent is most likely busy with a burst, as all the others are. A move has the same blocks
 /// sent again, so if everyone below it moved, the tree would never catch up.

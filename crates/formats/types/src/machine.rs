@@ -1,6 +1,8 @@
 //! The shape of every role: a state machine that knows no socket, clock or thread. The real runtime
 //! and the simulator drive the same machines.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
@@ -75,6 +77,23 @@ impl Outbox {
 
     pub fn hang_up(&mut self, peer: NodeId) {
         self.0.push(Command::HangUp(peer));
+    }
+}
+
+/// The peers whose links are up.
+pub type Links = BTreeSet<NodeId>;
+
+/// What a part of a machine may see and do during one call.
+pub struct Context<'a> {
+    pub now_us: Micros,
+    pub links: &'a Links,
+    pub out: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    /// The place of the first linked peer after `peers[at]`, going round. `at` itself comes last.
+    pub fn next_linked(&self, peers: &[NodeId], at: usize) -> Option<usize> {
+        (1..=peers.len()).map(|step| (at + step) % peers.len()).find(|&at| self.links.contains(&peers[at]))
     }
 }
 

@@ -1,13 +1,12 @@
 //! Holds a block back while [`crate::doubt`] asks about it, and answers the replicas that ask.
 
 use tidewater_types::block::BlockHeader;
-use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::machine::{Context, Halt, Outbox};
 use tidewater_types::peer::HeaderOffer;
 use tidewater_types::{Height, Micros};
 
 use super::Executor;
 use crate::doubt::{Doubt, Verdict};
-use crate::feed::Context;
 use crate::given_hashes::archived;
 
 impl Executor {

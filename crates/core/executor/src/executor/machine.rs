@@ -1,13 +1,12 @@
 //! Hands each message, link and poll to the part that it is for.
 
 use super::Executor;
-use crate::epochs::set_aside_undone;
-use crate::feed::Context;
-use crate::repair::{self};
-use crate::serve::Question;
-use crate::snapshot::SnapshotServer;
 use tidewater_archive::Piece;
-use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
+use tidewater_archivist::Question;
+use tidewater_archivist::epochs::set_aside_undone;
+use tidewater_archivist::repair::{self};
+use tidewater_archivist::snapshot::SnapshotServer;
+use tidewater_types::machine::{Context, Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Repair, StateOffer, ToExecutor};
 use tidewater_types::query::Query;
 use tidewater_types::{Micros, NodeId};

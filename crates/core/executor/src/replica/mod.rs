@@ -13,17 +13,17 @@ use std::sync::Arc;
 
 use tidewater_dag::{batches, moved};
 use tidewater_engine::Engine;
+use tidewater_runner::{Job, Runner};
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
-use tidewater_types::machine::{Outbox, Status};
+use tidewater_types::machine::{Context, Outbox, Status};
 use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 use self::lanes::Lanes;
 use self::source::Source;
-use crate::feed::{Context, Feed};
-use crate::runner::{Job, Runner};
+use crate::feed::Feed;
 
 /// Serving starts within the first of these many anchors of the newest, and stops beyond the second.
 /// The distance between them keeps a busy executor from flapping.

@@ -3,11 +3,10 @@
 //! The replica's own worker always streams. When it is down, silent or lacking, the nearest other
 //! replica's worker streams too and answers the fetches, until the home worker shows signs of health.
 
+use tidewater_types::machine::Context;
 use tidewater_types::peer::ToWorker;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
-
-use crate::feed::Context;
 
 /// How long a source may hold up an anchor, beyond two round trips to it.
 const PATIENCE_US: Micros = 25_000;

@@ -1,29 +1,20 @@
-//! Answers one query from memory, or finds that it is for the [`ArchiveReader`](super::ArchiveReader).
+//! Answers one query from memory, or finds that it is for the [`ArchiveReader`](tidewater_archivist::ArchiveReader).
 
+use tidewater_archivist::header_at;
+use tidewater_archivist::history::History;
 use tidewater_engine::Engine;
+use tidewater_policy::allowance::Allowance;
 use tidewater_types::admin::AdminQuery;
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::block::Block;
 use tidewater_types::query::past::{PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Micros, SenderId};
-
-use super::allowance::Allowance;
-use crate::history::History;
 
 /// A view of all that can be asked about.
 pub struct Reader<'a> {
     pub engine: &'a Engine,
     pub history: &'a History,
     pub now_us: Micros,
-}
-
-/// Blocks are found by their numbers, so the one found may be of another epoch than the one asked for.
-pub(super) fn at(height: Height, found: BlockHeader) -> Result<BlockHeader, QueryError> {
-    match found.height.cmp(&height) {
-        std::cmp::Ordering::Equal => Ok(found),
-        std::cmp::Ordering::Less => Err(QueryError::NotFound),
-        std::cmp::Ordering::Greater => Err(QueryError::EpochEnded),
-    }
 }
 
 impl Reader<'_> {
@@ -98,8 +89,12 @@ impl Reader<'_> {
             return Err(QueryError::NotFound);
         }
         if height.number() > newest.height.number() {
-            at(height, newest)?;
+            header_at(height, newest)?;
         }
-        self.history.blocks.get(height).map(|block| at(height, block.header).map(|_| block)).transpose()
+        self.history
+            .blocks
+            .get(height)
+            .map(|block| header_at(height, block.header).map(|_| block))
+            .transpose()
     }
 }

@@ -10,10 +10,7 @@
 //! | A stream of blocks | 8 MiB unacknowledged, also across a gateway's restarts of it | It waits |
 //! | Blocks that a gateway holds for a `Blocks` feed that lags | 512 MiB, or 4,096 blocks | They are fetched again as queries |
 
-mod allowance;
 mod answer;
-mod archive_reader;
-mod certificates;
 mod heartbeats;
 mod notices;
 mod queries;
@@ -21,10 +18,7 @@ mod requests;
 mod streams;
 
 pub use self::answer::Reader;
-pub use self::archive_reader::{ArchiveReader, Loaded};
-pub use self::certificates::histories;
 pub use self::heartbeats::Heartbeats;
 pub use self::notices::Notices;
-pub use self::queries::Question;
 pub use self::requests::Requests;
 pub use self::streams::Streams;

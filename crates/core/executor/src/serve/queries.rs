@@ -9,16 +9,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_archivist::{ArchiveReader, Question};
+use tidewater_policy::allowance::{Allowance, BURST_US};
 use tidewater_policy::turns::Turns;
-use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::ToGateway;
-use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, SenderId};
 
-use super::allowance::{Allowance, BURST_US};
-use super::{ArchiveReader, Reader};
+use super::Reader;
 
 const MOST_PER_HOLDER: usize = 16 << 10;
 /// An asker that has fewer than this waiting has as much room again, so its holder's others cannot shut it out.
@@ -30,28 +29,11 @@ const PARTS: Micros = 4;
 const OVERDRAFT_US: Micros = 250_000;
 const MEMORY_US: Micros = 1_000_000;
 
-pub struct Question {
-    pub gateway: NodeId,
-    pub id: u64,
-    pub asker: Identity,
-    pub generation: Generation,
-    pub connection: u64,
-    pub query: Query,
-    /// By then the gateway no longer waits for it.
-    pub until_us: Micros,
-}
-
 /// Who takes turns within a holder.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Asker {
     Key(SenderId),
     Visitor(NodeId, u64),
-}
-
-impl Question {
-    pub(super) fn answer(self, answer: Answer, out: &mut Outbox) {
-        out.send(self.gateway, ToGateway::Answer { id: self.id, answer });
-    }
 }
 
 #[derive(Default)]

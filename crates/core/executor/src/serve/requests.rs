@@ -4,15 +4,16 @@
 //! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`ArchiveReader`].
 //! Gateways take turns at keys, and holders at [`Queries`].
 
+use tidewater_archivist::ArchiveReader;
+use tidewater_policy::allowance::Allowance;
 use tidewater_policy::turns::Turns;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 
-use super::allowance::Allowance;
+use super::Reader;
 use super::queries::Queries;
-use super::{ArchiveReader, Reader};
 
 /// For each gateway. Keys past the limit are dropped, and the gateway asks again.
 const MOST_KEYS: usize = 128 << 10;

@@ -4,11 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Piece};
-use tidewater_executor::{Retention, Role, SetAside, join_epochs, verify};
+use tidewater_archivist::{SetAside, join_epochs};
+use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::disk::Files;
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
+use tidewater_verify::verify;
 
 use crate::failed_reads::store;
 use crate::history::remove;

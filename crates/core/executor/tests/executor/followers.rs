@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 
-use tidewater_executor::{Retention, Role, verify};
+use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, Step, ToExecutor};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
+use tidewater_verify::verify;
 
 use crate::venue::{ALICE, frequent};
 use crate::world::{World, executor};

@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
-use tidewater_executor::{Backlog, Retention, VerifyError, verify};
+use tidewater_archivist::Backlog;
+use tidewater_executor::Retention;
 use tidewater_store::FakeDisk;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
+use tidewater_verify::{VerifyError, verify};
 
 use crate::snapshots::{damage, prune};
 use crate::venue::{ALICE, frequent};

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
-use tidewater_executor::{Backlog, Retention, VerifyError, verify};
+use tidewater_archivist::Backlog;
+use tidewater_executor::Retention;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
+use tidewater_verify::{VerifyError, verify};
 
 use crate::history::remove;
 use crate::snapshots::{damage, prune};

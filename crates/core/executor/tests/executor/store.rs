@@ -59,7 +59,7 @@ impl InMemory {
             disk.handle().put(&name, Box::new(move |file| file.write_all(&bytes)));
         }
         disk.settle();
-        let verified = tidewater_executor::verify(Arc::new(disk), None, None, |_| {}).unwrap();
+        let verified = tidewater_verify::verify(Arc::new(disk), None, None, |_| {}).unwrap();
         assert_eq!((verified.first.0, verified.hashed_blocks), (1, 0));
         verified.last.height.0
     }
@@ -254,7 +254,7 @@ fn abandoned_blocks_amid_the_stores_are_no_backup_and_are_replaced() {
         .unwrap()
         .iter()
         .for_each(|(name, file)| crate::failed_reads::store(&copy, name, file.clone()));
-    let flaw = tidewater_executor::check_span(Arc::new(copy)).unwrap_err();
+    let flaw = tidewater_verify::check_span(Arc::new(copy)).unwrap_err();
     assert!(flaw.to_string().contains("does not follow"), "{flaw}");
     world.trade_ms(25_000, 20);
     assert!(Piece::parse(&world.files(executor(0), "input")[0]).unwrap().start > 500);

@@ -5,13 +5,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_archive::{Archive, Kind, NewPiece};
 use tidewater_dag::{Choices, HistoryWriter, Sequencer};
-use tidewater_executor::{Ledgers, Replayer, Verified, VerifyError, verify};
+use tidewater_runner::Replayer;
 use tidewater_store::FakeDisk;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::dag::{Anchor, Link, Proof, Standing, Start, Term};
 use tidewater_types::peer::Replay;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::*;
+use tidewater_verify::{Ledgers, Verified, VerifyError, verify};
 
 use crate::history::remove;
 use crate::venue::frequent;

@@ -138,7 +138,7 @@ impl World {
     #[track_caller]
     pub fn assert_whole(&mut self, node: NodeId) {
         let disk = std::sync::Arc::new(self.node(node).disk.copy());
-        let verified = tidewater_executor::verify(disk, Some(Height(1)), None, |_| {}).unwrap();
+        let verified = tidewater_verify::verify(disk, Some(Height(1)), None, |_| {}).unwrap();
         assert_eq!((verified.first, verified.hashed_blocks, verified.accounts), (Height(1), 0, 2));
         assert_eq!(self.metric(node, "archive_gaps") + self.metric(node, "archive_awaits_input"), 0.0);
         let newest = self.header(node).height.0;

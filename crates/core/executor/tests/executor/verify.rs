@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Kind, NewPiece, Piece};
-use tidewater_executor::{VerifyError, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::Height;
+use tidewater_verify::{VerifyError, verify};
 
 use crate::history::remove;
 use crate::snapshots::damage;
@@ -22,7 +22,7 @@ fn check(
     disk: &FakeDisk,
     from: Option<u64>,
     to: Option<u64>,
-) -> Result<tidewater_executor::Verified, VerifyError> {
+) -> Result<tidewater_verify::Verified, VerifyError> {
     verify(Arc::new(disk.clone()), from.map(Height), to.map(Height), |_| {})
 }
 

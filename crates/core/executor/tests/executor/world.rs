@@ -4,7 +4,8 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_archive::Store;
-use tidewater_executor::{Backlog, Executor, Retention, Role, SetAside};
+use tidewater_archivist::{Backlog, SetAside};
+use tidewater_executor::{Executor, Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::BlockHeader;

@@ -18,10 +18,10 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use tidewater_config::ClusterFile;
-use tidewater_executor::RolledForward;
 use tidewater_store::Folder;
 use tidewater_types::dag::Anchor;
 use tidewater_types::{NodeId, ReplicaId};
+use tidewater_verify::RolledForward;
 
 pub(crate) use self::logs::shards_of;
 pub use self::manifest::Manifest;

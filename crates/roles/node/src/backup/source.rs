@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
 use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
-use tidewater_executor::newest_snapshot;
 use tidewater_types::{Digest, Epoch, NodeId, ReplicaId, Shard, codec};
+use tidewater_verify::newest_snapshot;
 
 use super::manifest::{Manifest, hash};
 use crate::data;

@@ -8,10 +8,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use tidewater_archive::{Fault, Piece};
 use tidewater_config::{ClusterFile, tls};
-use tidewater_executor::{check_file, newest_snapshot};
 use tidewater_store::Folder;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, NodeId};
+use tidewater_verify::{check_file, newest_snapshot};
 
 use super::manifest::{Manifest, UNFINISHED, hash};
 use super::source::{self, Listing};

@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tidewater_executor::SetAside;
+use tidewater_archivist::SetAside;
 use tidewater_types::NodeId;
 use tidewater_types::disk::Files;
 

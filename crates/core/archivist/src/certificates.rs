@@ -1,0 +1,102 @@
+//! Reads certificates out of the part of the DAG that is archived with each block.
+
+use std::sync::Arc;
+
+use tidewater_dag::{HistoryReader, certificates_of_block};
+use tidewater_past::Blocks;
+use tidewater_runner::histories;
+use tidewater_types::action::Fingerprint;
+use tidewater_types::batch::Routed;
+use tidewater_types::dag::Anchor;
+use tidewater_types::peer::Step;
+use tidewater_types::query::QueryError;
+use tidewater_types::query::certificate::{Certificate, KeyCertificate};
+use tidewater_types::{Fate, Height, Key, QUORUM, REPLICAS, SenderId, codec};
+
+use crate::history::View;
+
+/// In the order that the block's batches ran. Some may still lack receipts.
+fn each_of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
+    let (first, newest) = (view.replay(height)?, view.newest().height.number());
+    let (height, number) = (first.header.height, height.number());
+    let parent = match number {
+        1 => Arc::new(Anchor::genesis((first.anchor.cut.0.len() / REPLICAS) as u8)),
+        _ => view.replay(Height(number - 1))?.anchor.clone(),
+    };
+    let read = |number| {
+        let mut reader = HistoryReader::default();
+        let histories = histories(&*view.replay(Height(number))?).ok_or(QueryError::NotFound)?;
+        histories.iter().map(|history| reader.read(history).map_err(|_| QueryError::NotFound)).collect()
+    };
+    let found = certificates_of_block(&parent, number..=newest, read)?.into_iter().map(|found| {
+        let tidewater_dag::Certificate { lane, first, tip, anchor, replicas } = found;
+        Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
+    });
+    Ok(found.collect())
+}
+
+/// `Busy` until a sealed block holds the fourth receipt.
+fn complete(certificate: Certificate) -> Result<Certificate, QueryError> {
+    if certificate.replicas.len() == QUORUM { Ok(certificate) } else { Err(QueryError::Busy) }
+}
+
+pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
+    each_of_block(view, height)?.into_iter().map(complete).collect()
+}
+
+/// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait. Times cannot
+/// say how far back: the key may have been ahead of the clock, or the clock set back since.
+pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<KeyCertificate, QueryError> {
+    let (last, content) = match fate {
+        Fate::Ran { outcome, content } if outcome.height.number() <= view.newest().height.number() => {
+            (outcome.height, content)
+        }
+        Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
+        Fate::Unseen | Fate::NeverRan => return Err(QueryError::NotFound),
+        Fate::TooOld => return Err(QueryError::TooOld),
+    };
+    for height in (1..=last.number()).rev().map(Height) {
+        let replay = view.replay(height)?;
+        if let Some((place, Routed { gateway, stamp, .. })) = find_copy(&replay.steps, sender, key, content) {
+            let certificates = each_of_block(view, height)?;
+            let mut batches =
+                certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
+            let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
+            let stamp = stamp.time(replay.header.time);
+            return Ok(KeyCertificate { certificate: complete(certificate.clone())?, batch, gateway, stamp });
+        }
+    }
+    Err(QueryError::NotFound)
+}
+
+/// The first copy of a message, and the place of its batch. Another message that reused its key is no copy.
+fn find_copy(steps: &[Step], sender: SenderId, key: Key, content: Fingerprint) -> Option<(usize, Routed)> {
+    let is_copy = |Routed { entry, .. }: &Routed| {
+        (entry.sender, entry.key) == (sender, key) && entry.action.fingerprint() == content
+    };
+    let bodies = steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
+    bodies.enumerate().find_map(|(place, body)| {
+        Some((place, codec::sequence::<Routed>(body).map_while(Result::ok).find(is_copy)?))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::stamp::Stamp;
+    use tidewater_types::{Action, Entry, GatewayId};
+
+    use super::*;
+
+    #[test]
+    fn a_message_that_reused_a_key_is_not_certified_in_place_of_the_one_that_ran() {
+        let (sender, key) = (SenderId(2), Key::new(1_000, 1));
+        let [reused, ran] = [None, Some(5_000)].map(|at| Action::DeadMan { at });
+        let content = ran.fingerprint();
+        let steps = [reused, ran].map(|action| {
+            let routed = Routed::new(GatewayId(0), Stamp::at(1_000), Entry { sender, key, action });
+            Step::Apply(codec::encode(&routed).into())
+        });
+        let place = |steps| find_copy(steps, sender, key, content).map(|(place, _)| place);
+        assert_eq!((place(&steps[..1]), place(&steps)), (None, Some(1)));
+    }
+}

@@ -1,0 +1,178 @@
+//! Takes back what this node set aside, as far as the new chain shows it to be true.
+//!
+//! Setting the clock back undoes no block. So if every epoch since a folder's was begun that way, all of the folder
+//! is true, even when no node has the blocks that would join the two. Otherwise the engine says where each epoch ended.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use tidewater_archive::{Archive, Kind, Piece};
+use tidewater_rules::AnyEngine;
+use tidewater_runner::Runner;
+use tidewater_types::disk::Files;
+use tidewater_types::{Epoch, Height};
+
+use super::undone::{Undone, newest_height};
+use super::{Former, Inherited, undoings};
+use crate::history::History;
+use crate::snapshot::{Name, Origin, Snapshots};
+use crate::task::{Pending, finished};
+
+/// A piece begins with the checksums of all its parts, so this much tells two of one name apart.
+const BYTES_TO_COMPARE: usize = 1 << 20;
+
+/// A folder that holds what this node had when an epoch ended. Every call blocks.
+pub trait SetAside: Send + Sync {
+    fn files(&self) -> io::Result<Arc<dyn Files>>;
+
+    /// Puts these files in the node's own folder, durably. Returns those that were not there already.
+    fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>>;
+}
+
+struct Folder {
+    source: Box<dyn SetAside>,
+    /// `None` if it has no sound snapshot of this venue.
+    opened: OnceLock<Option<Opened>>,
+}
+
+/// A folder's newest history. An operator may have copied its files among those of another.
+struct Opened {
+    former: Former,
+    /// The starts of the other's pieces that reach past their fork.
+    cut: Vec<(Piece, Vec<u8>)>,
+    /// The [`undoings`] of its newest snapshot.
+    undoings: i64,
+}
+
+/// What the node has and lacks.
+struct Own {
+    origin: Origin,
+    archive: Archive,
+    gaps: Vec<Piece>,
+    height: Height,
+    undoings: i64,
+    epoch_ends: Vec<Height>,
+    newest_snapshot: Option<Name>,
+    unproven: Arc<BTreeSet<String>>,
+}
+
+#[derive(Default)]
+pub struct Reclaim {
+    folders: Vec<Arc<Folder>>,
+    /// The files in the node's own folder that are not counted, since a restore may have undone them.
+    pub unproven: Arc<BTreeSet<String>>,
+    /// The archive's size and losses at the last try, and the epoch. Another is of use only once those change.
+    tried: Option<([u64; 3], u64, Epoch)>,
+    trying: Option<Pending<Vec<Inherited>>>,
+}
+
+impl Reclaim {
+    pub fn add(&mut self, source: Box<dyn SetAside>) {
+        self.folders.push(Arc::new(Folder { source, opened: OnceLock::new() }));
+    }
+
+    /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
+    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &AnyEngine) -> bool {
+        for inherited in finished(&mut self.trying).into_iter().flatten() {
+            inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
+            inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
+            inherited.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
+            inherited.snapshots.into_iter().for_each(|(name, length)| snapshots.adopt(name, length));
+        }
+        let height = engine.header().height;
+        let now = (Kind::ALL.map(|kind| history.catalog().bytes(kind)), history.losses, height.epoch());
+        if !self.folders.is_empty() && self.trying.is_none() && self.tried.replace(now) != Some(now) {
+            let own = Own {
+                origin: snapshots.origin.clone(),
+                archive: history.archive(),
+                gaps: history.gaps(height.number()),
+                height,
+                undoings: undoings(engine),
+                epoch_ends: engine.epoch_ends(),
+                newest_snapshot: snapshots.newest().map(|(name, _)| name),
+                unproven: self.unproven.clone(),
+            };
+            if own.gaps.is_empty() {
+                return false;
+            }
+            let folders = self.folders.clone();
+            self.trying = Some(Pending::start(&mut *history.background, move || {
+                let warn = |error: &io::Error| tracing::warn!(%error, "cannot take back what was set aside");
+                folders.iter().filter_map(|folder| folder.reclaim(&own).inspect_err(warn).ok()).collect()
+            }));
+        }
+        self.trying.is_some()
+    }
+}
+
+impl Folder {
+    fn open(&self, origin: &Origin) -> io::Result<&Option<Opened>> {
+        if let Some(opened) = self.opened.get() {
+            return Ok(opened);
+        }
+        let files = self.source.files()?;
+        let mut listing = files.list()?;
+        let load = |(name, _): &(Name, u64)| origin.load(|| files.open(&name.file())).ok();
+        let newest = Former::of(files.clone(), &listing).snapshots.iter().rev().find_map(load);
+        let opened = newest.map(|Runner { engine, .. }| {
+            let saved = engine.header().height;
+            let height = newest_height(files.clone(), &listing).map_or(saved, |it| it.max(saved));
+            let known = (saved.epoch() == height.epoch()).then_some(&engine);
+            let other = Undone::find(files.clone(), &listing, origin, height, known);
+            listing.retain(|(name, _)| !other.leaves_out(name));
+            Opened { former: Former::of(files, &listing), cut: other.cut, undoings: undoings(&engine) }
+        });
+        Ok(self.opened.get_or_init(|| opened))
+    }
+
+    /// Returns what it has brought back, and the pieces that it has cut, which are yet to be written.
+    fn reclaim(&self, own: &Own) -> io::Result<Inherited> {
+        let Some(Opened { former, cut, undoings }) = self.open(&own.origin)? else {
+            return Ok(Inherited::default());
+        };
+        if own.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {
+            return Ok(Inherited::default());
+        }
+        let mut last = own.archive.last_shared_with(&former.archive).map_err(io::Error::other)?;
+        let common = &own.archive.numbers() & &former.archive.numbers();
+        // Hashes overrule an epoch's number, which two restores may have chosen.
+        let parted =
+            common.overlapping(last + 1..u64::MAX).next().map_or(u64::MAX, |run| run.start.max(last + 1));
+        for &end in &own.epoch_ends {
+            let leading = former.archive.last_leading_to(end).map_err(io::Error::other)?;
+            last = last.max(if leading < parted { leading } else { 0 });
+        }
+        let newest = former.archive.newest_header().map_err(io::Error::other)?;
+        if *undoings == own.undoings
+            && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
+            && common.last().is_none_or(|common| common.end - 1 <= last)
+        {
+            last = former.last_number().min(own.height.number());
+        }
+        let is_wanted = |piece| own.gaps.iter().any(|gap| gap.overlaps(piece));
+        let mut inherited = former.up_to(last, is_wanted)?;
+        let is_missed = |piece: Piece| piece.end <= last + 1 && !former.archive.catalog.covers(piece);
+        inherited.cut.extend(cut.iter().filter(|&&(piece, _)| is_wanted(piece) && is_missed(piece)).cloned());
+        let has_input = inherited.pieces.iter().any(|(piece, _)| piece.kind == Kind::Input);
+        // The newest snapshot says how far this node's own archive has been written.
+        inherited.snapshots.retain(|&(name, _)| has_input && Some(name) < own.newest_snapshot);
+        let mut brought = BTreeSet::from_iter(self.source.bring_back(inherited.names().collect())?);
+        let is_same = |name: &String| {
+            let [own, true_one] =
+                [&own.archive, &former.archive].map(|it| it.files.read(name, 0, BYTES_TO_COMPARE).ok());
+            own.is_some() && own == true_one
+        };
+        brought.extend(inherited.names().filter(|name| own.unproven.contains(name) && is_same(name)));
+        inherited.pieces.retain(|(piece, _)| brought.contains(&piece.name()));
+        inherited.snapshots.retain(|(name, _)| brought.contains(&name.file()));
+        if !brought.is_empty() {
+            tracing::info!(
+                files = brought.len(),
+                last_block = last,
+                "took back what the new epoch did not undo"
+            );
+        }
+        Ok(inherited)
+    }
+}

@@ -1,0 +1,194 @@
+//! Moves sealed blocks into the archive, in two steps.
+//!
+//! **Input** shares the snapshots' queue, and all of it is queued before each snapshot. So a snapshot that is on
+//! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived.
+//!
+//! **Records and fates** follow on a queue of low priority, and under heavy load they wait in memory. When too
+//! many wait they are given up, and made again once the load has passed. Execution waits only for a disk that
+//! cannot take even the input, which is less than the workers' logs ask of it.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, LazyLock};
+use std::{io, mem};
+
+use tidewater_archive::{Catalog, Kind, NewPiece};
+use tidewater_runner::Sealed;
+use tidewater_types::disk::{Disk, Ticket};
+
+use super::local::Writes;
+use super::run::Run;
+
+/// In bytes of memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// A run is cut at this size, or at four times this while the last one is being written.
+    pub run_bytes: usize,
+    /// Records and fates are given up beyond this.
+    pub derived_bytes: usize,
+    /// Execution waits beyond this.
+    pub input_bytes: usize,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self { run_bytes: 32 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30 }
+    }
+}
+
+pub struct Writer {
+    pub backlog: Backlog,
+    /// Compresses input ahead of the queue that writes it, since at the highest rates one thread cannot do both.
+    compressor: Box<dyn Disk>,
+    open: Run,
+    /// Each waits for that ticket of the snapshots' queue.
+    writing_input: VecDeque<(Ticket, Run)>,
+    /// Their input is on the disk, and the rest waits for the load to pass.
+    deferred: VecDeque<Run>,
+    pub defers_derived: bool,
+    /// Each waits for that ticket of the background queue.
+    writing_derived: VecDeque<(Ticket, Run)>,
+    pub input: Writes,
+    pub derived: Writes,
+    /// Blocks whose records were left for a replay.
+    pub given_up: u64,
+    /// Since this was last cleared.
+    pub has_given_up: bool,
+}
+
+impl Writer {
+    pub fn new(disk: &dyn Disk) -> Self {
+        Self {
+            backlog: Backlog::default(),
+            compressor: disk.second_queue(),
+            open: Run::default(),
+            writing_input: VecDeque::new(),
+            deferred: VecDeque::new(),
+            defers_derived: false,
+            writing_derived: VecDeque::new(),
+            input: Writes::default(),
+            derived: Writes::default(),
+            given_up: 0,
+            has_given_up: false,
+        }
+    }
+
+    pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed) {
+        if !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
+            self.cut(disk, catalog);
+        }
+        self.open.push(sealed);
+    }
+
+    /// Queues the input of every block so far.
+    pub fn cut(&mut self, disk: &mut dyn Disk, catalog: &Catalog) {
+        if self.open.replays.is_empty() {
+            return;
+        }
+        let mut run = mem::take(&mut self.open);
+        // The oldest go first, since a stream that moves here from another node asks for the newest.
+        while self.is_full()
+            && let Some(oldest) = self.deferred.pop_front()
+        {
+            self.note_given_up(&oldest);
+            self.free(oldest);
+        }
+        if self.is_full() {
+            self.note_given_up(&run);
+            run.give_up_derived();
+        }
+        let ticket = run.new_piece(Kind::Input, catalog).map_or(0, |new| self.write_input(disk, new));
+        self.writing_input.push_back((ticket, run));
+    }
+
+    fn is_full(&self) -> bool {
+        self.runs().map(Run::bytes).sum::<usize>() > self.backlog.derived_bytes
+    }
+
+    fn note_given_up(&mut self, run: &Run) {
+        self.given_up += run.blocks.len() as u64;
+        self.has_given_up = true;
+    }
+
+    /// Freeing a run takes milliseconds.
+    fn free(&mut self, run: Run) {
+        self.compressor.run(Box::new(|| drop(run)));
+    }
+
+    /// Behind another piece, it is compressed by whichever thread comes to it first.
+    fn write_input(&mut self, disk: &mut dyn Disk, new: NewPiece) -> Ticket {
+        let piece = new.piece;
+        if self.writing_input.is_empty() {
+            return self.input.start(disk, piece, |output| new.write(output));
+        }
+        let file = Arc::new(LazyLock::new(|| {
+            let mut file = Vec::new();
+            new.write(&mut file).map(|_| file).map_err(|error| error.to_string())
+        }));
+        let ahead = file.clone();
+        self.compressor.run(Box::new(move || _ = LazyLock::force(&ahead)));
+        self.input.start(disk, piece, move |output| {
+            let file = (**file).as_ref().map_err(|cause| io::Error::other(cause.clone()))?;
+            output.write_all(file).map(|()| file.len() as u64)
+        })
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.writing_input.is_empty() && self.open.bytes() >= self.backlog.run_bytes
+    }
+
+    /// Passes on the runs whose input is on the disk.
+    pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
+        while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            if run.blocks.is_empty() {
+                self.free(run);
+            } else {
+                self.deferred.push_back(run);
+            }
+        }
+        // One at a time, so that the work stops soon when the load comes back.
+        if !self.defers_derived
+            && self.writing_derived.is_empty()
+            && let Some(run) = self.deferred.pop_front()
+        {
+            self.write_derived(background, catalog, run);
+        }
+    }
+
+    /// For a run whose input is archived. Fates go first, so that whoever has the records has them too.
+    pub fn write_derived(&mut self, background: &mut dyn Disk, catalog: &Catalog, run: Run) {
+        for new in [Kind::Fates, Kind::Records].into_iter().filter_map(|kind| run.new_piece(kind, catalog)) {
+            self.derived.start(background, new.piece, |file| new.write(file));
+        }
+        // An empty task, so that the run has a ticket whatever it wrote.
+        self.writing_derived.push_back((background.run(Box::new(|| {})), run));
+    }
+
+    pub fn settle_derived(&mut self, completed: Ticket, background: &mut dyn Disk) {
+        while let Some((_, run)) = self.writing_derived.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            // Freeing a run takes milliseconds.
+            background.run(Box::new(|| drop(run)));
+        }
+    }
+
+    /// All that is only in memory, or has just been written.
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.writing_derived.iter().map(|(_, run)| run).chain(&self.deferred).chain(self.unarchived())
+    }
+
+    /// Those whose input may not be on the disk.
+    pub fn unarchived(&self) -> impl Iterator<Item = &Run> {
+        self.writing_input.iter().map(|(_, run)| run).chain([&self.open])
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.writing_input.is_empty() && self.deferred.is_empty() && self.is_background_idle()
+    }
+
+    pub fn is_background_idle(&self) -> bool {
+        self.writing_derived.is_empty() && self.derived.is_empty()
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.writing_input.iter().map(|(_, run)| run.input_bytes).sum::<usize>() > self.backlog.input_bytes
+    }
+}

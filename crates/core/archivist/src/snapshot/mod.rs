@@ -1,0 +1,285 @@
+//! The snapshots on this node's disk: when to take one, and which to keep.
+//!
+//! A snapshot is the whole state at a seal. The executor captures it between two blocks, and another thread
+//! encodes it and syncs it in small pieces. One is taken every `snapshot_every_ms`, at a different moment on
+//! each replica, or after 48 million messages if that comes first. During a burst, when blocks have four
+//! times their usual size, snapshots wait. So do scheduled snapshots during a replay. The primary hears of a
+//! snapshot only when it is on disk, because anchors and batches are deleted on the strength of it.
+//!
+//! An executor that is asked for a snapshot takes a new one, so that little remains to be run, or sends its
+//! stored one if no blocks are being made. It sends at most 375 MB/s. The other checks the whole file before
+//! using it, and goes to the next peer if the file is damaged or the sender falls silent. So that `verify`
+//! has somewhere to start, a node keeps its first snapshot and one for every 100,000 blocks.
+
+mod download;
+mod server;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+
+use tidewater_archive::{Fault, Kind, Piece};
+use tidewater_rules::AnyEngine;
+use tidewater_runner::Runner;
+use tidewater_types::dag::Anchor;
+use tidewater_types::disk::{Disk, Ticket};
+use tidewater_types::venue::Genesis;
+use tidewater_types::{Micros, UnixMillis};
+
+pub use self::download::{Download, Downloaded};
+pub use self::server::SnapshotServer;
+use crate::history::History;
+pub use tidewater_runner::snapshot::{LoadError, Name, check, load, write};
+
+/// However short the time, a restart never has more entries than this to run again.
+const MOST_ENTRIES: u64 = 48_000_000;
+/// Without a block for this long, no new snapshot is to be expected.
+const STALLED_US: Micros = 500_000;
+/// An old snapshot is kept about this often, for replays to start from. That is about once an hour.
+pub const KEEP_EVERY_BLOCKS: u64 = 100_000;
+
+/// When snapshots are due. Replicas share the venue's clock, so offsets keep theirs apart.
+pub struct Schedule {
+    pub every_ms: u64,
+    pub offset_ms: u64,
+}
+
+impl Schedule {
+    fn slot(&self, time: UnixMillis) -> u64 {
+        (time + self.offset_ms) / self.every_ms
+    }
+}
+
+/// How the venue began, which tells its snapshots from another's.
+#[derive(Clone)]
+pub struct Origin {
+    pub genesis: Genesis,
+    shards: u8,
+}
+
+impl Origin {
+    /// The state before the first block.
+    pub fn runner(&self) -> Runner {
+        Runner::new(AnyEngine::new(&self.genesis), Arc::new(Anchor::genesis(self.shards)))
+    }
+
+    /// Loads a snapshot, if it is of this venue.
+    pub fn load<R: io::Read>(&self, open: impl Fn() -> io::Result<R>) -> Result<Runner, LoadError> {
+        let (genesis, mut runner) = load(open)?;
+        if genesis != self.genesis {
+            return Err(LoadError::Unusable(io::Error::other(
+                "it is of a venue with other operator or oracle keys",
+            )));
+        }
+        // It may be from before a restore that changed the number of workers.
+        runner.anchor = Arc::new(runner.anchor.with_shards(self.shards));
+        Ok(runner)
+    }
+}
+
+struct Writing {
+    ticket: Ticket,
+    name: Name,
+    length: Arc<OnceLock<u64>>,
+}
+
+pub struct Snapshots {
+    pub origin: Origin,
+    schedule: Schedule,
+    /// Each with its length.
+    stored: BTreeMap<Name, u64>,
+    /// Found damaged at the start. Each file stays until a snapshot that is as new has been stored.
+    damaged: Vec<Name>,
+    /// When the newest was stored, if in this run.
+    stored_us: Option<Micros>,
+    writing: VecDeque<Writing>,
+    /// The schedule's slot at the last snapshot, when that was, and the entries that have run since.
+    slot: u64,
+    taken_us: Option<Micros>,
+    entries: u64,
+    sealed_us: Option<Micros>,
+    /// Another node waits for a fresh one.
+    wanted: bool,
+    /// The anchor that the primary needs a snapshot to cover, and since when none has.
+    cover: u64,
+    uncovered_us: Option<Micros>,
+}
+
+impl Snapshots {
+    /// Loads the newest snapshot that is whole, or else starts from the genesis. It removes nothing.
+    pub fn open(
+        disk: &mut dyn Disk,
+        listing: &[(String, u64)],
+        genesis: &Genesis,
+        shards: u8,
+        schedule: Schedule,
+    ) -> io::Result<(Self, Runner)> {
+        let mut snapshots = Self {
+            origin: Origin { genesis: genesis.clone(), shards },
+            schedule,
+            stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
+            damaged: Vec::new(),
+            stored_us: None,
+            writing: VecDeque::new(),
+            slot: 0,
+            taken_us: None,
+            entries: 0,
+            sealed_us: None,
+            wanted: false,
+            cover: 0,
+            uncovered_us: None,
+        };
+        while let Some((name, _)) = snapshots.newest() {
+            let file = name.file();
+            match snapshots.origin.load(|| disk.open(&file)) {
+                Ok(runner) => {
+                    snapshots.slot = snapshots.schedule.slot(runner.anchor.time);
+                    return Ok((snapshots, runner));
+                }
+                Err(LoadError::Damaged(error)) => {
+                    tracing::warn!(file, %error, "passing over a damaged snapshot");
+                    snapshots.damaged.push(name);
+                }
+                Err(LoadError::Unreadable(error)) if Fault::of(&error) == Fault::Lost => {
+                    tracing::warn!(file, %error, "passing over a snapshot that the disk cannot read");
+                }
+                Err(error) => return Err(io::Error::other(format!("{file}: {error}"))),
+            }
+            snapshots.stored.remove(&name);
+        }
+        let runner = snapshots.origin.runner();
+        Ok((snapshots, runner))
+    }
+
+    /// The newest that is safely on disk, and its length.
+    pub fn newest(&self) -> Option<(Name, u64)> {
+        self.stored.last_key_value().map(|(&name, &length)| (name, length))
+    }
+
+    /// Those that are on disk, oldest first.
+    pub fn names(&self) -> Vec<Name> {
+        self.stored.keys().copied().collect()
+    }
+
+    /// Stops counting on a damaged snapshot, and leaves its file. Says whether it was still kept.
+    pub fn set_aside(&mut self, name: Name) -> bool {
+        self.stored.remove(&name).is_some()
+    }
+
+    /// Counts an old snapshot that is on the disk.
+    pub fn adopt(&mut self, name: Name, length: u64) {
+        self.stored.insert(name, length);
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.stored.is_empty() && self.writing.is_empty()
+    }
+
+    pub fn is_stalled(&self, now_us: Micros) -> bool {
+        self.sealed_us.is_none_or(|sealed_us| now_us >= sealed_us + STALLED_US)
+    }
+
+    /// Asks for a snapshot that covers the anchor `index`, in place of any that was asked for before.
+    pub fn cover(&mut self, index: u64) {
+        self.cover = index;
+    }
+
+    /// Whether a snapshot at the anchor `index` would be the newest, once those that are being written are stored.
+    pub fn would_be_newest(&self, index: u64) -> bool {
+        let writing = self.writing.iter().map(|writing| writing.name);
+        writing.chain(self.newest().map(|(name, _)| name)).all(|name| name.index < index)
+    }
+
+    /// The anchor to cover with a peer's snapshot, since no seal comes at which this node could take its own. A cold
+    /// start seals nothing until four replicas have the snapshots that they need.
+    pub fn needed_from_a_peer(&mut self, now_us: Micros) -> Option<u64> {
+        let is_uncovered = self.cover > 0 && self.would_be_newest(self.cover);
+        self.uncovered_us = is_uncovered.then(|| self.uncovered_us.unwrap_or(now_us));
+        (now_us >= self.uncovered_us? + STALLED_US && self.is_stalled(now_us)).then_some(self.cover)
+    }
+
+    /// Notes a block of `entries` that `anchor` sealed, and says whether to take a snapshot now. The schedule waits until this
+    /// node has `caught_up`, since a snapshot would slow a replay that the venue may be waiting for.
+    pub fn is_due_after(&mut self, entries: u64, anchor: &Anchor, caught_up: bool, now_us: Micros) -> bool {
+        self.entries += entries;
+        self.sealed_us = Some(now_us);
+        // The venue's clock can stand still, and peers prune nothing until snapshots are taken.
+        let overdue = now_us - *self.taken_us.get_or_insert(now_us) >= self.schedule.every_ms * 1_500;
+        self.writing.is_empty()
+            && (self.wanted
+                || (anchor.id.index >= self.cover && self.would_be_newest(self.cover))
+                || overdue
+                || (caught_up && self.schedule.slot(anchor.time) != self.slot)
+                || self.entries >= MOST_ENTRIES)
+    }
+
+    /// Captures the state, which must be that at a seal. The disk's thread encodes it. Rules 1 have no snapshots.
+    pub fn take(&mut self, disk: &mut dyn Disk, runner: &mut Runner, now_us: Micros) {
+        let Some(state) = runner.engine.snapshot() else { return };
+        let (genesis, anchor) = (self.origin.genesis.clone(), runner.anchor.clone());
+        self.store(disk, &runner.anchor, now_us, move |output| write(output, &genesis, &anchor, state));
+    }
+
+    /// Stores the snapshot at `anchor` that `write` makes. It returns the file's length.
+    pub fn store(
+        &mut self,
+        disk: &mut dyn Disk,
+        anchor: &Anchor,
+        now_us: Micros,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
+    ) {
+        let (name, length) = (Name::of(anchor), Arc::new(OnceLock::new()));
+        let written = length.clone();
+        let producer = move |output: &mut dyn Write| write(output).map(|bytes| _ = written.set(bytes));
+        self.writing.push_back(Writing { ticket: disk.put(&name.file(), Box::new(producer)), name, length });
+        (self.slot, self.taken_us) = (self.schedule.slot(anchor.time), Some(now_us));
+        (self.entries, self.wanted) = (0, false);
+    }
+
+    /// Notes finished writes. Only then do older snapshots go.
+    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, history: &History, now_us: Micros) {
+        while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
+            self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
+            self.stored_us = Some(now_us);
+            for name in self.damaged.extract_if(.., |name| *name <= done.name) {
+                if !self.stored.contains_key(&name) {
+                    disk.remove(&name.file());
+                }
+            }
+            self.prune(disk, history);
+        }
+        // Beside a later first block, the genesis would say that blocks are missing.
+        let is_discarded =
+            history.is_full() && history.catalog().held(Kind::Input).first().is_some_and(|run| run.start > 1);
+        if is_discarded
+            && self.stored.len() > 2
+            && self.stored.keys().next().is_some_and(|name| name.height.0 == 0)
+        {
+            self.prune(disk, history);
+        }
+    }
+
+    /// Keeps the newest two, and the older ones that a replay needs: to reach any block within
+    /// [`KEEP_EVERY_BLOCKS`], and to reach missing records at once.
+    fn prune(&mut self, disk: &mut dyn Disk, history: &History) {
+        let (names, catalog) = (self.names(), history.catalog());
+        let next_block = |name: &Name| name.height.number() + 1;
+        let oldest_input = catalog.held(Kind::Input).first().map_or(0, |run| run.start);
+        let mut kept: Option<u64> = None;
+        for pair in names[..names.len() - 1].windows(2) {
+            let (first, next) = (next_block(&pair[0]), next_block(&pair[1]));
+            let has_records = |range| catalog.covers(Piece::new(Kind::Records, range));
+            let is_needed = kept.is_none_or(|kept| {
+                first - kept >= KEEP_EVERY_BLOCKS
+                    || !catalog.covers(Piece::new(Kind::Input, kept..first))
+                    || has_records(kept..first) && !has_records(first..next)
+            });
+            if is_needed && !(history.is_full() && first < oldest_input) {
+                kept = Some(first);
+            } else {
+                disk.remove(&pair[0].file());
+                self.stored.remove(&pair[0]);
+            }
+        }
+    }
+}

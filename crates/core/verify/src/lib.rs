@@ -1,0 +1,12 @@
+//! Runs archived blocks again, away from any node: to check an archive, or to ready one for a restore.
+
+mod ledgers;
+mod ordered;
+mod roll_forward;
+mod span;
+mod verify;
+
+pub use ledgers::Ledgers;
+pub use roll_forward::{RolledForward, check_file, newest_snapshot};
+pub use span::check_span;
+pub use verify::{Verified, VerifyError, verify};

@@ -1,0 +1,148 @@
+//! Which blocks an archive should hold, and whether any is missing. It reads only a few of them.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, Catalog, Kind, ReadError};
+use tidewater_runner::Replayer;
+use tidewater_runner::snapshot::Name;
+use tidewater_types::Height;
+use tidewater_types::disk::Files;
+use tidewater_types::seal::Rules;
+
+use crate::VerifyError;
+
+pub struct Span {
+    pub archive: Archive,
+    /// Every file's name.
+    pub names: Vec<String>,
+    /// Oldest first.
+    pub snapshots: Vec<Name>,
+    pub numbers: RangeInclusive<u64>,
+}
+
+/// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
+pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
+    let Span { archive, .. } = Span::find(files, None, None)?;
+    for kind in [Kind::Input, Kind::Records] {
+        let header = |number| match kind {
+            Kind::Input => archive.replay(Height(number)).map(|replay| replay.header),
+            _ => archive.header(Height(number)),
+        };
+        let starts = archive.catalog.pieces(kind).map(|(piece, _)| piece.start);
+        for start in starts.filter(|start| archive.catalog.held(kind).contains(&(start - 1))) {
+            if header(start)?.parent != header(start - 1)?.digest() {
+                return Err(VerifyError::Mismatch(format!(
+                    "block {start} does not follow from the block before"
+                )));
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether the snapshot is of a state under the rules of release 0.1.0.
+fn is_released(archive: &Archive, snapshot: Name) -> Result<bool, VerifyError> {
+    Ok(Replayer::load(&*archive.files, &snapshot.file())?.engine().rules() == Rules::V1)
+}
+
+impl Span {
+    pub fn find(
+        files: Arc<dyn Files>,
+        from: Option<Height>,
+        to: Option<Height>,
+    ) -> Result<Self, VerifyError> {
+        let listing = files.list().map_err(VerifyError::Folder)?;
+        let archive = Archive { files, catalog: Catalog::of(&listing) };
+        let names: Vec<String> = listing.into_iter().map(|(name, _)| name).collect();
+        let mut snapshots: Vec<Name> = names.iter().filter_map(|name| Name::parse(name)).collect();
+        snapshots.sort_unstable();
+
+        let held = archive.numbers();
+        let last = match (to, held.last(), snapshots.last()) {
+            (Some(to), ..) => to,
+            (None, Some(last), _) => Height(last.end - 1),
+            (None, None, Some(newest)) if newest.height > Height(0) && !is_released(&archive, *newest)? => {
+                return Err(VerifyError::Missing(Height(1)));
+            }
+            (None, None, _) => return Err(VerifyError::Empty),
+        };
+        let run = held.get(&last.number()).ok_or(VerifyError::Missing(last))?;
+        let first = from.map_or_else(|| archive.first_to_read(&held, last.number()).map(Height), Ok)?;
+        if first.number() > last.number() || first.number() == 0 {
+            return Err(VerifyError::EmptyRange(first, last));
+        } else if first.number() < run.start {
+            return Err(VerifyError::Missing(Height(run.start - 1)));
+        }
+        let mut span = Self { archive, names, snapshots, numbers: first.number()..=last.number() };
+        span.check_input()?;
+        if from.is_none() {
+            span.check_start()?;
+            span.skip_bare_input();
+        }
+        to.map_or_else(|| span.check_end(), |_| Ok(()))?;
+        Ok(span)
+    }
+
+    /// Release 0.1.0 kept little input, and left blocks out. Since then nothing may be missing.
+    fn is_since_the_release(&self, number: u64) -> Result<bool, VerifyError> {
+        match self.archive.replay(Height(number)) {
+            Err(ReadError::Missing(..)) => Ok(false),
+            replay => Ok(replay?.anchor.rules != Rules::V1),
+        }
+    }
+
+    fn check_input(&self) -> Result<(), VerifyError> {
+        for run in self.archive.catalog.held(Kind::Input).iter().filter(|run| self.numbers.contains(&run.end))
+        {
+            if self.is_since_the_release(run.end - 1)? {
+                return Err(VerifyError::Missing(Height(run.end)));
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that discards its oldest blocks removes the genesis with them.
+    fn check_start(&self) -> Result<(), VerifyError> {
+        let has_genesis = self.snapshots.first().is_some_and(|name| name.height == Height(0));
+        let first_input = self.archive.catalog.held(Kind::Input).first().map_or(1, |run| run.start);
+        if has_genesis && first_input > 1 && self.is_since_the_release(first_input)? {
+            return Err(VerifyError::Missing(Height(first_input - 1)));
+        }
+        Ok(())
+    }
+
+    /// A node discards records and snapshots before their input. Those blocks can be neither run nor hashed.
+    fn skip_bare_input(&mut self) {
+        let (first, last) = self.numbers.clone().into_inner();
+        let recorded =
+            self.archive.catalog.held(Kind::Records).overlapping(first..last + 1).next().map(|run| run.start);
+        let run = self
+            .snapshots
+            .iter()
+            .map(|name| name.height.number() + 1)
+            .find(|next| self.numbers.contains(next));
+        self.numbers = recorded.into_iter().chain(run).min().map_or(first, |it| it.max(first))..=last;
+    }
+
+    /// A restore needs a snapshot from which the input leads to the last block. The release's input may trail.
+    fn check_end(&self) -> Result<(), VerifyError> {
+        let newest =
+            self.snapshots.last().ok_or_else(|| VerifyError::Mismatch("it holds no snapshot".into()))?;
+        let (number, last) = (newest.height.number(), *self.numbers.end());
+        let reached =
+            self.archive.catalog.held(Kind::Input).get(&(number + 1)).map_or(number, |run| run.end - 1);
+        let has_later_input =
+            self.archive.catalog.held(Kind::Input).last().is_some_and(|run| run.end - 1 > reached);
+        if reached == last {
+            return Ok(());
+        }
+        let is_released =
+            is_released(&self.archive, *newest)? || number == 0 && self.archive.block(Height(last)).is_ok();
+        match reached.min(last) + 1 {
+            _ if is_released && !has_later_input => Ok(()),
+            missing if reached > last => Err(VerifyError::Missing(Height(missing))),
+            missing => Err(VerifyError::Mismatch(format!("no snapshot and input lead to block {missing}"))),
+        }
+    }
+}
