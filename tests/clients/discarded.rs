@@ -115,7 +115,7 @@ async fn no_read_of_blocks_that_only_the_store_holds_passes_for_whole() {
     for page in pages.iter().map(String::as_str).chain(["markets/BTC-PERP/trades"]) {
         assert_says(http.get(&format!("/v1/{page}")).await.1, r#""incomplete":true"#);
     }
-    for read in ["accounts/0/fills", "markets/BTC-PERP/candles", "days"] {
+    for read in ["accounts/0/fills?from=1", "markets/BTC-PERP/candles", "days"] {
         assert_eq!(http.get(&format!("/v1/{read}")).await.0, 410, "{read}");
     }
     assert_says(http.get(&format!("/v1/keys/{key}")).await.1, "too_old");
