@@ -69,7 +69,7 @@ impl Guard {
             (Self::Maintenance, gain) => gain.max(0) + i128::from(market.maintenance),
             (_, gain) => gain,
         };
-        i128::from(side.sign()) * market.worth() - market.doubt_v2(side) - withheld
+        i128::from(side.sign()) * market.worth() - withheld
     }
 }
 

@@ -1,8 +1,7 @@
-//! The state that rules 3 added. Under rules 2 it is neither hashed nor stored, so it must not reach a block.
+//! State that is stored after the keys.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::Height;
-use tidewater_types::seal::Rules;
 
 use crate::Engine;
 use crate::kept_places::KeptPlace;
@@ -14,7 +13,6 @@ use crate::sweeps::Passed;
 
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenAddedState {
-    rules: Rules,
     epoch_ends: Vec<Height>,
     pledges: Pledges,
     settling: SettlingBudget,
@@ -26,7 +24,6 @@ pub struct FrozenAddedState {
 /// [`FrozenAddedState`] as it is read back.
 #[derive(BorshDeserialize)]
 pub struct AddedState {
-    rules: Rules,
     epoch_ends: Vec<Height>,
     pledges: Pledges,
     settling: SettlingBudget,
@@ -37,36 +34,32 @@ pub struct AddedState {
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places, passed } = self;
-        Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
+        let Self { epoch_ends, pledges, settling, stranded, kept_places, passed } = self;
+        Sum::of(&(epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
     }
 }
 
 impl Engine {
-    pub(crate) fn added_state_sum(&self) -> Option<Sum> {
-        let Self { rules, epoch_ends, pledges, settling, stranded, kept_places, .. } = self;
+    pub(crate) fn added_state_sum(&self) -> Sum {
+        let Self { epoch_ends, pledges, settling, stranded, kept_places, .. } = self;
         let passed = &self.sweeps.passed;
-        (self.rules >= Rules::V3).then(|| {
-            Sum::of(&(rules, epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
-        })
+        Sum::of(&(epoch_ends, pledges.sum(), settling, stranded.sum(), kept_places.sum(), passed))
     }
 
-    pub(crate) fn freeze_added_state(&mut self) -> Option<FrozenAddedState> {
-        (self.rules >= Rules::V3).then(|| FrozenAddedState {
-            rules: self.rules,
+    pub(crate) fn freeze_added_state(&mut self) -> FrozenAddedState {
+        FrozenAddedState {
             epoch_ends: self.epoch_ends.clone(),
             pledges: self.pledges.clone(),
             settling: self.settling,
             stranded: self.stranded.freeze(),
             kept_places: self.kept_places.freeze(),
             passed: self.sweeps.passed.clone(),
-        })
+        }
     }
 
     /// Comes before the orders go back on the books.
     pub(crate) fn restore_added_state(&mut self, added: AddedState) {
-        let AddedState { rules, epoch_ends, pledges, settling, stranded, kept_places, passed } = added;
-        self.rules = rules;
+        let AddedState { epoch_ends, pledges, settling, stranded, kept_places, passed } = added;
         self.epoch_ends = epoch_ends;
         self.restore_pledges(pledges);
         self.settling = settling;

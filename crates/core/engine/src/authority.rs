@@ -1,10 +1,9 @@
 //! Who may act on an account: minting, grants, revocations and expiry.
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 
 use tidewater_types::block::Removal;
 use tidewater_types::orders::Limits;
-use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Effect, HolderId, Key, MarketId, Money, Order, Price, PublicKey, Rejection, SenderId, Size,
     UnixMillis,
@@ -12,19 +11,11 @@ use tidewater_types::{
 
 use crate::Engine;
 use crate::account::closable;
-use crate::doubtful_costs::DoubtfulCost;
+
 use crate::fences::Scope;
 use crate::grants::Terms;
 use crate::matching::reaches;
 use crate::store::{Keyed, Slot};
-
-/// What an agent has on an account in one market. Only whether it has orders is the same on every replica.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Rows {
-    None,
-    Tombstones,
-    Orders,
-}
 
 impl Engine {
     /// Whether `asker` is the operator, or the account's owner or agent. False if there is no such account.
@@ -101,7 +92,7 @@ impl Engine {
             reached -= closing.saturating_sub(closable(position.lots, order.side)) as i64;
         }
         let is_within = fits(lots, max_order_value)
-            && (order.reduce_only && self.rules < Rules::V3 || fits(reached, max_position_value))
+            && fits(reached, max_position_value)
             && max_distance_bps
                 .is_none_or(|bps| reaches(order.side, market.limit(order.side, bps.into()), price));
         if is_within { Ok(()) } else { Err(Rejection::GrantLimit) }
@@ -163,40 +154,24 @@ impl Engine {
             self.sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
         }
         // A grant replaces the one before, so orders in markets that it leaves out must go.
-        let mut doubt = DoubtfulCost::default();
-        for (market, rows) in left_out {
-            let scope = Scope { market: Some(market), ..Scope::of_agent(account, agent) };
-            if rows == Rows::Orders {
-                self.sweep_all(scope, Removal::Revoked);
-            } else if self.rules < Rules::V3
-                && let steps @ 1.. = self.search_steps(scope)
-            {
-                doubt.searches.push(steps);
-                doubt.likely += if rows == Rows::Tombstones { steps } else { 0 };
-            }
-        }
-        if !doubt.searches.is_empty() {
-            let (at, steps) = (self.block.body.len(), self.meter.steps);
-            self.doubtful_costs.open.push(DoubtfulCost { at, steps, ..doubt });
+        for market in left_out {
+            self.sweep_all(
+                Scope { market: Some(market), ..Scope::of_agent(account, agent) },
+                Removal::Revoked,
+            );
         }
         Ok(())
     }
 
-    /// The markets that `terms` leave out and in which the agent has rows. Under rules 2, also those with none.
-    fn left_out(&mut self, account: AccountId, agent: SenderId, terms: &Terms) -> BTreeMap<MarketId, Rows> {
-        let mut markets = BTreeMap::new();
+    /// The markets that `terms` leave out and in which the agent has orders.
+    fn left_out(&mut self, account: AccountId, agent: SenderId, terms: &Terms) -> BTreeSet<MarketId> {
         if terms.markets.is_empty() {
-            return markets;
+            return BTreeSet::new();
         }
-        if self.rules < Rules::V3 {
-            markets.extend(self.markets.ids().map(|market| (market, Rows::None)));
-        }
-        for list in self.order_index.in_scope(Scope::of_agent(account, agent)) {
-            let rows = if self.has_orders(list) { Rows::Orders } else { Rows::Tombstones };
-            markets.insert(self.order_index.slab[list].market, rows);
-        }
-        markets.retain(|&market, _| !terms.covers(market));
-        markets
+        let lists = self.order_index.in_scope(Scope::of_agent(account, agent)).into_iter();
+        let markets =
+            lists.filter(|&list| self.has_orders(list)).map(|list| self.order_index.slab[list].market);
+        markets.filter(|&market| !terms.covers(market)).collect()
     }
 
     pub(crate) fn revoke(

@@ -24,10 +24,6 @@ impl Body {
         self.len == 0
     }
 
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
     #[inline(never)]
     pub fn append(&mut self, record: &impl BorshSerialize) {
         record.serialize(self).expect("writing to memory cannot fail");

@@ -3,12 +3,11 @@
 //! A plain cancel looks for its key among the sender's own orders, and then among those of its first 256
 //! agents. If that leaves agents unsearched it is `Ambiguous`, and still stops an order of that key that is
 //! on its way. The operator's plain cancel stops nobody else's. A sender's own key is stopped whatever its
-//! message turns out to be, except under rules 2.
+//! message turns out to be.
 
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
@@ -76,7 +75,7 @@ impl Engine {
     /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
     #[inline]
     fn is_spent(&self, order: Key) -> bool {
-        self.totals.times.is_spent(order) && self.rules >= Rules::V3
+        self.totals.times.is_spent(order)
     }
 
     /// Stops any order with this key on the owner's accounts.
@@ -118,9 +117,6 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         in_range(names.len() <= MAX_CANCELS)?;
         for name in names {
-            if self.rules < Rules::V3 {
-                self.senders.check(name.sender)?;
-            }
             self.check_cancellable(key, name.key)?;
         }
         let mut orders = 0;
@@ -160,9 +156,7 @@ impl Engine {
         market.map(|market| self.markets.get(market)).transpose()?;
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
-        if self.rules >= Rules::V3 {
-            self.block.cancel_alls.raise(scope);
-        }
+        self.block.cancel_alls.raise(scope);
         Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
     }
 }

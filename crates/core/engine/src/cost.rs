@@ -8,8 +8,7 @@ use std::mem;
 
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
-use tidewater_types::seal::Rules;
-use tidewater_types::{Action, Class, Entry, GatewayId, SenderId};
+use tidewater_types::{Class, Entry, GatewayId, SenderId};
 
 use crate::Engine;
 use crate::limits::FREE_STEPS;
@@ -43,13 +42,7 @@ impl Engine {
 
     #[cold]
     fn bill(&mut self, entry: &Entry, gateway: GatewayId, extra: u32) {
-        let (sender, listed) = match &entry.action {
-            // Rules 2 counted the quotes of a ladder that places none.
-            Action::Quote(ladder) if self.rules() < Rules::V3 => {
-                (entry.sender, ladder.quotes().count().max(1) as u32)
-            }
-            action => (entry.sender, action.cost()),
-        };
+        let (sender, listed) = (entry.sender, entry.action.cost());
         let (Some(class), Some(holder)) = (entry.action.class(), self.senders.holder(sender)) else { return };
         self.explain(entry, gateway, Detail::Cost(listed + extra));
         self.meter.extra_total += u64::from(extra);

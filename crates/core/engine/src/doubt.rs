@@ -18,7 +18,6 @@
 //! trade: see `frozen`.
 
 use std::collections::BTreeSet;
-use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Side};
@@ -30,20 +29,14 @@ use crate::market::{BILLION, Market, Markets};
 use crate::settling_budget::Steps;
 
 /// What a market's profit is measured from.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Basis {
     /// What a lot is worth at the last mark that all its holders could pay for, plus the funding since. It is in
     /// billionths of the smallest unit of money, as funding is.
     Settled(i128),
     /// The same, while nobody can trade in the market.
     Frozen(i128),
-    /// Under rules 2, its recent marks, and for each side whether the profit since is in doubt.
-    RecentMarks([bool; 2]),
 }
-
-/// Rules 2 stored two booleans, so no market of theirs begins with these.
-const SETTLED_TAG: u8 = 2;
-const FROZEN_TAG: u8 = 3;
 
 impl Basis {
     pub fn at(worth: i128) -> Self {
@@ -51,34 +44,12 @@ impl Basis {
     }
 }
 
-impl BorshSerialize for Basis {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self {
-            Self::Settled(value) => (SETTLED_TAG, value).serialize(writer),
-            Self::Frozen(value) => (FROZEN_TAG, value).serialize(writer),
-            Self::RecentMarks(sides) => sides.serialize(writer),
-        }
-    }
-}
-
-impl BorshDeserialize for Basis {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        Ok(match u8::deserialize_reader(reader)? {
-            SETTLED_TAG => Self::Settled(i128::deserialize_reader(reader)?),
-            FROZEN_TAG => Self::Frozen(i128::deserialize_reader(reader)?),
-            longs => Self::RecentMarks([bool::try_from_slice(&[longs])?, bool::deserialize_reader(reader)?]),
-        })
-    }
-}
-
 impl Market {
     /// How far a lot's worth lies above its settled value, in billionths.
     #[inline]
     pub fn unsettled_move(&self) -> i128 {
-        match self.basis {
-            Basis::Settled(billionths) | Basis::Frozen(billionths) => self.worth() * BILLION - billionths,
-            Basis::RecentMarks(_) => 0,
-        }
+        let (Basis::Settled(billionths) | Basis::Frozen(billionths)) = self.basis;
+        self.worth() * BILLION - billionths
     }
 
     /// The side that has gained by that, unless the market is frozen.
@@ -100,7 +71,7 @@ impl Market {
             Basis::Settled(_) if self.is_unsettled => self.unsettled_gain(lots).max(0),
             _ => {
                 let side = if lots > 0 { Side::Buy } else { Side::Sell };
-                i128::from(lots.abs()) * (self.doubt_v2(side) + self.frozen_gain(side).max(0))
+                i128::from(lots.abs()) * self.frozen_gain(side).max(0)
             }
         }
     }

@@ -5,7 +5,7 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::peer::Notice;
-use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
     AccountId, Digest, Effect, Entry, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId,
@@ -16,7 +16,7 @@ use crate::book::Books;
 use crate::controls::Controls;
 use crate::cost::Meter;
 use crate::distress::Turns;
-use crate::doubtful_costs::DoubtfulCosts;
+
 use crate::early_cancels::EarlyCancels;
 use crate::fences::Fences;
 use crate::funding::Collection;
@@ -86,7 +86,6 @@ pub(crate) type Verdict = (Option<AccountId>, Result<Effect, Rejection>);
 /// For each committed anchor call [`advance`](Self::advance), then [`apply`](Self::apply) for each of its
 /// batches, and then [`seal`](Self::seal) if it ends a block.
 pub struct Engine {
-    pub(crate) rules: Rules,
     pub(crate) now: UnixMillis,
     pub(crate) header: BlockHeader,
     /// The heights that the open block passes over, if it begins an epoch.
@@ -131,7 +130,6 @@ pub struct Engine {
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     pub(crate) meter: Meter,
-    pub(crate) doubtful_costs: DoubtfulCosts,
     /// The hash of the policy, and the version that it was taken at.
     pub(crate) policy_sum: Option<(u64, Sum)>,
 }
@@ -140,12 +138,7 @@ impl Engine {
     /// # Panics
     /// If the operator and the oracle have the same key.
     pub fn new(genesis: &Genesis) -> Self {
-        Self::under(Rules::CURRENT, genesis)
-    }
-
-    /// The same under other rules, from [`Rules::V2`] on.
-    pub fn under(rules: Rules, genesis: &Genesis) -> Self {
-        let mut engine = Self { rules, ..Self::empty() };
+        let mut engine = Self::empty();
         for public_key in [genesis.operator, genesis.oracle] {
             engine.senders.onboard(public_key).expect("the operator's and the oracle's keys must differ");
         }
@@ -156,7 +149,6 @@ impl Engine {
 
     pub(crate) fn empty() -> Self {
         Self {
-            rules: Rules::V2,
             now: 0,
             header: BlockHeader::default(),
             skipped_heights: 0,
@@ -196,14 +188,13 @@ impl Engine {
             block: OpenBlock::default(),
             plan: Plan::default(),
             meter: Meter::default(),
-            doubtful_costs: DoubtfulCosts::default(),
             policy_sum: None,
         }
     }
 
     /// Moves the venue's clock on. It goes back only at the end of a block that begins an epoch.
     pub fn advance(&mut self, time: UnixMillis) {
-        self.totals.times.advance(self.now, time, self.rules);
+        self.totals.times.advance(self.now, time);
         (self.now, self.offered_time) = (self.now.max(time), time);
         self.totals.ticks.follow(self.now);
         self.senders.switches.advance(self.now);
@@ -215,7 +206,7 @@ impl Engine {
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
         self.block.details.clear();
         self.block.forget_queued();
-        if self.skipped_heights > 0 && self.rules >= Rules::V3 {
+        if self.skipped_heights > 0 {
             // After a restore or a forced start, what has run in this block was given a height that no block has.
             self.keys.renumber(Height(self.header.height.0 + 1), self.open_height());
             self.epoch_ends.push(self.header.height);
@@ -256,7 +247,6 @@ impl Engine {
         self.grants.forget(self.now);
         self.tidy();
         self.meter.steps = 0;
-        self.doubtful_costs.seal();
         set_back.into_iter().for_each(|back| self.set_back(back));
         self.note_overdue();
 
@@ -304,7 +294,7 @@ impl Engine {
         Height(self.header.height.0 + 1 + self.skipped_heights)
     }
 
-    /// The last block of each epoch that this chain has left under rules 3. An archive that was away learns from them
+    /// The last block of each epoch that this chain has left . An archive that was away learns from them
     /// which of its blocks are still true, even if no node has those around the fork.
     pub fn epoch_ends(&self) -> &[Height] {
         &self.epoch_ends

@@ -3,7 +3,6 @@
 //! Deficits are measured with such markets at their settled values, and the whole halt is one jump when it ends. So no
 //! price in between decides who bears a deficit. The mark only holds money back, and gets positions elsewhere closed sooner.
 
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Price, Side};
 
 use crate::Engine;
@@ -69,9 +68,9 @@ impl Ledger {
 impl Engine {
     /// Comes after a block's prices, and before anything that they could move.
     pub(crate) fn freeze_markets(&mut self) {
-        for id in self.markets.ids().filter(|_| self.rules >= Rules::V3) {
+        for id in self.markets.ids() {
             let market = &self.markets[id];
-            let (Basis::Settled(value) | Basis::Frozen(value)) = market.basis else { continue };
+            let (Basis::Settled(value) | Basis::Frozen(value)) = market.basis;
             let is_open = self.is_matching() && (market.delisted || market.check_trading(self.now).is_ok());
             let is_frozen = !is_open && self.ledger.risk_index.open_interest(id) > 0;
             if is_frozen != market.is_frozen() {

@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, UnixMillis};
 
 use crate::Engine;
@@ -55,16 +54,15 @@ impl Market {
 
     /// Each sample stands for the time until the next, so a market pays only for the time that it was open. An hour
     /// that the clock has been set back in has more samples, and still counts as one.
-    fn set_rate(&mut self, at: UnixMillis, rules: Rules) {
-        let most = if rules < Rules::V3 { i64::MAX } else { SAMPLES_PER_HOUR };
-        let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples).min(most) / SAMPLES_PER_HOUR;
+    fn set_rate(&mut self, at: UnixMillis) {
+        let rate_ppb =
+            self.hourly_rate_ppb() * i64::from(self.funding.samples).min(SAMPLES_PER_HOUR) / SAMPLES_PER_HOUR;
         let round = !self.funding.round;
         self.funding =
             Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.firm_price(), at, round };
         let owed = self.owed(1);
-        if let Basis::Settled(billionths) | Basis::Frozen(billionths) = &mut self.basis {
-            *billionths += owed;
-        }
+        let (Basis::Settled(billionths) | Basis::Frozen(billionths)) = &mut self.basis;
+        *billionths += owed;
     }
 
     /// What `lots` owe at the last rate, in billionths of the smallest unit of money.
@@ -105,7 +103,7 @@ impl Debtors {
 impl Engine {
     #[inline]
     pub(crate) fn debtors(&self) -> Debtors {
-        Debtors(self.totals.collection.next.filter(|_| self.rules >= Rules::V3))
+        Debtors(self.totals.collection.next)
     }
 
     pub(crate) fn fund(&mut self) {
@@ -126,7 +124,7 @@ impl Engine {
         let market = &self.markets[id];
         // Not every order in an unsettled market can be taken, so its book could be quoted at no risk. It is
         // thus charged once at most, and `Market::unsettled_gain` rounds just as that payment did.
-        if market.check_trading(self.now).is_ok() && (self.rules < Rules::V3 || !market.is_unsettled) {
+        if market.check_trading(self.now).is_ok() && !market.is_unsettled {
             let ticks = self.premium_ticks(market, Side::Buy) - self.premium_ticks(market, Side::Sell);
             let premium_ppb = ticks * BILLION as i64 / i64::from(market.mark.0);
             self.markets.change(id, |market| {
@@ -155,9 +153,6 @@ impl Engine {
 
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     fn live_lots(&self, level: &Level, enough: u64) -> u64 {
-        if self.rules < Rules::V3 {
-            return level.lots;
-        }
         let is_live =
             |it: &&Resting| !self.sweeps.is_dead(it) && self.overdue(it.account, it.sender).is_none();
         let mut lots = 0;
@@ -174,7 +169,7 @@ impl Engine {
         self.totals.collection.is_due = false;
         for id in self.markets.ids() {
             if self.markets[id].funding.samples > 0 && !self.markets[id].delisted {
-                self.markets.change(id, |market| market.set_rate(self.now, self.rules));
+                self.markets.change(id, |market| market.set_rate(self.now));
                 let market = &self.markets[id];
                 let Funding { rate_ppb, price, .. } = market.funding;
                 self.block.record(&Record::Funding { market: id, per_lot: Money(market.owed(1) / BILLION) });

@@ -2,7 +2,6 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
-use tidewater_types::seal::Rules;
 use tidewater_types::{Entry, Order, Size, TimeInForce};
 
 use crate::Engine;
@@ -37,7 +36,7 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn keep_place(&mut self, entry: &Entry, order: &Order, claim: &mut Claim, priority: Priority) {
         claim.priority = priority;
-        if order.time_in_force != TimeInForce::PostOnly && self.rules >= Rules::V3 {
+        if order.time_in_force != TimeInForce::PostOnly {
             self.kept_places.insert(KeptPlace { order: name_of(entry), priority });
         }
     }

@@ -8,7 +8,6 @@ use foldhash::HashMap;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Action, Effect, Entry, Key, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
@@ -167,7 +166,7 @@ impl Engine {
 
     /// Orders that have ended must not hold the label.
     fn clear_ended_labelled(&mut self, sender: SenderId, label: Label) {
-        if self.any_ended() && self.rules >= Rules::V3 && self.sweeps.clear_labels.insert((sender, label)) {
+        if self.any_ended() && self.sweeps.clear_labels.insert((sender, label)) {
             let slots =
                 self.labels.keys(sender, label).filter_map(|key| self.orders.find(order_id(sender, key)));
             self.remove_ended(slots.filter(|&slot| self.is_ended(&self.orders[slot])).collect());

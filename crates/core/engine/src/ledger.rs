@@ -11,7 +11,7 @@ use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use crate::account::{Account, Guard, Position, Standing};
 use crate::distress::Rank;
-use crate::doubt::Basis;
+
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
 use crate::risk_index::RiskIndex;
@@ -232,8 +232,6 @@ impl Ledger {
     /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
         let standing = self.standing(markets, account);
-        let is_v2 = |market| matches!(markets[market].basis, Basis::RecentMarks(_));
-        let standing = self.without_doubt(markets, account, standing, is_v2);
         // Triggers can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
         // distressed. Its turn will find it sound.
         let swing = self.swing(markets, account);

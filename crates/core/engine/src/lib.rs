@@ -7,7 +7,6 @@
 //! a table lists its rows only by id, and only a row's derived part can change without the hash following.
 //!
 //! To follow a message, start at `messages`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
-//! Before you change what a block does, read `rules`.
 
 mod account;
 mod added_state;
@@ -22,7 +21,7 @@ mod cost;
 mod details;
 mod distress;
 mod doubt;
-mod doubtful_costs;
+
 mod early_cancels;
 mod engine;
 mod fences;
@@ -31,7 +30,7 @@ mod frozen;
 mod funding;
 mod grants;
 mod idle;
-mod import;
+//mod import;
 mod insurance;
 mod kept_places;
 mod key_index;
@@ -69,7 +68,7 @@ mod quotes;
 mod reduce_only;
 mod registry;
 mod risk_index;
-mod rules;
+
 mod scope_index;
 mod senders;
 mod set_back;

@@ -8,7 +8,6 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::link::{LABEL_HOLD_MS, MAX_SIGNERS, Signer};
-use tidewater_types::seal::Rules;
 use tidewater_types::{Entry, Key, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
@@ -149,8 +148,7 @@ impl Engine {
     /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
     pub(crate) fn repeats_label(&self, entry: &Entry, label: Label) -> bool {
         let old = entry.action.predecessor().map(|old| old.key());
-        let is_cancelled =
-            |key| self.rules >= Rules::V3 && self.keys.is_queued_and_cancelled(entry.sender, key);
+        let is_cancelled = |key| self.keys.is_queued_and_cancelled(entry.sender, key);
         self.is_link(entry.sender)
             && (self.labels.keys(entry.sender, label).any(|key| Some(key) != old && !is_cancelled(key))
                 || old.is_none() && self.links.held_until(entry.sender, label) > self.now)

@@ -1,15 +1,12 @@
 //! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
 
 mod deleveraging;
-mod upgrade;
-mod v2;
 
 use std::collections::BTreeSet;
 
 use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
-use tidewater_types::seal::Rules;
 
 pub use self::deleveraging::part_of;
 use crate::Engine;
@@ -64,11 +61,7 @@ impl Part {
 impl Engine {
     pub(crate) fn liquidate(&mut self) {
         let budget = self.liquidation_budget();
-        if self.rules < Rules::V3 {
-            self.liquidate_v2(budget);
-        } else {
-            self.liquidate_and_settle(budget);
-        }
+        self.liquidate_and_settle(budget);
         self.settle_delisted();
     }
 
@@ -150,17 +143,10 @@ impl Engine {
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
-            let is_v2 = self.rules < Rules::V3;
-            if (if is_v2 { self.closing_standing_v2(account) } else { self.worst_standing(account) }).equity
-                >= 0
-            {
+            if self.worst_standing(account).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             } else {
-                if is_v2 {
-                    self.close_bankrupt_v2(&mut turn, &open, &closable);
-                } else {
-                    self.close_bankrupt(&mut turn, closable);
-                }
+                self.close_bankrupt(&mut turn, closable);
                 if self.ledger.lots_held(account) == 0 {
                     let deficit = -self.standing(account).equity;
                     self.draw_reserve(account, deficit.max(0));
@@ -176,11 +162,9 @@ impl Engine {
     /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
         let (before, market) = (self.worst_standing(turn.account), self.ledger.positions[slot].market);
-        let is_v2 = self.rules < Rules::V3;
-        let firm =
-            if is_v2 { self.closing_standing_v2(turn.account) } else { self.firm_standing(turn.account) };
+        let firm = self.firm_standing(turn.account);
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
-        if before.slack() < 0 && (is_v2 || firm.equity >= 0 && !self.is_in_doubt(slot)) {
+        if before.slack() < 0 && firm.equity >= 0 && !self.is_in_doubt(slot) {
             let maintenance = i128::from(self.markets[market].maintenance);
             let share = self.ledger.without_debts(turn.account, firm).share_of_equity(maintenance);
             let closed = self.close_on_book(turn, Part::all(slot), share);
@@ -208,9 +192,7 @@ impl Engine {
         };
         let reach = self.plan(&taker, turn.orders_left);
         self.carry_out(&taker);
-        if self.rules >= Rules::V3 {
-            self.follow_trades();
-        }
+        self.follow_trades();
         turn.orders_left -= reach.orders_met;
         reach.lots.into()
     }

@@ -14,7 +14,7 @@ use crate::store::Keyed;
 
 impl Engine {
     pub(crate) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
-        let market = self.markets.list(spec, self.now, self.rules)?;
+        let market = self.markets.list(spec, self.now)?;
         self.books.add_market();
         self.ledger.risk_index.add_market();
         self.totals.cover.add_market();
@@ -39,7 +39,7 @@ impl Engine {
         }
         self.decide(Setting::Terms(id), key)?;
         self.markets.change(id, |market| {
-            market.set_spec(spec, self.now, self.rules);
+            market.set_spec(spec, self.now);
             market.max_open_interest =
                 terms.max_open_interest.map_or(market.max_open_interest, |most| most.0);
         });

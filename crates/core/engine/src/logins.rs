@@ -7,7 +7,6 @@ use tidewater_types::admin::Logout;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Removal;
 use tidewater_types::login::{Generation, Login, Signatory};
-use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Effect, Height, HolderId, Key, PublicKey, Rejection, SenderId};
 
@@ -44,7 +43,7 @@ impl Engine {
     /// has expired, or a gateway whose clock is wrong has let it in long before its time.
     #[inline(always)]
     pub(crate) fn why_void(&self, Routed { entry, signatory, .. }: &Routed) -> Option<Rejection> {
-        if entry.key.created() > self.now.saturating_add(KEY_LEAD_MS) && self.rules >= Rules::V3 {
+        if entry.key.created() > self.now.saturating_add(KEY_LEAD_MS) {
             return Some(Rejection::KeyInFuture);
         }
         if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
@@ -62,20 +61,15 @@ impl Engine {
         let is_listed = |agent| {
             self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(self.now))
         };
-        if self.rules() >= Rules::V3
-            && (self.has_ended(sender, generation) || !link.agent.is_none_or(is_listed))
-        {
+        if self.has_ended(sender, generation) || !link.agent.is_none_or(is_listed) {
             return Err(Rejection::NotAuthorised);
         }
         if link.expires.is_some_and(|expires| expires < self.now) { Err(Rejection::Late) } else { Ok(()) }
     }
 
-    /// The last block in which a replaced key of the operator's may still have acted. Rules 2 could not tell its
-    /// messages from the new key's.
+    /// The last block in which a replaced key of the operator's may still have acted. Only a venue that ran
+    /// release 0.2.0 has one, since that could not tell its messages from the new key's.
     pub(crate) fn old_keys_until(&self) -> Option<Height> {
-        if self.rules() < Rules::V3 {
-            return self.registry.is_rekeyed(SenderId::OPERATOR).then_some(self.header.height);
-        }
         match self.registry.table.by_id(Subject::OldKeysUntil) {
             Some(&Fact::OldKeysUntil(height)) => Some(height),
             _ => None,
@@ -84,9 +78,7 @@ impl Engine {
 
     pub(crate) fn disconnect(&mut self, holder: HolderId) {
         let disconnects = self.registry.disconnects(holder).saturating_add(1);
-        if self.rules() >= Rules::V3 {
-            self.registry.put(Fact::Disconnects(holder, disconnects));
-        }
+        self.registry.put(Fact::Disconnects(holder, disconnects));
         self.registry.logouts.push(Logout::Holder { holder, disconnects });
     }
 
@@ -144,11 +136,9 @@ impl Engine {
         self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
         self.registry.put(Fact::Login { public_key, sender });
         self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
-        if self.rules() >= Rules::V3 {
-            // All that waits for a seal came by the old key.
-            for (_, claim) in self.block.queues.iter_mut().flatten().filter(|(it, _)| it.sender == sender) {
-                claim.veto = Some(Rejection::NotAuthorised);
-            }
+        // All that waits for a seal came by the old key.
+        for (_, claim) in self.block.queues.iter_mut().flatten().filter(|(it, _)| it.sender == sender) {
+            claim.veto = Some(Rejection::NotAuthorised);
         }
         Ok(())
     }

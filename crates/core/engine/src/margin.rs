@@ -4,12 +4,11 @@
 //! the closed lots' own share of equity. Either way no run of trades adds up to more leverage than one could.
 
 use tidewater_types::block::Removal;
-use tidewater_types::seal::Rules;
 use tidewater_types::{Order, Price, Rejection, Side, Size, TimeInForce};
 
 use crate::Engine;
 use crate::account::{Standing, closable};
-use crate::doubt::Basis;
+
 use crate::ledger::Ledger;
 use crate::limits::MAX_MATCHES;
 use crate::market::Markets;
@@ -94,9 +93,7 @@ impl Maker {
 
         let firm = |standing: Standing| Standing { equity: standing.equity - in_doubt, ..standing };
         // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
-        let can_pay = || {
-            matches!(market.basis, Basis::RecentMarks(_)) || firm(after).equity >= market.doubt(lots_after)
-        };
+        let can_pay = || firm(after).equity >= market.doubt(lots_after);
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
         covers(first.initial)
             || lots <= closable(self.lots, order.side)
@@ -147,7 +144,7 @@ impl Engine {
         let firm = self.ledger.without_debts(order.account, firm);
         // Each fill's fee is rounded up, and here no margin may be left to pay for that.
         let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
-        let fills = if pays_fee && self.rules >= Rules::V3 { lots.min(MAX_MATCHES as i64) } else { 1 };
+        let fills = if pays_fee { lots.min(MAX_MATCHES as i64) } else { 1 };
         let most_lost = loss + i128::from(fills - 1);
         if only_closes && (firm.may_lose(most_lost, released) || standing.equity - most_lost >= margin_left())
         {

@@ -6,7 +6,6 @@ use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::risk::Terms;
-use tidewater_types::seal::Rules;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
 
@@ -50,7 +49,6 @@ pub struct Market {
     pub liquidates_from: UnixMillis,
     /// The last seal found that its losers may be unable to pay for its move, or it is frozen and has moved.
     pub is_unsettled: bool,
-    /// A new market has that of rules 2 until its first seal, before which nobody can trade in it.
     pub basis: Basis,
     pub prices: Prices,
     pub funding: Funding,
@@ -71,9 +69,10 @@ impl Row for Market {}
 impl Market {
     /// `OutOfRange` unless the terms are within their limits.
     pub fn new(id: MarketId, spec: MarketSpec, now: UnixMillis) -> Result<Self, Rejection> {
+        let tick_value = tick_value(&spec).ok_or(Rejection::OutOfRange)?;
         let mut market = Self {
             id,
-            tick_value: tick_value(&spec).ok_or(Rejection::OutOfRange)?,
+            tick_value,
             mark: spec.price,
             initial: 0,
             maintenance: 0,
@@ -84,8 +83,8 @@ impl Market {
             was_closed: false,
             liquidates_from: 0,
             is_unsettled: false,
-            basis: Basis::RecentMarks([false; 2]),
-            prices: Prices::new(spec.price, now),
+            basis: Basis::at(i128::from(spec.price.0) * i128::from(tick_value)),
+            prices: Prices::new(now),
             funding: Funding::default(),
             spec,
         };
@@ -163,11 +162,8 @@ impl Market {
         }
         let value = self.lot_value(self.mark.max(self.firm_price())) as u64;
         let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
-        let unsettled = match self.basis {
-            _ if !self.is_unsettled => 0,
-            Basis::Settled(_) | Basis::Frozen(_) => div_up(self.unsettled_move().abs(), BILLION) as u64,
-            Basis::RecentMarks(_) => u64::from(self.prices.recent.width()) * self.tick_value,
-        };
+        let unsettled =
+            if self.is_unsettled { div_up(self.unsettled_move().abs(), BILLION) as u64 } else { 0 };
         let held_back = u64::from(pending) * self.tick_value + unsettled;
         self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
         self.maintenance = value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64;
@@ -188,9 +184,9 @@ impl Market {
     }
 
     /// A lower leverage binds new orders at once, and open positions only after notice.
-    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis, rules: Rules) {
+    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis) {
         if spec.max_leverage != self.spec.max_leverage {
-            self.old_leverages.replace(self.spec.max_leverage, spec.max_leverage, now, rules);
+            self.old_leverages.replace(self.spec.max_leverage, spec.max_leverage, now);
         }
         self.spec = spec;
     }
@@ -285,17 +281,13 @@ impl Markets {
         (0..self.table.len() as u16).map(MarketId)
     }
 
-    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis, rules: Rules) -> Result<MarketId, Rejection> {
+    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
         if self.table.len() == MAX_MARKETS {
             return Err(Rejection::OutOfRange);
         }
         let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
         // Clients may write a symbol in any case, so a twin would take another market's orders.
-        let is_same = |symbol: &str| match rules {
-            Rules::V2 => symbol == spec.symbol,
-            _ => symbol.eq_ignore_ascii_case(&spec.symbol),
-        };
-        if self.table.iter().any(|listed| is_same(&listed.spec.symbol)) {
+        if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
             return Err(Rejection::AlreadyExists);
         }
         self.bounds.push(Bounds::around(&market));

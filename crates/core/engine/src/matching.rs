@@ -37,7 +37,7 @@ pub struct Taker {
 pub struct Reach {
     pub lots: u64,
     pub orders_met: usize,
-    /// Those of them that a timer has ended. Only rules 2 count these as met.
+    /// Those of them that a timer has ended. They are nobody's cost.
     pub orders_overdue: usize,
     /// It ended before the book did, so the taker's rest would cross the book.
     pub stopped: bool,

@@ -6,7 +6,6 @@ use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::orders::LimitedGrant;
 use tidewater_types::peer::Notice;
 use tidewater_types::quick::fingerprint_all;
-use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId, Size,
 };
@@ -187,10 +186,7 @@ impl Engine {
             }
             _ if let Some(rejection) = claim.veto => (None, Err(rejection)),
             // Its cancel was told that it would never run. A mass quote still pulls the old quotes.
-            _ if self.rules >= Rules::V3
-                && self.keys.is_cancelled(claim.ticket)
-                && !matches!(action, Action::Quote(_)) =>
-            {
+            _ if self.keys.is_cancelled(claim.ticket) && !matches!(action, Action::Quote(_)) => {
                 (None, Err(Rejection::CancelledFirst))
             }
             _ if self.totals.controls.disks_full

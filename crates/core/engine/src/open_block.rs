@@ -138,7 +138,6 @@ pub struct OpenBlock {
     pub queues: [Vec<(Entry, Claim)>; 5],
     /// The phase and place of the first so many of each queue. Few messages are looked for, so it is filled on demand.
     places: (HashMap<OrderRef, (usize, usize)>, [usize; 5]),
-    /// None under rules 2.
     pub cancel_alls: CommitFences,
     /// The priorities that later copies of queued takes would have had.
     pub retries: Vec<(OrderRef, Priority)>,

@@ -2,7 +2,6 @@
 
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
-use tidewater_types::seal::Rules;
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
 
@@ -156,7 +155,6 @@ impl Engine {
             return Err(Rejection::StaleOracle);
         }
         self.pay_all_funding(account);
-        while self.rules < Rules::V3 && self.clear_some_on(account) {}
         let most = loop {
             self.reclaim_all(account);
             let free = self.ledger.standing(&self.markets, account).free();

@@ -10,28 +10,6 @@ use crate::limits::FAR_PRICE_WAIT_MS;
 use crate::market::Market;
 use crate::set_back::SetBack;
 
-/// The lowest and the highest mark of some time.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Range {
-    pub low: Price,
-    pub high: Price,
-}
-
-impl Range {
-    pub fn at(price: Price) -> Self {
-        Self { low: price, high: price }
-    }
-
-    fn with(self, price: Price) -> Self {
-        Self { low: self.low.min(price), high: self.high.max(price) }
-    }
-
-    /// In ticks.
-    pub fn width(self) -> u32 {
-        self.high.0 - self.low.0
-    }
-}
-
 /// A run of prices that are all far from the mark, on one side of it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Pending {
@@ -47,8 +25,6 @@ pub struct Prices {
     /// The oracle's newest message. One that it overtook must not undo it.
     pub key: Key,
     pending: Option<Pending>,
-    /// Only rules 2 read it: the marks since their last block that left no holder bankrupt.
-    pub recent: Range,
 }
 
 impl Prices {
@@ -57,8 +33,8 @@ impl Prices {
         self.pending.iter_mut().for_each(|pending| pending.since = back.time(pending.since));
     }
 
-    pub fn new(mark: Price, marked_at: UnixMillis) -> Self {
-        Self { marked_at, key: Key::default(), pending: None, recent: Range::at(mark) }
+    pub fn new(marked_at: UnixMillis) -> Self {
+        Self { marked_at, key: Key::default(), pending: None }
     }
 
     pub fn pending(&self) -> Option<Price> {
@@ -76,7 +52,6 @@ impl Market {
         self.was_closed |= self.is_stale(now);
         self.mark = price;
         (self.prices.marked_at, self.prices.pending) = (now, None);
-        self.prices.recent = self.prices.recent.with(price);
     }
 
     /// A near price is within half the maintenance rate, which an account with its initial margin survives.
@@ -140,7 +115,6 @@ impl Engine {
                     market.offer(price, now);
                 } else {
                     market.set_mark(price, now);
-                    market.prices = Prices::new(price, now);
                 }
                 market.prices.key = key;
             });

@@ -7,7 +7,6 @@ use std::mem;
 
 use foldhash::HashSet;
 use tidewater_types::block::Removal;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Action, Entry, Key, SenderId, UnixMillis};
 
 use crate::Engine;
@@ -56,7 +55,7 @@ impl Engine {
 
     #[inline(always)]
     pub(crate) fn any_overdue(&self) -> bool {
-        self.overdue.before > 0 && self.rules >= Rules::V3
+        self.overdue.before > 0
     }
 
     #[inline(always)]

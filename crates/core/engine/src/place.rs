@@ -1,7 +1,6 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use crate::Engine;
@@ -185,7 +184,7 @@ impl Engine {
         let fits =
             |dead: usize| has_room_for_order(open, self.orders.len() - dead, self.ledger.accounts.len());
         let has_room = open.max(self.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
-            && (fits(0) || self.rules >= Rules::V3 && fits(self.sweeps.dead()));
+            && (fits(0) || fits(self.sweeps.dead()));
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }

@@ -3,7 +3,6 @@
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
-use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
 };
@@ -69,7 +68,7 @@ impl Engine {
             Ok(Some(old)) if is_smaller(order, order.size.0.saturating_sub(claim.filled.0), &old) => {
                 self.keep_place(entry, order, claim, old.priority);
             }
-            Ok(None) if self.rules >= Rules::V3 && self.senders.check(name.sender).is_ok() => {
+            Ok(None) if self.senders.check(name.sender).is_ok() => {
                 self.keep_queued_place(entry, order, claim, OrderRef { key: old.key(), ..name });
             }
             Ok(_) => {}
@@ -83,12 +82,11 @@ impl Engine {
 
     /// Whether a queued order has been stopped by something that leaves no mark on its key, such as its owner's cancel.
     fn was_stopped(&mut self, name: OrderRef) -> bool {
-        self.rules >= Rules::V3
-            && self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
-                self.senders.check(name.sender).is_ok()
-                    && self.ledger.owner(account).is_ok()
-                    && self.is_barred(name, claim.committed, (account, market))
-            })
+        self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
+            self.senders.check(name.sender).is_ok()
+                && self.ledger.owner(account).is_ok()
+                && self.is_barred(name, claim.committed, (account, market))
+        })
     }
 
     /// What has filled of the order that the sender names by this key.
@@ -102,7 +100,7 @@ impl Engine {
     pub(crate) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
         let is_senders = |name: &OrderRef| {
             let order = self.orders.by_id(order_id(name.sender, key));
-            let order = order.filter(|order| self.rules < Rules::V3 || !self.is_ended(order));
+            let order = order.filter(|order| !self.is_ended(order));
             order.is_some_and(|order| name.sender == sender || self.ledger.owner(order.account) == Ok(sender))
         };
         let agents = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED);

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::orders::{Ladder, QuoteSlot, Quoted};
-use tidewater_types::seal::Rules;
 use tidewater_types::{Effect, Entry, Order, Rejection, Size, TimeInForce};
 
 use crate::Engine;
@@ -99,7 +98,7 @@ impl Engine {
                 Some(slot) => _ = quotes.insert(slot, order),
             }
         }
-        if self.rules >= Rules::V3 && !dead.is_empty() {
+        if !dead.is_empty() {
             self.remove_dead(&dead);
         }
         quotes

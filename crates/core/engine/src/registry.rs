@@ -34,9 +34,9 @@ pub enum Fact {
     /// By the hash of its reference.
     Payment(Digest, Payment),
     Activity(Activity),
-    /// How often the operator has disconnected a holder. From rules 3.
+    /// How often the operator has disconnected a holder.
     Disconnects(HolderId, u32),
-    /// The last block of rules 2, if the operator's key had been replaced by then. From rules 3.
+    /// The last block of release 0.2.0, if the operator's key had been replaced by then. Only an import writes it.
     OldKeysUntil(Height),
 }
 

@@ -11,7 +11,6 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::peer::ClockOrder;
-use tidewater_types::seal::Rules;
 use tidewater_types::{Key, UnixMillis};
 
 use crate::Engine;
@@ -46,21 +45,16 @@ impl Times {
     }
 
     #[inline]
-    pub fn advance(&mut self, before: UnixMillis, now: UnixMillis, rules: Rules) {
+    pub fn advance(&mut self, before: UnixMillis, now: UnixMillis) {
         if now > before + KEY_LIFETIME_MS + KEY_LEAD_MS {
-            self.leap(before, now, rules);
+            self.leap(before, now);
         }
     }
 
-    fn leap(&mut self, before: UnixMillis, now: UnixMillis, rules: Rules) {
+    fn leap(&mut self, before: UnixMillis, now: UnixMillis) {
         self.runs.push(self.since.saturating_sub(KEY_LIFETIME_MS)..before + KEY_LEAD_MS);
         self.since = now;
-        if rules >= Rules::V3 {
-            self.runs = joined(mem::take(&mut self.runs));
-        } else if self.runs.len() > MOST_RUNS {
-            let oldest = self.runs.remove(0);
-            self.runs[0].start = oldest.start;
-        }
+        self.runs = joined(mem::take(&mut self.runs));
     }
 
     /// `remembered` are the creation times of the keys that are about to be forgotten, in order.
@@ -68,27 +62,19 @@ impl Times {
         &mut self,
         SetBack { from, to }: SetBack,
         remembered: impl Iterator<Item = Range<UnixMillis>>,
-        rules: Rules,
     ) {
         let lasted = from - self.since + KEY_LIFETIME_MS;
-        self.leap(from, to, rules);
-        let mut before = Vec::new();
-        if rules >= Rules::V3 {
-            // Another set-back may go beyond the gaps between these.
-            before
-                .extend(self.runs.iter().filter(|run| run.start < to).map(|run| run.start..run.end.min(to)));
-            self.widen_runs(to, remembered.filter(|times| times.end > from + KEY_LEAD_MS));
-        }
+        self.leap(from, to);
+        // Another set-back may go beyond the gaps between these.
+        let before =
+            self.runs.iter().filter(|run| run.start < to).map(|run| run.start..run.end.min(to)).collect();
+        self.widen_runs(to, remembered.filter(|times| times.end > from + KEY_LEAD_MS));
         self.spent.extend(mem::replace(&mut self.runs, before));
         let passed = self.spent.extract_if(.., |times| times.end <= to).collect();
+        self.spent.extend(joined(passed));
         // Keys that were made from the wall clocks have expired meanwhile. Those clocks may still be ahead, so the times
         // before that are left for another set-back.
-        let mut expired = 0..to + KEY_FUTURE_MS;
-        if rules >= Rules::V3 {
-            self.spent.extend(joined(passed));
-            expired.start = to.saturating_sub(lasted);
-        }
-        self.spent.push(expired);
+        self.spent.push(to.saturating_sub(lasted)..to + KEY_FUTURE_MS);
         self.set_backs += 1;
     }
 
@@ -175,7 +161,7 @@ impl Engine {
     /// Call only between blocks, when no key is queued.
     pub(crate) fn set_back(&mut self, back: SetBack) {
         self.now = back.to;
-        self.totals.times.set_back(back, self.keys.times(), self.rules);
+        self.totals.times.set_back(back, self.keys.times());
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);

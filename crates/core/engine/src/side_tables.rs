@@ -86,7 +86,7 @@ impl Engine {
         self.links = Links::restore(&links);
         self.label_fences = LabelFences::restore(label_fences);
         (self.notes, self.labels) = (notes, Labels::restore(labels));
-        self.sweeps.restore(sweeps, self.rules);
+        self.sweeps.restore(sweeps);
         self.pass_again();
     }
 }

@@ -4,8 +4,6 @@
 //! the tables of senders, the registry, grants, fences, markets, accounts, positions and orders (each a `u32` count and
 //! its rows), the takes that wait, the [`SideTables`], the key buckets, the [`AddedState`], and last the digest of the
 //! header. The order of rows may differ between replicas, so compare snapshots by their headers and not by their bytes.
-//!
-//! That is version 5. A state under rules 2 has version 4, which lacks the added state.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
@@ -35,7 +33,7 @@ use crate::takes::Waiting;
 
 const MAGIC: [u8; 4] = *b"TWSN";
 const VERSION: u32 = 6;
-const VERSION_OF_RULES_2: u32 = 4;
+
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = sized(1024, 4);
@@ -58,7 +56,7 @@ pub struct Snapshot {
     waiting: Vec<Waiting>,
     side_tables: FrozenSideTables,
     keys: Vec<FrozenBucket>,
-    added: Option<FrozenAddedState>,
+    added: FrozenAddedState,
 }
 
 /// A [`Snapshot`] as it is read back.
@@ -79,9 +77,7 @@ pub(crate) struct Saved {
     pub waiting: Vec<Waiting>,
     pub side_tables: SideTables,
     pub keys: Keys,
-    /// Whether it follows depends on the version.
-    #[borsh(skip)]
-    pub added: Option<AddedState>,
+    pub added: AddedState,
 }
 
 impl Snapshot {
@@ -93,25 +89,20 @@ impl Snapshot {
     /// the tables they seldom change, so sharing them costs the engine little.
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         let writer = &mut BufWriter::with_capacity(BUFFER_BYTES, writer);
-        let version = if self.added.is_some() { VERSION } else { VERSION_OF_RULES_2 };
-        (MAGIC, version, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
+        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
         (self.orders, self.waiting, self.side_tables).serialize(writer)?;
         self.keys.serialize(writer)?;
-        self.added.map(|added| added.serialize(writer)).transpose()?;
+        self.added.serialize(writer)?;
         self.header.digest().serialize(writer)?;
         writer.flush()
     }
 }
 
 /// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
-fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 12], added: Option<Sum>) -> Digest {
-    let state = (header.height, header.time, totals, sums);
-    Digest::of(&match added {
-        Some(added) => codec::encode(&(state, added)),
-        None => codec::encode(&state),
-    })
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 12], added: Sum) -> Digest {
+    Digest::of(&codec::encode(&(header.height, header.time, totals, sums, added)))
 }
 
 fn invalid(reason: String) -> io::Error {
@@ -170,17 +161,16 @@ impl Engine {
     /// read past the snapshot's end.
     pub fn restore(reader: &mut dyn Read) -> io::Result<Self> {
         let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
-        let version = match BorshDeserialize::deserialize_reader(reader)? {
-            (MAGIC, version @ (VERSION_OF_RULES_2 | VERSION)) => version,
+        match BorshDeserialize::deserialize_reader(reader)? {
+            (MAGIC, VERSION) => {}
             (MAGIC, version) => {
                 return Err(invalid(format!(
-                    "the snapshot has version {version}; this build reads {VERSION_OF_RULES_2} and {VERSION}"
+                    "the snapshot has version {version}; this build reads  {VERSION}"
                 )));
             }
             _ => return Err(invalid("the data is not a snapshot".into())),
-        };
-        let mut saved = Saved::deserialize_reader(reader)?;
-        saved.added = (version == VERSION).then(|| AddedState::deserialize_reader(reader)).transpose()?;
+        }
+        let saved = Saved::deserialize_reader(reader)?;
         let digest = Digest::deserialize_reader(reader)?;
         // Checked before anything is derived, since rows of a damaged snapshot may name rows that are missing.
         if digest != saved.header.digest() || saved.state_hash() != saved.header.state {
@@ -210,7 +200,7 @@ impl Saved {
             self.side_tables.sum(),
             self.keys.sum(),
         ];
-        state_hash(&self.header, &self.totals, sums, self.added.as_ref().map(AddedState::sum))
+        state_hash(&self.header, &self.totals, sums, self.added.sum())
     }
 
     pub(crate) fn into_engine(self) -> Option<Engine> {
@@ -229,7 +219,7 @@ impl Saved {
             markets,
             ..Engine::empty()
         };
-        self.added.into_iter().for_each(|added| engine.restore_added_state(added));
+        engine.restore_added_state(self.added);
         // This sets the horizon. What lies before it was retired before the snapshot.
         engine.keys.shift = shift(engine.totals.times.set_backs);
         engine.keys.retire(engine.now);

@@ -14,7 +14,6 @@ mod pending;
 
 use tidewater_types::AccountId;
 use tidewater_types::block::Removal;
-use tidewater_types::seal::Rules;
 
 pub use self::passing::Passed;
 use self::pending::SweepId;
@@ -28,7 +27,6 @@ use crate::store::{Keyed, Slot, note_reads};
 
 /// Order lists whose orders are loaded together.
 const WINDOW: usize = sized(32, 2);
-const CLEARING_MS_V2: u64 = 1_500;
 
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
@@ -39,18 +37,13 @@ impl Engine {
         self.meter.steps += self.search_steps(scope);
         let small = self.pace.small_sweep;
         if self.most_in(scope) > small {
-            if self.rules >= Rules::V3 && self.sweeps.by_scope.contains_key(&scope) {
+            if self.sweeps.by_scope.contains_key(&scope) {
                 return self.sweep_again(scope, cause);
             }
             let orders = self.count(scope);
-            if orders > small && self.rules >= Rules::V3 {
+            if orders > small {
                 let alive = if self.overlapping(scope).is_empty() { orders } else { self.count_alive(scope) };
                 self.begin_sweep(scope, cause, alive, orders);
-                return alive as usize;
-            }
-            if orders > small
-                && let Some(alive) = self.kill_under_rules_2(scope, cause, orders)
-            {
                 return alive as usize;
             }
         }
@@ -64,11 +57,17 @@ impl Engine {
 
     /// Its record says that `shown` removals are pending in the scope.
     fn begin_sweep(&mut self, scope: Scope, cause: Removal, alive: u32, shown: u32) -> SweepId {
-        let left_ms = if self.rules < Rules::V3 { CLEARING_MS_V2 } else { CLEARING_MS };
-        let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: alive, left_ms, number: 0 };
+        let sweep = Sweep {
+            scope,
+            cause,
+            cut: self.totals.ticks.cut(),
+            pending: alive,
+            left_ms: CLEARING_MS,
+            number: 0,
+        };
         self.block.record(&sweep.record(shown));
         self.sweeps.later.insert(scope, Default::default());
-        self.sweeps.insert(sweep, self.rules)
+        self.sweeps.insert(sweep)
     }
 
     /// Ends what has come to rest in a scope whose last sweep has not ended.
@@ -88,27 +87,6 @@ impl Engine {
         let sweep = self.begin_sweep(scope, cause, count, self.sweeps.pending_of(scope) + count);
         self.sweeps.unvisited.insert(sweep, lists);
         count as usize
-    }
-
-    /// Those rules extend a sweep that is repeated, and remove at once all that shares orders with any other. `None`
-    /// if that is still to do.
-    fn kill_under_rules_2(&mut self, scope: Scope, cause: Removal, orders: u32) -> Option<u32> {
-        if self.overlapping(scope).iter().any(|other| other.scope != scope) {
-            return None;
-        }
-        let earlier = self.sweeps.by_scope.get(&scope).map(|sweeps| (sweeps[0].cause, sweeps[0].left_ms));
-        let alive = orders - self.sweeps.pending_of(scope);
-        match earlier {
-            _ if alive == 0 => {}
-            None => _ = self.begin_sweep(scope, cause, orders, orders),
-            Some((its_cause, _)) if its_cause != cause => return None,
-            Some((_, left_ms)) => {
-                self.sweeps.remove_oldest(scope);
-                let sweep = self.begin_sweep(scope, cause, orders, orders);
-                self.sweeps.get_mut(sweep).left_ms = left_ms;
-            }
-        }
-        Some(alive)
     }
 
     fn count_alive(&mut self, scope: Scope) -> u32 {

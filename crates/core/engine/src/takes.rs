@@ -10,11 +10,11 @@ use std::{cmp, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::peer::Notice;
-use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::seal::Seal;
 use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
-use crate::keys::Ticket;
+
 use crate::limits::LONGEST_TURN_WAIT_MS;
 use crate::open_block::{Claim, Phase};
 use crate::placement::name_of;
@@ -33,7 +33,7 @@ pub struct Waiting {
 impl Engine {
     pub(crate) fn run_takes(&mut self, seal: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut takes = mem::take(&mut self.block.queues[Phase::Takes as usize]);
-        let mut waiting = self.end_stranded(&mut takes, notify);
+        let mut waiting = Vec::new();
         // A retry may be committed before the copy that arrived first.
         let mut earliest = BTreeMap::new();
         for (name, priority) in self.block.retries.drain(..) {
@@ -63,7 +63,7 @@ impl Engine {
                 let loses_key = is_set_back || entry.key.deadline() < engine.now;
                 claim.veto = Some(match claim.waited_ms {
                     LONGEST_TURN_WAIT_MS.. => Rejection::Overloaded,
-                    _ if loses_key && engine.rules >= Rules::V3 => Rejection::Late,
+                    _ if loses_key => Rejection::Late,
                     _ => return waiting.push((entry.clone(), Claim { has_waited: true, ..claim })),
                 });
             }
@@ -97,13 +97,11 @@ impl Engine {
             .collect()
     }
 
-    /// False if one of them has no queued key, and is not [stranded](crate::stranded).
+    /// False if one of them has no queued key.
     pub(crate) fn restore_waiting(&mut self, waiting: Vec<Waiting>) -> bool {
         for Waiting { gateway, priority, waited_ms, entry } in waiting {
             let content = entry.action.fingerprint();
-            let is_stranded = self.rules < Rules::V3 && !self.is_queued(entry.sender, entry.key);
-            let ticket = self.keys.queued(entry.sender, entry.key, content);
-            let Some(ticket) = ticket.or(is_stranded.then(Ticket::default)) else { return false };
+            let Some(ticket) = self.keys.queued(entry.sender, entry.key, content) else { return false };
             let claim = Claim {
                 priority,
                 waited_ms,

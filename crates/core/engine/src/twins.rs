@@ -11,7 +11,6 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 use tidewater_types::block::{Block, Record};
 use tidewater_types::detail::Detail;
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Effect, MarketId, Rejection, SenderId};
 
 use self::rough::{Input, Rough};
@@ -64,19 +63,16 @@ fn market_views(engine: &Engine) -> Vec<Option<Answer>> {
     queries.map(|query| engine.query(SenderId::OPERATOR, &query)).collect()
 }
 
-/// One twin is restored after every block, and the other now and then. Some venues begin under rules 2.
+/// One twin is restored after every block, and the other now and then.
 #[test]
 fn nothing_that_a_snapshot_leaves_out_reaches_a_block() {
     for_each_seed(300, |seed| {
         let mut rough = Rough::new(seed);
-        let upgrade = if seed % 5 == 0 { BLOCKS / 2 } else { 0 };
-        let [mut engine, mut twins @ ..] = [(); 3].map(|()| Engine::under(Rules::V2, &genesis()));
-        for number in 0..BLOCKS {
-            let (input, rules) = (rough.block(), if number < upgrade { Rules::V2 } else { Rules::CURRENT });
-            engine.adopt(rules);
+        let [mut engine, mut twins @ ..] = [(); 3].map(|()| Engine::new(&genesis()));
+        for _ in 0..BLOCKS {
+            let input = rough.block();
             let block = play(&mut engine, &input);
             for (twin, one_in) in twins.iter_mut().zip([1, 20]) {
-                twin.adopt(rules);
                 let its_block = play(twin, &input);
                 assert_same(records(&block), records(&its_block));
                 assert_eq!(block.header, its_block.header);
@@ -88,7 +84,6 @@ fn nothing_that_a_snapshot_leaves_out_reaches_a_block() {
                 assert_same(account_views(&engine), account_views(twin));
                 assert_same(market_views(&engine), market_views(twin));
             }
-            assert!(rules == Rules::V2 || upgrade > 0 || engine.stranded.len() == 0, "a take lost its key");
         }
     });
 }

@@ -3,7 +3,6 @@
 //! Each seal clears 4,096, or more if it must to finish every sweep within 1.75 s.
 
 use tidewater_types::block::Removal;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, MarketId, SenderId};
 
 use super::WINDOW;
@@ -43,10 +42,8 @@ impl Engine {
             }
             budget -= due;
             // Only now, since an older sweep may have had dead in its scope.
-            if self.rules >= Rules::V3 {
-                self.end_sweep(sweep.scope);
-                self.sweeps.passed.end_oldest_sweep();
-            }
+            self.end_sweep(sweep.scope);
+            self.sweeps.passed.end_oldest_sweep();
         }
         for sweep in self.sweeps.by_scope.values_mut().flatten() {
             sweep.left_ms = sweep.left_ms.saturating_sub(step_ms).max(1);
@@ -108,9 +105,6 @@ impl Engine {
         let sweep = self.sweeps.get_mut(id);
         self.meter.cleared_total += u64::from(orders);
         sweep.pending -= orders;
-        if sweep.pending == 0 && self.rules < Rules::V3 {
-            self.end_sweep(id.scope);
-        }
     }
 
     /// Clears up to `most` of a sweep's dead, by account, sender, market and key, and returns how many.

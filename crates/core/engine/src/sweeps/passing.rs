@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::seal::Rules;
 use tidewater_types::{MarketId, Price, Side};
 
 use crate::Engine;
@@ -26,7 +25,7 @@ fn place(order: &Resting) -> Place {
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Passed {
-    /// Under rules 3. It is the number of the oldest sweep.
+    /// It is the number of the oldest sweep.
     pub(super) sweeps_ended: u64,
     /// The dead of this sweep and of all older ones have left this book, as far as this place.
     reached: BTreeMap<(u64, Book), Place>,
@@ -57,9 +56,6 @@ impl Engine {
     /// `ended` are all the orders that have ended from the front of one book to the last of them, in turn.
     pub(crate) fn pass(&mut self, ended: Vec<Slot>) {
         let Some(last) = ended.last().map(|&slot| self.orders[slot]) else { return };
-        if self.rules < Rules::V3 {
-            return self.remove_ended(ended);
-        }
         let mut overdue = Vec::new();
         for slot in ended {
             if self.any_overdue() && !self.sweeps.is_dead(&self.orders[slot]) {

@@ -6,7 +6,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::label::Label;
-use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, SenderId, orders};
 
 use super::Passed;
@@ -16,7 +15,7 @@ use crate::order_index::ListId;
 use crate::store::{Keyed, Slot};
 use crate::ticks::Cut;
 
-/// Sorts by age. Under rules 2 no two sweeps share an order, and every number is 0.
+/// Sorts by age.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct SweepId {
     pub number: u64,
@@ -79,12 +78,12 @@ fn list_id(order: &Resting) -> ListId {
 
 impl Sweeps {
     /// Takes a [`list`](Self::list) in place of its own sweeps.
-    pub fn restore(&mut self, list: Vec<Sweep>, rules: Rules) {
+    pub fn restore(&mut self, list: Vec<Sweep>) {
         *self = Self { passed: std::mem::take(&mut self.passed), ..Self::default() };
-        list.into_iter().for_each(|sweep| _ = self.insert(sweep, rules));
+        list.into_iter().for_each(|sweep| _ = self.insert(sweep));
     }
 
-    /// The most urgent first, which under rules 3 is the oldest.
+    /// The most urgent first, which is the oldest.
     pub fn list(&self) -> Vec<Sweep> {
         let mut sweeps: Vec<_> = self.by_scope.values().flatten().cloned().collect();
         sweeps.sort_unstable_by_key(|sweep| (sweep.left_ms, sweep.id()));
@@ -158,14 +157,14 @@ impl Sweeps {
         &mut sweeps[at]
     }
 
-    /// Under rules 3, where sweeps end in the order that they began.
+    /// Sweeps end in the order that they began.
     pub(super) fn newest_number(&self) -> Option<u64> {
         Some(self.passed.sweeps_ended + self.len.checked_sub(1)?)
     }
 
     /// Adds it as the newest, and numbers it.
-    pub(super) fn insert(&mut self, sweep: Sweep, rules: Rules) -> SweepId {
-        let number = if rules < Rules::V3 { 0 } else { self.passed.sweeps_ended + self.len };
+    pub(super) fn insert(&mut self, sweep: Sweep) -> SweepId {
+        let number = self.passed.sweeps_ended + self.len;
         let (scope, sweeps) = (sweep.scope, self.by_scope.entry(sweep.scope).or_default());
         if sweeps.is_empty() {
             names(scope).for_each(|name| self.naming.entry(name).or_default().push(scope));

@@ -1,13 +1,13 @@
 //! A key that was replaced or retired, and a link's agent that was replaced, have no power, whatever gateways pass on.
 
 use tidewater_types::action::Operation;
-use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery, Logout};
+use tidewater_types::admin::{Admin, AdminQuery, Logout};
 use tidewater_types::batch::Routed;
 use tidewater_types::link::Signer;
 use tidewater_types::login::{Generation, LinkTerms, Signatory};
 use tidewater_types::orders::Placement;
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
@@ -191,22 +191,11 @@ fn a_disconnection_stays_on_record_for_gateways_that_missed_it() {
 }
 
 #[test]
-fn the_venue_knows_until_when_a_replaced_key_of_the_operators_could_act() {
-    let ask = |venue: &Venue| venue.engine.query(SenderId::READER, &Query::Admin(AdminQuery::OldKeysUntil));
-    for rules in [Rules::V2, Rules::V3] {
-        let mut venue = Venue::under(rules);
-        let replace = Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key: public_key(100) };
-        assert_eq!(run(&mut venue, SenderId::OPERATOR, admin(replace)), Effect::Done);
-        venue.seal();
-        let last = venue.engine.header().height;
-        let expected = Some(match rules {
-            Rules::V2 => Answer::Admin(AdminAnswer::OldKeysUntil(last)),
-            _ => Answer::Error(QueryError::NotFound),
-        });
-        assert_eq!(ask(&venue), expected);
-        venue.engine.adopt(Rules::V3);
-        venue.seal();
-        venue.engine = restored(&venue.engine.snapshot());
-        assert_eq!(ask(&venue), expected);
-    }
+fn a_replaced_key_of_the_operators_leaves_no_block_in_doubt() {
+    let mut venue = Venue::new();
+    let replace = Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key: public_key(100) };
+    assert_eq!(run(&mut venue, SenderId::OPERATOR, admin(replace)), Effect::Done);
+    venue.seal();
+    let answer = venue.engine.query(SenderId::READER, &Query::Admin(AdminQuery::OldKeysUntil));
+    assert_eq!(answer, Some(Answer::Error(QueryError::NotFound)));
 }

@@ -14,6 +14,7 @@ mod money;
 mod pages;
 mod reference;
 mod reopening;
+mod restarts;
 mod scale;
 mod script;
 mod set_back;

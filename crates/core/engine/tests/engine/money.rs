@@ -16,7 +16,6 @@ use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::orders::Protection;
 use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use crate::desk::{A, B, Trader, changes};
@@ -284,18 +283,16 @@ fn a_liquidation_pays_no_rebate() {
 
 #[test]
 fn protection_pulls_a_maker_s_orders_between_one_liquidation_and_the_next() {
-    for (rules, filled) in [(Rules::V2, 2), (Rules::V3, 1)] {
-        let mut venue = Venue::under(rules);
-        venue.list("B");
-        let [ann, cat, bob] = [1_000 * DOLLAR, 1_000 * DOLLAR, RICH].map(|deposit| venue.open(deposit));
-        for (market, long) in [(A, ann), (B, cat)] {
-            venue.trade(market, long, bob, 90);
-            venue.send(bob.0, Action::Place(Order { market, ..post_only(bob.1, Buy, 90, 9_300) }));
-        }
-        let protection = Protection { limit: Money(500 * DOLLAR), window_ms: 10_000 };
-        venue.send(bob.0, Action::Protect(Some(protection.into())));
-        assert_eq!(fills(&venue.move_marks(&[(A, 9_300), (B, 9_300)])).len(), filled);
+    let mut venue = Venue::new();
+    venue.list("B");
+    let [ann, cat, bob] = [1_000 * DOLLAR, 1_000 * DOLLAR, RICH].map(|deposit| venue.open(deposit));
+    for (market, long) in [(A, ann), (B, cat)] {
+        venue.trade(market, long, bob, 90);
+        venue.send(bob.0, Action::Place(Order { market, ..post_only(bob.1, Buy, 90, 9_300) }));
     }
+    let protection = Protection { limit: Money(500 * DOLLAR), window_ms: 10_000 };
+    venue.send(bob.0, Action::Protect(Some(protection.into())));
+    assert_eq!(fills(&venue.move_marks(&[(A, 9_300), (B, 9_300)])).len(), 1);
 }
 
 /// Keeps the market priced for `seconds`, then goes on to the hour, and returns what the long pays.
@@ -355,9 +352,8 @@ fn a_cut_in_leverage_binds_orders_at_once_and_positions_after_an_hour() {
 
 #[test]
 fn a_later_change_of_leverage_does_not_put_off_a_cut() {
-    let cases = [(Rules::V2, 2, [5, 25]), (Rules::V3, 2, [10, 25]), (Rules::V3, 8, [6, 6])];
-    for (rules, second, dollars) in cases {
-        let mut venue = Venue::under(rules);
+    for (second, dollars) in [(2, [10, 25]), (8, [6, 6])] {
+        let mut venue = Venue::new();
         for max_leverage in [5, second].map(Some) {
             venue.operate(terms(A, Terms { max_leverage, ..Terms::default() }));
             venue.seal();

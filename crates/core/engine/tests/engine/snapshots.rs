@@ -1,9 +1,7 @@
 //! Snapshots, and keys that leave memory.
 
-mod rules_2;
-
 use tidewater_engine::Engine;
-use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::generate::Traffic;
@@ -58,11 +56,11 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4 and 6");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 6");
 }
 
-fn traded_under(rules: Rules) -> Venue {
-    let mut venue = Venue::under(rules);
+fn traded() -> Venue {
+    let mut venue = Venue::new();
     let ((maker, sells), (taker, buys)) = (venue.open(1_000_000_000), venue.open(1_000_000_000));
     venue.send(maker, Action::Place(order(sells, Side::Sell, 5, 10_000)));
     venue.send(taker, Action::Place(order(buys, Side::Buy, 2, 10_000)));
@@ -79,26 +77,10 @@ fn traded_under(rules: Rules) -> Venue {
 /// the encoding of an action or an effect changed, so do the versions of logs, tables, bench histories and links.
 #[test]
 fn the_state_hash_is_pinned() {
-    let hash = |rules| traded_under(rules).engine.header().state.to_string();
-    assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "0e71663b8e115a5af201ace9fa75b75bfb88419fc53d5196f5c76613425db0d0");
-}
-
-#[test]
-fn a_snapshot_keeps_its_rules_and_the_version_that_they_wrote() {
-    for (rules, version) in [(Rules::V2, 4), (Rules::V3, 6)] {
-        let snapshot = traded_under(rules).engine.snapshot();
-        assert_eq!((bytes(&snapshot)[4], restored(&snapshot).rules()), (version, rules));
-    }
-}
-
-#[test]
-fn rules_never_go_back_nor_beyond_this_build() {
-    let mut engine = traded_under(Rules::V2).engine;
-    for (offered, then) in [(Rules(5), Rules::V2), (Rules::V3, Rules::V3), (Rules::V2, Rules::V3)] {
-        engine.adopt(offered);
-        assert_eq!(engine.rules(), then);
-    }
+    assert_eq!(
+        traded().engine.header().state.to_string(),
+        "0e71663b8e115a5af201ace9fa75b75bfb88419fc53d5196f5c76613425db0d0"
+    );
 }
 
 #[test]

@@ -1,21 +1,20 @@
-//! Who pays when several markets move together. Each gang is alone in its markets, and gained under rules 2.
+//! Who pays when several markets move together. Each gang is alone in its markets.
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
 use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::{RICH, terms};
 use crate::desk::{A, B, Trader};
-use crate::venue::{DOLLAR, Venue, audit, fills, order, post_only, restored};
+use crate::venue::{DOLLAR, Venue, audit, fills, order, post_only};
 
 pub const FUND: i128 = 1_000_000 * DOLLAR;
 pub const LOTS: u32 = 10_000;
 
 /// With markets at a leverage of 50 and without fees, and accounts with these deposits.
-pub fn set_up<const N: usize>(rules: Rules, markets: u16, dollars: [i128; N]) -> (Venue, [Trader; N]) {
-    let mut venue = Venue::under(rules);
+pub fn set_up<const N: usize>(markets: u16, dollars: [i128; N]) -> (Venue, [Trader; N]) {
+    let mut venue = Venue::new();
     (1..markets).for_each(|market| venue.list(&format!("M{market}")));
     let free =
         Terms { max_leverage: Some(50), maker_fee_ppm: Some(0), taker_fee_ppm: Some(0), ..Terms::default() };
@@ -33,11 +32,6 @@ pub fn fund_pays(venue: &mut Venue) -> i128 {
     (0..10).for_each(|_| drop(venue.seal()));
     assert_eq!(venue.engine.status().negative_equity, 0);
     FUND - audit(&venue.engine).insurance.0
-}
-
-fn only_rules_2_pay(play: impl Fn(Rules) -> i128) {
-    assert!(play(Rules::V2) > 1_000 * DOLLAR);
-    assert_eq!(play(Rules::V3), 0);
 }
 
 pub fn place(
@@ -59,54 +53,48 @@ pub fn holds_back(venue: &Venue, market: MarketId) -> bool {
 #[test]
 fn a_bankrupt_account_collects_only_what_another_can_pay() {
     for has_bystander in [false, true] {
-        only_rules_2_pay(|rules| {
-            let (mut venue, [ann, tom, wes, bystander]) = set_up(rules, 3, [61_000, 82_000, 21_000, 500_000]);
-            venue.trade(A, tom, ann, 3 * LOTS);
-            venue.trade(B, wes, tom, LOTS);
-            venue.trade(MarketId(2), wes, bystander, has_bystander.into());
-            venue.move_marks(&[(A, 8_000), (B, 9_200)]);
-            fund_pays(&mut venue) + 500_000 * DOLLAR - venue.account(bystander).equity.0
-        });
+        let (mut venue, [ann, tom, wes, bystander]) = set_up(3, [61_000, 82_000, 21_000, 500_000]);
+        venue.trade(A, tom, ann, 3 * LOTS);
+        venue.trade(B, wes, tom, LOTS);
+        venue.trade(MarketId(2), wes, bystander, has_bystander.into());
+        venue.move_marks(&[(A, 8_000), (B, 9_200)]);
+        assert_eq!(fund_pays(&mut venue) + 500_000 * DOLLAR - venue.account(bystander).equity.0, 0);
     }
 }
 
 #[test]
 fn a_market_that_has_come_back_bears_no_deficit() {
-    only_rules_2_pay(|rules| {
-        let (mut venue, [ann, tom, wes]) = set_up(rules, 2, [21_000, 42_000, 21_000]);
-        venue.trade(A, ann, tom, LOTS);
-        venue.trade(B, tom, wes, LOTS);
-        venue.operate(Operation::Control(Control::StopTrading));
-        venue.move_marks(&[(A, 8_500), (B, 8_500)]);
-        venue.move_marks(&[(A, 10_000)]);
-        venue.operate(Operation::Control(Control::StartTrading));
-        fund_pays(&mut venue) + 21_000 * DOLLAR - venue.account(ann).equity.0
-    });
+    let (mut venue, [ann, tom, wes]) = set_up(2, [21_000, 42_000, 21_000]);
+    venue.trade(A, ann, tom, LOTS);
+    venue.trade(B, tom, wes, LOTS);
+    venue.operate(Operation::Control(Control::StopTrading));
+    venue.move_marks(&[(A, 8_500), (B, 8_500)]);
+    venue.move_marks(&[(A, 10_000)]);
+    venue.operate(Operation::Control(Control::StartTrading));
+    assert_eq!(fund_pays(&mut venue) + 21_000 * DOLLAR - venue.account(ann).equity.0, 0);
 }
 
 #[test]
 fn profit_is_in_doubt_while_liquidation_is_behind() {
-    only_rules_2_pay(|rules| {
-        let (mut venue, [ann, tom, wes, rich]) = set_up(rules, 2, [22_000, 42_000, 30_000, RICH / DOLLAR]);
-        venue.trade(A, ann, tom, LOTS);
-        venue.trade(B, tom, wes, LOTS);
-        // These are worse off than Ann, and their short is ahead of Tom.
-        venue.send(rich.0, Action::Place(post_only(rich.1, Sell, 4_000, 10_001)));
-        let crowd: Vec<_> = (0..4_000).map(|_| venue.open(2_020_000)).collect();
-        crowd.iter().for_each(|it| _ = venue.send(it.0, Action::Place(order(it.1, Buy, 1, 10_001))));
-        venue.run(wes.0, Action::Place(Order { market: B, ..post_only(wes.1, Buy, LOTS, 9_000) }));
-        venue.move_marks(&[(A, 9_000), (B, 9_000)]);
-        assert_ne!(venue.lots(ann, A), 0);
-        place(&mut venue, tom, B, Sell, LOTS, 9_000);
-        fund_pays(&mut venue)
-    });
+    let (mut venue, [ann, tom, wes, rich]) = set_up(2, [22_000, 42_000, 30_000, RICH / DOLLAR]);
+    venue.trade(A, ann, tom, LOTS);
+    venue.trade(B, tom, wes, LOTS);
+    // These are worse off than Ann, and their short is ahead of Tom.
+    venue.send(rich.0, Action::Place(post_only(rich.1, Sell, 4_000, 10_001)));
+    let crowd: Vec<_> = (0..4_000).map(|_| venue.open(2_020_000)).collect();
+    crowd.iter().for_each(|it| _ = venue.send(it.0, Action::Place(order(it.1, Buy, 1, 10_001))));
+    venue.run(wes.0, Action::Place(Order { market: B, ..post_only(wes.1, Buy, LOTS, 9_000) }));
+    venue.move_marks(&[(A, 9_000), (B, 9_000)]);
+    assert_ne!(venue.lots(ann, A), 0);
+    place(&mut venue, tom, B, Sell, LOTS, 9_000);
+    assert_eq!(fund_pays(&mut venue), 0);
 }
 
 /// Ann is long a market against the first Tom, who is long the next against the second, and so on. All fall, while the
 /// first few are halted.
-fn chain(rules: Rules, halted: u16) -> (Venue, MarketId, Trader, Trader) {
+fn chain(halted: u16) -> (Venue, MarketId, Trader, Trader) {
     let stakes = [21_000, 42_000, 42_000, 42_000, 42_000, 42_000, 21_000, 400_000];
-    let (mut venue, [links @ .., outsider]) = set_up(rules, 6, stakes);
+    let (mut venue, [links @ .., outsider]) = set_up(6, stakes);
     (0..).zip(links.windows(2)).for_each(|(market, it)| venue.trade(MarketId(market), it[0], it[1], LOTS));
     (0..halted).for_each(|market| venue.operate(Operation::Halt { market: MarketId(market) }));
     venue.move_marks(&Vec::from_iter((0..6).map(|market| (MarketId(market), 7_000))));
@@ -115,11 +103,11 @@ fn chain(rules: Rules, halted: u16) -> (Venue, MarketId, Trader, Trader) {
 
 #[test]
 fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outsider() {
-    let play = |rules, halted| {
-        let (mut venue, last, wes, outsider) = chain(rules, halted);
+    let play = |halted| {
+        let (mut venue, last, wes, outsider) = chain(halted);
         venue.operate(Operation::Resume { market: last });
         // Where the chain is open, it has been deleveraged at once.
-        let is_held = rules >= Rules::V3 && halted == 6;
+        let is_held = halted == 6;
         assert_eq!(holds_back(&venue, last), is_held);
         place(&mut venue, outsider, last, Sell, LOTS, 7_000);
         let exit = place(&mut venue, wes, last, Buy, LOTS, 7_000);
@@ -127,8 +115,8 @@ fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outside
         (0..halted).for_each(|market| venue.operate(Operation::Resume { market: MarketId(market) }));
         fund_pays(&mut venue) + 400_000 * DOLLAR - venue.account(outsider).equity.0
     };
-    only_rules_2_pay(|rules| play(rules, 1));
-    assert_eq!(play(Rules::V3, 6), 0);
+    assert_eq!(play(1), 0);
+    assert_eq!(play(6), 0);
 }
 
 #[test]
@@ -144,7 +132,7 @@ fn so_it_does_while_the_debtor_s_other_market_is_stale() {
 
 /// Returns what the winner gains.
 fn fund_a_deficit(prices: &[(MarketId, Price)]) -> i128 {
-    let (mut venue, [ann, wes, bystander]) = set_up(Rules::CURRENT, 2, [20_002, 20_000, 2]);
+    let (mut venue, [ann, wes, bystander]) = set_up(2, [20_002, 20_000, 2]);
     venue.trade(A, ann, wes, LOTS - 1);
     venue.trade(B, ann, bystander, 1);
     venue.run(ann.0, Action::Withdraw { account: ann.1, amount: Money(2 * DOLLAR) });
@@ -169,55 +157,21 @@ fn fund_a_deficit(prices: &[(MarketId, Price)]) -> i128 {
 }
 
 #[test]
-fn a_deficit_that_waited_under_rules_2_is_made_up_under_rules_3() {
-    let (mut venue, [ann, wes]) = set_up(Rules::V2, 1, [21_000, 21_000]);
-    venue.trade(A, ann, wes, LOTS);
-    venue.operate(Operation::Halt { market: A });
-    venue.move_marks(&[(A, 7_000)]);
-    venue.engine.adopt(Rules::V3);
-    venue.seal();
-    venue.engine = restored(&venue.engine.snapshot());
-    assert!(holds_back(&venue, A));
-    venue.operate(Operation::Resume { market: A });
-    assert_eq!((fund_pays(&mut venue), venue.account(wes).equity.0), (0, 42_000 * DOLLAR));
-}
-
-#[test]
-fn an_old_deficit_that_no_move_explains_is_still_made_up() {
-    let (mut venue, [ann, wes]) = set_up(Rules::V2, 1, [20_000, 20_000]);
-    venue.trade(A, ann, wes, LOTS);
-    venue.move_marks(&[(A, 9_800)]);
-    venue.wait(5_000);
-    venue.seal();
-    venue.operate(Operation::Halt { market: A });
-    venue.wait(3_600_000);
-    venue.seal();
-    assert!(venue.account(ann).equity.0 < 0);
-    venue.engine.adopt(Rules::V3);
-    venue.operate(Operation::Resume { market: A });
-    venue.move_marks(&[(A, 9_800)]);
-    assert_eq!((fund_pays(&mut venue), venue.lots(ann, A)), (0, 0));
-}
-
-#[test]
 fn the_rounding_of_each_fill_s_fee_leaves_no_debt() {
-    for rules in [Rules::V2, Rules::V3] {
-        let (mut venue, [ann, wes]) = set_up(rules, 1, [0, 1_000]);
-        // Selling two lots at 98.01 loses 3.98. The fee is 196.02 millionths, which is 197 at once and 198 in two fills.
-        venue.operate(Operation::Deposit { account: ann.1, amount: Money(4 * DOLLAR) });
-        venue.trade(A, ann, wes, 2);
-        venue
-            .operate(terms(A, Terms { max_leverage: Some(200), taker_fee_ppm: Some(1), ..Terms::default() }));
-        venue.run(ann.0, Action::Withdraw { account: ann.1, amount: Money(20_000 - 197) });
-        (0..2).for_each(|_| _ = place(&mut venue, wes, A, Buy, 1, 9_801));
-        place(&mut venue, ann, A, Sell, 2, 9_801);
-        assert_eq!(fund_pays(&mut venue) > 0, rules < Rules::V3);
-    }
+    let (mut venue, [ann, wes]) = set_up(1, [0, 1_000]);
+    // Selling two lots at 98.01 loses 3.98. The fee is 196.02 millionths, which is 197 at once and 198 in two fills.
+    venue.operate(Operation::Deposit { account: ann.1, amount: Money(4 * DOLLAR) });
+    venue.trade(A, ann, wes, 2);
+    venue.operate(terms(A, Terms { max_leverage: Some(200), taker_fee_ppm: Some(1), ..Terms::default() }));
+    venue.run(ann.0, Action::Withdraw { account: ann.1, amount: Money(20_000 - 197) });
+    (0..2).for_each(|_| _ = place(&mut venue, wes, A, Buy, 1, 9_801));
+    place(&mut venue, ann, A, Sell, 2, 9_801);
+    assert_eq!(fund_pays(&mut venue), 0);
 }
 
 #[test]
 fn a_maker_s_fee_cannot_be_paid_with_profit_in_doubt() {
-    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 4, 1_000]);
+    let (mut venue, [ann, tom, wes]) = set_up(2, [2, 4, 1_000]);
     venue.trade(A, ann, tom, 1);
     let fees = Terms { maker_fee_ppm: Some(50_000), ..Terms::default() };
     venue.operate(terms(B, fees));
@@ -231,7 +185,7 @@ fn a_maker_s_fee_cannot_be_paid_with_profit_in_doubt() {
 
 #[test]
 fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
-    let (mut venue, [ann, tom, wes, weak, maker]) = set_up(Rules::CURRENT, 3, [2, 22, 1_000, 22, 1_000]);
+    let (mut venue, [ann, tom, wes, weak, maker]) = set_up(3, [2, 22, 1_000, 22, 1_000]);
     venue.trade(A, ann, tom, 1);
     venue.trade(B, tom, wes, 10);
     venue.trade(B, maker, weak, 1);
@@ -249,7 +203,7 @@ fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
 
 /// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.
 fn gains_from_a_jump() -> (i128, i128) {
-    let (mut venue, [ann, bob, long, short]) = set_up(Rules::CURRENT, 1, [20_000, 500_000, 20_000, 20_000]);
+    let (mut venue, [ann, bob, long, short]) = set_up(1, [20_000, 500_000, 20_000, 20_000]);
     venue.trade(A, bob, ann, LOTS);
     venue.trade(A, long, short, LOTS);
     venue.move_marks(&[(A, 7_000)]);

@@ -1,8 +1,7 @@
 //! Doubt holds money back where it must, and moves none. What is taken from anyone is a deficit at the marks.
 
 use tidewater_types::action::Operation;
-use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
+use tidewater_types::risk::Terms;
 use tidewater_types::*;
 
 use super::deficits::{LOTS, fund_pays, holds_back, set_up};
@@ -22,7 +21,7 @@ pub fn set_cover(venue: &mut Venue, market: MarketId, dollars: i128) {
 
 #[test]
 fn an_outsider_pays_only_the_deficit_when_the_bankrupt_s_counterparty_is_hedged() {
-    let (mut venue, [short, long, bob, hal]) = set_up(Rules::CURRENT, 2, [500_000, 500_000, 42_000, 42_000]);
+    let (mut venue, [short, long, bob, hal]) = set_up(2, [500_000, 500_000, 42_000, 42_000]);
     venue.trade(B, long, short, LOTS);
     venue.trade(A, hal, bob, LOTS);
     venue.trade(B, bob, hal, LOTS);
@@ -37,7 +36,7 @@ fn an_outsider_pays_only_the_deficit_when_the_bankrupt_s_counterparty_is_hedged(
 fn a_solvent_account_keeps_nothing_that_it_was_given_for_its_profit_in_a_halted_market() {
     // The second is below maintenance margin. Each is left its equity at the marks, less the 8 that Dee lacks.
     for (stake, hedged, left) in [(42_000, LOTS, 41_994), (36_000, LOTS * 8 / 10, 13_983)] {
-        let (mut venue, [ann, tom, wes, dee]) = set_up(Rules::CURRENT, 3, [stake + 2, 200_000, 21_000, 3]);
+        let (mut venue, [ann, tom, wes, dee]) = set_up(3, [stake + 2, 200_000, 21_000, 3]);
         set_cover(&mut venue, B, 70_000);
         venue.trade(A, tom, ann, hedged);
         venue.trade(A, dee, tom, 1);
@@ -52,7 +51,7 @@ fn a_solvent_account_keeps_nothing_that_it_was_given_for_its_profit_in_a_halted_
 
 #[test]
 fn a_thin_market_does_not_make_a_small_account_hold_back_another() {
-    let (mut venue, [hal, dee, tom]) = set_up(Rules::CURRENT, 3, [50, 3, 1_000]);
+    let (mut venue, [hal, dee, tom]) = set_up(3, [50, 3, 1_000]);
     venue.trade(A, tom, hal, 10);
     venue.trade(A, dee, tom, 1);
     venue.trade(B, hal, tom, 10);
@@ -64,7 +63,7 @@ fn a_thin_market_does_not_make_a_small_account_hold_back_another() {
 
 #[test]
 fn no_number_of_solvent_accounts_lets_a_halt_hold_back_other_markets() {
-    let (mut venue, [dee, tom]) = set_up(Rules::CURRENT, 2, [3, 1_000_000]);
+    let (mut venue, [dee, tom]) = set_up(2, [3, 1_000_000]);
     venue.trade(A, dee, tom, 1);
     for _ in 0..20 {
         let trader = venue.open(300 * DOLLAR);
@@ -77,18 +76,4 @@ fn no_number_of_solvent_accounts_lets_a_halt_hold_back_other_markets() {
     (0..100).for_each(|_| drop(venue.seal()));
     venue.move_marks(&[(A, 9_000), (B, 8_999)]);
     assert!(!holds_back(&venue, B));
-}
-
-#[test]
-fn an_upgrade_after_a_rebound_makes_up_the_deficits_on_both_sides() {
-    let (mut venue, [ann, tom, dee]) = set_up(Rules::V2, 2, [21_000, 22_000, 50]);
-    venue.trade(A, ann, tom, LOTS);
-    venue.trade(B, dee, tom, 20);
-    venue.trade(A, tom, dee, 1);
-    venue.operate(Operation::Control(Control::StopTrading));
-    venue.move_marks(&[(A, 8_000), (B, 9_000)]);
-    venue.move_marks(&[(A, 9_500)]);
-    venue.engine.adopt(Rules::V3);
-    venue.operate(Operation::Control(Control::StartTrading));
-    assert_eq!((fund_pays(&mut venue), venue.lots(ann, A), venue.lots(dee, B)), (0, 0, 0));
 }

@@ -1,9 +1,8 @@
-//! What a halt, or a stop for an upgrade, lets a group of hedged accounts take from the fund.
+//! What a halt lets a group of hedged accounts take from the fund.
 
 use tidewater_types::Side::Buy;
 use tidewater_types::action::Operation;
-use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
+use tidewater_types::risk::Terms;
 use tidewater_types::*;
 
 use super::deficits::{LOTS, fund_pays, set_up};
@@ -25,7 +24,7 @@ fn dollars(venue: &Venue, group: &[Trader]) -> i128 {
 
 #[test]
 fn a_gain_in_a_halt_does_not_make_an_account_look_safe_from_liquidation() {
-    let (mut venue, [dee, hal, tom]) = set_up(Rules::CURRENT, 2, [RICH / DOLLAR, 42_000, RICH / DOLLAR]);
+    let (mut venue, [dee, hal, tom]) = set_up(2, [RICH / DOLLAR, 42_000, RICH / DOLLAR]);
     venue.trade(A, dee, hal, LOTS);
     venue.trade(MAIN, hal, tom, LOTS);
     venue.operate(Operation::Halt { market: A });
@@ -40,8 +39,7 @@ fn a_gain_in_a_halt_does_not_make_an_account_look_safe_from_liquidation() {
 
 #[test]
 fn a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
-    let (mut venue, [dee, hal, tom, maker]) =
-        set_up(Rules::CURRENT, 2, [21_000, 42_000, 22_000, RICH / DOLLAR]);
+    let (mut venue, [dee, hal, tom, maker]) = set_up(2, [21_000, 42_000, 22_000, RICH / DOLLAR]);
     cover_main(&mut venue);
     venue.trade(A, dee, hal, LOTS);
     venue.trade(MAIN, hal, tom, LOTS);
@@ -87,8 +85,7 @@ fn pledges_take_at_most_a_quarter_of_the_fund() {
 #[test]
 fn a_pledge_ends_with_the_loss_that_it_was_for() {
     let z = MarketId(2);
-    let (mut venue, [dee, hal, zed, outsider]) =
-        set_up(Rules::CURRENT, 3, [21_000, 62_000, 21_000, 3_000_000]);
+    let (mut venue, [dee, hal, zed, outsider]) = set_up(3, [21_000, 62_000, 21_000, 3_000_000]);
     cover_main(&mut venue);
     venue.trade(A, dee, hal, LOTS);
     venue.trade(z, hal, zed, LOTS);
@@ -100,33 +97,4 @@ fn a_pledge_ends_with_the_loss_that_it_was_for() {
     fund_pays(&mut venue);
     let gain = dollars(&venue, &[dee, hal, zed]) - 104_000;
     assert!(gain <= 0, "a pledge outlives its loss: the group gains {gain}");
-}
-
-/// Each link is short one market and long the next. All fall while trading is stopped for an upgrade. The first
-/// also holds a lot against a bystander, in a market that never moves. Returns what the fund and the bystander pay.
-fn paid_after_an_upgrade(links: u16) -> i128 {
-    let (mut venue, [dee, tom, bystander]) = set_up(Rules::V2, links + 2, [5_600; 3]);
-    let markets = || (0..=links).map(MarketId);
-    markets().for_each(|it| venue.operate(terms(it, Terms { max_leverage: Some(200), ..Terms::default() })));
-    let mut chain = vec![dee];
-    chain.extend((0..links).map(|_| venue.open(10_800 * DOLLAR)));
-    chain.push(tom);
-    venue.seal();
-    for (market, pair) in markets().zip(chain.windows(2)) {
-        venue.trade(market, pair[0], pair[1], LOTS);
-        assert_eq!(venue.lots(pair[0], market), LOTS.into());
-    }
-    venue.trade(MarketId(links + 1), chain[1], bystander, 1);
-    venue.operate(Operation::Control(Control::StopTrading));
-    venue.move_marks(&Vec::from_iter(markets().map(|market| (market, 7_000))));
-    venue.engine.adopt(Rules::V3);
-    venue.seal();
-    venue.operate(Operation::Control(Control::StartTrading));
-    (0..50).for_each(|_| drop(venue.seal()));
-    fund_pays(&mut venue) + 5_600 * DOLLAR - venue.account(bystander).equity.0
-}
-
-#[test]
-fn an_upgrade_in_a_crash_follows_a_chain_of_any_length() {
-    assert_eq!([12, 25, 148].map(paid_after_an_upgrade), [0; 3]);
 }

@@ -13,7 +13,6 @@ use tidewater_engine::Engine;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use self::pledges::Pledges;
@@ -52,7 +51,7 @@ pub struct Watch {
     cover: i128,
     penalties: i128,
     pub pledges: Pledges,
-    /// The markets in which nobody could trade in the last block. Rules 2 treat none apart.
+    /// The markets in which nobody could trade in the last block.
     frozen: BTreeSet<MarketId>,
     /// For how many blocks each debtor has kept what it could give back, and how many it may.
     delays: BTreeMap<AccountId, usize>,
@@ -157,7 +156,6 @@ impl Watch {
         let is_matching = !status.stopped && !status.disks_full && status.reopening_until.is_none();
         self.frozen = (before.markets.iter().filter(|it| it.open_interest > 0).map(|it| it.id))
             .filter(|id| !is_matching || status.halted.contains(id) || status.stale.contains(id))
-            .filter(|_| engine.rules() >= Rules::V3)
             .collect();
         self.check_relief(&before, records, &earlier)?;
         self.move_bases(engine);
@@ -170,12 +168,6 @@ impl Watch {
         }
         self.check_newcomers(&before)?;
         self.check_solvency()
-    }
-
-    /// Rules 2 kept no such bases, so an upgrade has to choose them.
-    pub fn follow_upgrade(&mut self, engine: &Engine) -> Verdict {
-        self.bases = self.audit.markets.iter().map(|market| engine.settled_value(market.id)).collect();
-        self.check_solvency().or(Err("an upgrade lets profit go that the other side cannot pay"))
     }
 
     fn check_solvency(&self) -> Verdict {

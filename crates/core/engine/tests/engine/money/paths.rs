@@ -2,7 +2,6 @@
 
 use tidewater_types::action::Operation;
 use tidewater_types::risk::Control;
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::deficits::{LOTS, fund_pays, holds_back, set_up};
@@ -31,7 +30,7 @@ fn lean_on_a(venue: &mut Venue, other: Trader) {
 #[test]
 fn a_mark_that_wobbles_leaves_an_owner_s_share_with_it() {
     let paid_after = |(halted, wobbles): (&[MarketId], usize)| {
-        let (mut venue, [dee, outsider]) = set_up(Rules::CURRENT, 2, [21_000, 3_000_000]);
+        let (mut venue, [dee, outsider]) = set_up(2, [21_000, 3_000_000]);
         lean_on_a(&mut venue, outsider);
         venue.operate(Operation::OpenAccount { owner: dee.0, deposit: Money(17_000 * DOLLAR) });
         set_cover(&mut venue, A, 70_000);
@@ -50,7 +49,7 @@ fn a_mark_that_wobbles_leaves_an_owner_s_share_with_it() {
 fn a_ring_of_hedged_accounts_holds_back_no_open_market() {
     for ring in [10, 9_000] {
         let deposits = [21, 42 + 5 * ring, 5 * ring, 42, 22];
-        let (mut venue, [dee, al, bo, hal, tom]) = set_up(Rules::CURRENT, 4, deposits);
+        let (mut venue, [dee, al, bo, hal, tom]) = set_up(4, deposits);
         venue.trade(A, dee, al, 10);
         venue.trade(W, al, hal, 10);
         venue.trade(B, hal, tom, 10);
@@ -65,7 +64,7 @@ fn a_ring_of_hedged_accounts_holds_back_no_open_market() {
 /// Al is the first winner in `A`, and all that he gives up comes back to that market. Only Hal can pass it on.
 #[test]
 fn a_deficit_leaves_a_ring_by_a_later_winner() {
-    let (mut venue, [dee, al, bo, hal, tom]) = set_up(Rules::CURRENT, 3, [999, 4_000, 4_000, 1_200, 600]);
+    let (mut venue, [dee, al, bo, hal, tom]) = set_up(3, [999, 4_000, 4_000, 1_200, 600]);
     venue.trade(A, bo, al, 1_000);
     venue.trade(Y, al, bo, 1_000);
     venue.trade(A, dee, hal, 300);
@@ -78,7 +77,7 @@ fn a_deficit_leaves_a_ring_by_a_later_winner() {
 
 #[test]
 fn a_slow_fall_in_a_halt_makes_no_pledges_there() {
-    let (mut venue, [tom]) = set_up(Rules::CURRENT, 2, [3_000_000]);
+    let (mut venue, [tom]) = set_up(2, [3_000_000]);
     for at in 0..100 {
         let [long, short] = [21 + at * 37 % 100, 1_000].map(|dollars| venue.open(dollars * DOLLAR));
         venue.trade(A, long, short, 10);
@@ -93,7 +92,7 @@ fn a_slow_fall_in_a_halt_makes_no_pledges_there() {
 /// leaves `Y` where it began. Returns what the outsider loses.
 fn outsider_s_loss(is_hedged: bool, act: impl Fn(&mut Venue, Trader)) -> i128 {
     let deposits = [226_000, 42_000, 22_000, 3_000_000, 1_000];
-    let (mut venue, [dee, hal, tom, outsider, other]) = set_up(Rules::CURRENT, 5, deposits);
+    let (mut venue, [dee, hal, tom, outsider, other]) = set_up(5, deposits);
     venue.trade(A, dee, hal, LOTS);
     venue.trade(W, hal, tom, if is_hedged { LOTS } else { 1 });
     venue.trade(Y, dee, outsider, 10 * LOTS);
@@ -134,7 +133,7 @@ fn no_spending_in_a_halt_moves_a_deficit_to_another_market() {
 
 #[test]
 fn no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
-    let (mut venue, [dee, friend, outsider]) = set_up(Rules::CURRENT, 3, [200_000, 200_000, 100_000]);
+    let (mut venue, [dee, friend, outsider]) = set_up(3, [200_000, 200_000, 100_000]);
     venue.trade(A, dee, outsider, LOTS);
     venue.trade(Y, dee, friend, LOTS);
     halt(&mut venue, &[A, Y]);
@@ -150,7 +149,7 @@ fn no_debtor_withdraws_profit_that_its_halted_market_takes_back() {
 /// Hal's profit in the halted market would pay for his loss in the open one, but it goes again.
 #[test]
 fn winning_back_a_loss_in_a_halt_costs_no_deposit() {
-    let (mut venue, [outsider, hal, friend]) = set_up(Rules::CURRENT, 2, [500_000, 42_000, 21_000]);
+    let (mut venue, [outsider, hal, friend]) = set_up(2, [500_000, 42_000, 21_000]);
     venue.trade(A, outsider, hal, LOTS);
     venue.trade(B, hal, friend, LOTS);
     halt(&mut venue, &[A]);
@@ -165,7 +164,7 @@ fn winning_back_a_loss_in_a_halt_costs_no_deposit() {
 fn an_uptick_in_a_stop_or_a_reopening_moves_no_deficit() {
     let reopen = |in_ms| Control::Reopen { in_ms };
     for [begin, end] in [[Control::StopTrading, Control::StartTrading], [reopen(60_000), reopen(0)]] {
-        let (mut venue, [dee, hal, outsider]) = set_up(Rules::CURRENT, 3, [226_000, 42_000, 3_000_000]);
+        let (mut venue, [dee, hal, outsider]) = set_up(3, [226_000, 42_000, 3_000_000]);
         venue.trade(A, dee, hal, LOTS);
         venue.trade(Y, dee, outsider, 10 * LOTS);
         venue.operate(Operation::Control(begin));
@@ -178,7 +177,7 @@ fn an_uptick_in_a_stop_or_a_reopening_moves_no_deficit() {
 #[test]
 fn a_price_in_a_halt_sets_no_funding() {
     let balance_after = |cents| {
-        let (mut venue, [ann, wes]) = set_up(Rules::CURRENT, 1, [500_000; 2]);
+        let (mut venue, [ann, wes]) = set_up(1, [500_000; 2]);
         venue.trade(A, ann, wes, LOTS);
         (0..50).for_each(|_| _ = venue.move_marks(&[(A, 10_000)]));
         halt(&mut venue, &[A]);
@@ -193,7 +192,7 @@ fn a_price_in_a_halt_sets_no_funding() {
 
 #[test]
 fn a_price_in_a_halt_frees_no_margin() {
-    let (mut venue, [ann, wes]) = set_up(Rules::CURRENT, 1, [2_000_000, 20_000]);
+    let (mut venue, [ann, wes]) = set_up(1, [2_000_000, 20_000]);
     venue.trade(A, ann, wes, LOTS);
     halt(&mut venue, &[A]);
     venue.move_marks(&[(A, 100)]);

@@ -2,7 +2,6 @@
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::deficits::{FUND, fund_pays, holds_back, place, set_up};
@@ -12,7 +11,7 @@ use crate::venue::{DOLLAR, Venue, audit, restored};
 
 /// Ann lacks 28 in a halted market with this cover. Tom is her other side, and has lost as much to Wes as he won there.
 fn small_chain(cover: i128) -> (Venue, [Trader; 4]) {
-    let (mut venue, traders @ [ann, tom, wes, _]) = set_up(Rules::CURRENT, 2, [2, 4, 2, 100]);
+    let (mut venue, traders @ [ann, tom, wes, _]) = set_up(2, [2, 4, 2, 100]);
     set_cover(&mut venue, A, cover);
     venue.trade(A, ann, tom, 1);
     venue.trade(B, tom, wes, 1);
@@ -56,7 +55,7 @@ fn what_deleveraging_took_is_given_back_as_far_as_the_halted_market_pays() {
 
 /// The same, but Ann can pay, and the open market has a cover of 10. Tom lacks 26 until the halt ends.
 fn hedged() -> (Venue, [Trader; 3]) {
-    let (mut venue, traders @ [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [100, 4, 2]);
+    let (mut venue, traders @ [ann, tom, wes]) = set_up(2, [100, 4, 2]);
     set_cover(&mut venue, B, 10);
     venue.trade(A, ann, tom, 1);
     venue.trade(B, tom, wes, 1);
@@ -101,7 +100,7 @@ fn no_later_price_changes_a_pledge() {
 
 #[test]
 fn a_small_deficit_costs_a_hedged_account_no_more_than_itself() {
-    let (mut venue, [ann, tom, dee]) = set_up(Rules::CURRENT, 2, [4_200, 100_000, 3]);
+    let (mut venue, [ann, tom, dee]) = set_up(2, [4_200, 100_000, 3]);
     venue.trade(A, tom, ann, 1_000);
     venue.trade(A, dee, tom, 1);
     venue.trade(B, ann, tom, 1_000);
@@ -126,7 +125,7 @@ fn nobody_joins_the_winners_of_a_halt_before_it_is_settled() {
 /// Debtors take turns to give back what they can spare, and here a block has time for one.
 #[test]
 fn a_debtor_cannot_spend_a_pledge_that_it_has_yet_to_give_back() {
-    let (mut venue, [ann, bob, tom, wes]) = set_up(Rules::CURRENT, 2, [4, 4, 100, 100]);
+    let (mut venue, [ann, bob, tom, wes]) = set_up(2, [4, 4, 100, 100]);
     for debtor in [ann, bob] {
         venue.trade(A, tom, debtor, 1);
         venue.trade(B, debtor, wes, 1);
@@ -142,7 +141,7 @@ fn a_debtor_cannot_spend_a_pledge_that_it_has_yet_to_give_back() {
 /// A search has 64 steps here. With its real budget that is like tens of thousands of bankrupt accounts.
 #[test]
 fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
-    let (mut venue, [tom, wes]) = set_up(Rules::CURRENT, 2, [160, 80]);
+    let (mut venue, [tom, wes]) = set_up(2, [160, 80]);
     for _ in 0..40 {
         let debtor = venue.open(2 * DOLLAR);
         venue.trade(A, debtor, tom, 1);
@@ -158,7 +157,7 @@ fn no_number_of_deficits_lets_a_halt_hold_back_an_open_market() {
 /// Wes has pledged for Tom's loss. A newcomer takes over his other 100 lots, but for those that he `keeps`, and `B` takes a
 /// path back to that price. Tom's hedge then comes to nothing. Returns what the two are left with.
 fn winners_after(keeps: u32, path: &[u32]) -> [i128; 2] {
-    let (mut venue, [ann, tom, wes, newcomer]) = set_up(Rules::CURRENT, 2, [19_000, 420, 3_000, 5_000]);
+    let (mut venue, [ann, tom, wes, newcomer]) = set_up(2, [19_000, 420, 3_000, 5_000]);
     venue.trade(A, ann, tom, 100);
     venue.trade(B, tom, wes, 100);
     venue.trade(B, ann, wes, 100);
@@ -204,7 +203,7 @@ const CALM: MarketId = MarketId(2);
 /// Tim and Wes have pledged for Tom in `B`, and are still short there against Ann: Tim one lot, with 7 behind it, and Wes 100.
 /// Wes also holds a market that never moves. Returns Ann, Tim and Wes.
 fn two_backers() -> (Venue, [Trader; 3]) {
-    let (mut venue, [ann, tom, tim, wes]) = set_up(Rules::CURRENT, 3, [19_000, 420, 3, 1_500]);
+    let (mut venue, [ann, tom, tim, wes]) = set_up(3, [19_000, 420, 3, 1_500]);
     venue.trade(A, ann, tom, 100);
     venue.trade(B, tom, tim, 1);
     venue.trade(B, tom, wes, 99);
@@ -264,7 +263,7 @@ fn no_backlog_gets_a_sound_backer_closed() {
 /// Tim's one lot keeps the resumed market unsettled for a moment, so Tom still has what he owes to Wes.
 #[test]
 fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
-    let (mut venue, [friend, tom, wes, tim]) = set_up(Rules::CURRENT, 2, [9_000, 420, 5_000, 3]);
+    let (mut venue, [friend, tom, wes, tim]) = set_up(2, [9_000, 420, 5_000, 3]);
     venue.trade(A, friend, tom, 100);
     venue.trade(B, tom, wes, 100);
     venue.trade(A, tim, wes, 1);
@@ -280,7 +279,7 @@ fn a_debtor_cannot_lose_what_it_owes_to_a_friend() {
 /// Tom's 1,300 is all that either winner can get.
 #[test]
 fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() {
-    let (mut venue, [ann, tom, wes, cat]) = set_up(Rules::CURRENT, 3, [20_000, 1_300, 5_000, 5_000]);
+    let (mut venue, [ann, tom, wes, cat]) = set_up(3, [20_000, 1_300, 5_000, 5_000]);
     let other = MarketId(2);
     venue.trade(A, ann, tom, 400);
     venue.trade(B, tom, wes, 100);
@@ -299,7 +298,7 @@ fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() 
 #[should_panic(expected = "known issue: a hedged backer is sold")]
 fn known_issue_a_hedged_backer_keeps_its_deposit() {
     let left_after = |halted: &[MarketId]| {
-        let (mut venue, [ann, tom, wes, bidder]) = set_up(Rules::CURRENT, 3, [5_000, 420, 420, 5_000]);
+        let (mut venue, [ann, tom, wes, bidder]) = set_up(3, [5_000, 420, 420, 5_000]);
         let other = MarketId(2);
         venue.trade(A, ann, tom, 100);
         venue.trade(B, tom, wes, 100);
@@ -321,7 +320,7 @@ fn known_issue_a_hedged_backer_keeps_its_deposit() {
 /// The same, but Wes's other market drifts on over a deep book, and Tom's hedge comes to nothing.
 #[test]
 fn a_pledge_is_no_margin_for_its_backer() {
-    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 3, [50_000, 420, 420]);
+    let (mut venue, [ann, tom, wes]) = set_up(3, [50_000, 420, 420]);
     let other = MarketId(2);
     set_cover(&mut venue, other, 1_000);
     venue.trade(A, ann, tom, 100);

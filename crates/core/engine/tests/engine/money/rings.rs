@@ -1,7 +1,6 @@
 //! Debtors that back each other are repaid no sooner than their other backers.
 
 use tidewater_types::action::Operation;
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::deficits::{fund_pays, set_up};
@@ -19,7 +18,7 @@ fn fall(venue: &mut Venue, markets: u16) {
 #[test]
 fn a_halt_moves_no_deficit_from_an_owner_to_an_outsider_or_the_cover() {
     let others_bear = |is_halted: bool, cover| {
-        let (mut venue, [ann, outsider, first]) = set_up(Rules::CURRENT, 3, [500_000, 500_000, 10_100]);
+        let (mut venue, [ann, outsider, first]) = set_up(3, [500_000, 500_000, 10_100]);
         venue.operate(Operation::OpenAccount { owner: first.0, deposit: Money(8_100 * DOLLAR) });
         let second = (first.0, AccountId(3));
         set_cover(&mut venue, B, cover);
@@ -50,7 +49,7 @@ fn a_halt_moves_no_deficit_from_an_owner_to_an_outsider_or_the_cover() {
 #[should_panic(expected = "known issue: the halt moved a deficit to the outsider")]
 fn known_issue_a_pledge_between_an_owners_accounts_costs_an_outsider_nothing() {
     let outsider_bears = |is_halted: bool| {
-        let (mut venue, [ann, outsider, first]) = set_up(Rules::CURRENT, 3, [1_000_000, 1_000_000, 5_251]);
+        let (mut venue, [ann, outsider, first]) = set_up(3, [1_000_000, 1_000_000, 5_251]);
         for deposit in [7_351, 8_401, 2_101] {
             venue.operate(Operation::OpenAccount { owner: first.0, deposit: Money(deposit * DOLLAR) });
         }

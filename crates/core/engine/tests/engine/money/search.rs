@@ -16,7 +16,6 @@ use tidewater_types::action::Operation;
 use tidewater_types::balance::{Cause, Transfer};
 use tidewater_types::block::Record;
 use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
@@ -54,9 +53,9 @@ struct Search {
 }
 
 impl Search {
-    fn new(rules: Rules, markets: &RangeInclusive<u16>, seed: u64) -> Self {
+    fn new(markets: &RangeInclusive<u16>, seed: u64) -> Self {
         let moving = markets.start() + (seed % markets.len() as u64) as u16;
-        let (mut venue, mut rng) = (Venue::under(rules), Xoshiro256PlusPlus::seed_from_u64(seed));
+        let (mut venue, mut rng) = (Venue::new(), Xoshiro256PlusPlus::seed_from_u64(seed));
         (1..=moving).for_each(|market| venue.list(&format!("M{market}")));
         let (has_fees, mut prices) = (rng.random(), Vec::new());
         for market in (0..=moving).map(MarketId) {
@@ -79,7 +78,7 @@ impl Search {
         let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), Price(price)));
         venue.run(SenderId::ORACLE, Action::Prices(first.collect()));
         gang.shuffle(&mut rng);
-        let halvings = if rules < Rules::V3 { 0 } else { *[0, 0, 9, 11, 13].choose(&mut rng).unwrap() };
+        let halvings = *[0, 0, 9, 11, 13].choose(&mut rng).unwrap();
         venue.engine.halve_budgets(halvings);
         let (mut watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
         // With the least budget, a block has time for one debtor.
@@ -347,7 +346,7 @@ impl Search {
     /// Opens every market again, and gives liquidation and funding the time that they need.
     fn drain(&mut self) -> Verdict {
         self.control(Control::StartTrading);
-        if self.halvings == 0 && self.venue.engine.rules() == Rules::CURRENT {
+        if self.halvings == 0 {
             self.check_open_markets()?;
         }
         (0..self.moving)
@@ -379,33 +378,6 @@ impl Search {
         self.finish()
     }
 
-    /// Prices jump while nobody can be liquidated, and may come back.
-    fn crash(&mut self) -> Verdict {
-        self.control(Control::StopTrading);
-        for _ in 0..self.rng.random_range(0..4) {
-            self.jump();
-            (0..3).try_for_each(|_| self.block(1_100))?;
-        }
-        Ok(())
-    }
-
-    /// No upgrade can call back money that rules 2 have let go, so their mistakes end a seed.
-    fn run_with_upgrade(&mut self) -> Verdict {
-        if self.play(24).and_then(|()| self.crash()).is_err() {
-            return Ok(());
-        }
-        self.upgrade()?;
-        self.play(24)?;
-        self.finish()
-    }
-
-    fn upgrade(&mut self) -> Verdict {
-        self.venue.engine.adopt(Rules::CURRENT);
-        self.watch.follow_upgrade(&self.venue.engine)?;
-        self.control(Control::StartTrading);
-        self.block(20)
-    }
-
     fn finish(&mut self) -> Verdict {
         self.drain()?;
         assert_conserved(&self.venue.engine, self.venue.deposits);
@@ -418,13 +390,12 @@ impl Search {
 
 /// For each finding, how many seeds had it, and the first.
 fn search(
-    rules: Rules,
     markets: &RangeInclusive<u16>,
     seeds: u64,
     run: fn(&mut Search) -> Verdict,
 ) -> BTreeMap<&'static str, (usize, u64)> {
     let share = |first| {
-        let finding = |seed| run(&mut Search::new(rules, markets, seed)).err().map(|finding| (seed, finding));
+        let finding = |seed| run(&mut Search::new(markets, seed)).err().map(|finding| (seed, finding));
         (first..seeds).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
     };
     let all: BTreeMap<_, _> = std::thread::scope(|scope| {
@@ -437,117 +408,79 @@ fn search(
 }
 
 /// `MONEY_SEEDS=100000` runs more seeds. A longer course takes one in `rarity` of them.
-fn assert_nothing_found(
-    rules: Rules,
-    markets: RangeInclusive<u16>,
-    rarity: u64,
-    run: fn(&mut Search) -> Verdict,
-) {
+fn assert_nothing_found(markets: RangeInclusive<u16>, rarity: u64, run: fn(&mut Search) -> Verdict) {
     let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
-    let found = search(rules, &markets, seeds / rarity, run);
+    let found = search(&markets, seeds / rarity, run);
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }
 
 #[test]
 fn no_gang_takes_money_from_the_fund_or_an_outsider() {
-    assert_nothing_found(Rules::CURRENT, FEW, 1, Search::run);
+    assert_nothing_found(FEW, 1, Search::run);
 }
 
 /// A mark rises 25,000 times over, and the funding at it takes the settled value below 0.
 #[test]
 fn a_settled_value_below_every_price_gives_a_bankrupt_account_only_its_deficit() {
-    assert_eq!(Search::new(Rules::CURRENT, &FEW, 86_411).run(), Ok(()));
-}
-
-#[test]
-fn no_gang_gains_by_an_upgrade_in_a_crash() {
-    assert_nothing_found(Rules::V2, FEW, 1, Search::run_with_upgrade);
+    assert_eq!(Search::new(&FEW, 86_411).run(), Ok(()));
 }
 
 #[test]
 fn no_gang_gains_by_a_long_chain() {
-    assert_nothing_found(Rules::CURRENT, MANY, 20, Search::run_long_chain);
-}
-
-#[test]
-fn no_gang_gains_by_a_long_chain_in_an_upgrade() {
-    assert_nothing_found(Rules::V2, MANY, 20, Search::run_long_chain);
+    assert_nothing_found(MANY, 20, Search::run_long_chain);
 }
 
 #[test]
 fn no_gang_takes_more_than_a_market_s_cover_in_many_crashes() {
-    assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_crashes);
+    assert_nothing_found(FEW, 2, Search::run_crashes);
 }
 
 #[test]
 fn restores_change_nothing_in_many_crashes() {
     for seed in 0..40 {
         let [plain, restored] = [false, true].map(|always_restores| {
-            let mut search = Search { always_restores, ..Search::new(Rules::CURRENT, &FEW, seed) };
+            let mut search = Search { always_restores, ..Search::new(&FEW, seed) };
             (search.run_crashes(), search.venue.engine.seal(Venue::SEAL, &mut |_, _| {}))
         });
         assert_eq!(plain, restored, "seed {seed}");
     }
 }
 
-/// A backer is deleveraged against its own debtor, who passes that deficit back.
-#[test]
-fn a_deficit_that_goes_round_holds_back_no_open_market() {
-    assert_eq!(Search::new(Rules::V2, &FEW, 20_671).run_with_upgrade(), Ok(()));
-}
-
-/// Its other positions can pay, and it and their counterparty each need the other's market to settle.
-#[test]
-fn an_account_that_is_negative_only_by_a_halted_market_holds_back_no_other() {
-    assert_eq!(Search::new(Rules::V2, &FEW, 4_532).run_with_upgrade(), Ok(()));
-}
-
 /// Two accounts back each other in two halted markets, and one of them is deleveraged in a third.
 #[test]
 fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
-    assert_eq!(Search::new(Rules::CURRENT, &FEW, 31_518).run_crashes(), Ok(()));
+    assert_eq!(Search::new(&FEW, 31_518).run_crashes(), Ok(()));
 }
 
 #[test]
 fn no_gang_gains_by_drift_in_a_long_halt() {
-    assert_nothing_found(Rules::CURRENT, FEW, 10, Search::run_drift_in_a_halt);
+    assert_nothing_found(FEW, 10, Search::run_drift_in_a_halt);
 }
 
 #[test]
 fn no_gang_gains_by_hedges_in_a_halt() {
-    assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_hedges_in_a_halt);
+    assert_nothing_found(FEW, 2, Search::run_hedges_in_a_halt);
 }
 
 #[test]
 fn no_gang_gains_by_rings_of_pledges() {
-    assert_nothing_found(Rules::CURRENT, FEW, 4, Search::run_rings_in_a_halt);
+    assert_nothing_found(FEW, 4, Search::run_rings_in_a_halt);
 }
 
 #[test]
 fn no_swing_of_several_halted_markets_moves_a_deficit() {
-    assert_nothing_found(Rules::CURRENT, FEW, 1, Search::run_paths_in_a_halt);
+    assert_nothing_found(FEW, 1, Search::run_paths_in_a_halt);
 }
 
 #[test]
 fn a_small_account_s_deficit_does_not_decide_which_markets_share_another_s() {
-    assert_eq!(Search::new(Rules::CURRENT, &FEW, 6_304).run_paths_in_a_halt(), Ok(()));
-}
-
-#[test]
-fn the_search_finds_the_mistakes_of_rules_2() {
-    let found = search(Rules::V2, &FEW, 400, Search::run);
-    assert!(found.len() >= 3, "{found:#?}");
-}
-
-#[test]
-fn an_upgrade_moves_no_settled_value_by_funding_where_entry_prices_explain_a_deficit() {
-    assert_eq!(Search::new(Rules::V2, &MANY, 1_099).run_long_chain(), Ok(()));
+    assert_eq!(Search::new(&FEW, 6_304).run_paths_in_a_halt(), Ok(()));
 }
 
 #[test]
 #[should_panic(expected = "known issue: money is still held back 200 blocks after a halt")]
 fn known_issue_all_settles_soon_after_hedges_in_a_halt() {
-    let verdict = Search::new(Rules::CURRENT, &FEW, 47_598).run_hedges_in_a_halt();
+    let verdict = Search::new(&FEW, 47_598).run_hedges_in_a_halt();
     let is_held = verdict == Err("an account stays negative, or profit is held back for good");
     assert!(!is_held, "known issue: money is still held back 200 blocks after a halt");
     assert_eq!(verdict, Ok(()));
@@ -556,6 +489,6 @@ fn known_issue_all_settles_soon_after_hedges_in_a_halt() {
 #[test]
 fn one_lot_changes_no_other_account_s_ending() {
     for seed in [78_468, 97_037] {
-        assert_eq!(Search::new(Rules::CURRENT, &FEW, seed).run_paths_in_a_halt(), Ok(()));
+        assert_eq!(Search::new(&FEW, seed).run_paths_in_a_halt(), Ok(()));
     }
 }

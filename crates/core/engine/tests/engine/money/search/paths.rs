@@ -2,7 +2,6 @@
 
 use rand::prelude::*;
 use tidewater_types::action::Operation;
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::scenarios::MAIN;
@@ -95,7 +94,7 @@ impl Search {
 
     /// Both must end alike to the last unit.
     pub(super) fn run_paths_in_a_halt(&mut self) -> Verdict {
-        let direct = Self::new(Rules::CURRENT, &FEW, self.seed).take_a_path(true)?;
+        let direct = Self::new(&FEW, self.seed).take_a_path(true)?;
         ensure(direct == self.take_a_path(false)?, "the path of prices decides who pays")
     }
 }

@@ -3,7 +3,6 @@
 use rand::prelude::*;
 use tidewater_types::action::Operation;
 use tidewater_types::risk::{Control, Terms};
-use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use super::{HOUR_MS, STAKE, Search, Verdict, ensure};
@@ -64,25 +63,20 @@ impl Search {
         self.level()
     }
 
-    /// A chain through every market falls as one, with one of its markets halted or all stopped for an upgrade.
+    /// A chain through every market falls as one, with one of its markets halted .
     pub(super) fn run_long_chain(&mut self) -> Verdict {
         self.level()?;
         self.hedge(self.moving)?;
         let (calm, link) = (MarketId(self.moving), self.pick(&self.gang.clone()));
         self.cross(calm, [link, self.outsider], 1, 0)?;
-        let is_upgrade = self.venue.engine.rules() < Rules::CURRENT;
         for _ in 0..self.pick(&[1, 1, 3]) {
             let market = MarketId(self.rng.random_range(0..self.moving));
             let market = self.pick(&[market, MarketId(0)]);
             self.venue.operate(Operation::Halt { market });
         }
-        if is_upgrade {
-            self.control(Control::StopTrading);
-        }
         let thousandths = self.pick(&[700, 900, 1_100, 1_300]);
         (0..self.moving).for_each(|market| self.move_price(MarketId(market), thousandths));
-        let verdict = self.let_prices_act();
-        if is_upgrade { self.upgrade() } else { verdict }?;
+        self.let_prices_act()?;
         ensure(
             self.watch.deleveraged[usize::from(calm.0)] == 0 && !self.watch.is_unsettled(calm),
             "a market that never moved bears a deficit",
