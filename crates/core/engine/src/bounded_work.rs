@@ -92,7 +92,7 @@ fn a_cancel_all_again_and_an_order_that_clears_some_of_its_dead() {
         Box::new(move |venue| {
             venue.send(owner, bid(account, 1));
             venue.send(owner, action.clone());
-            venue.engine.clear_some_on(account);
+            venue.engine.trading().clear_some_on(account);
         })
     });
 }

@@ -1,22 +1,23 @@
 //! Takes over the state of rules 3. This is the only place where the live engine knows of older rules.
 //!
 //! It reads nothing but the [`Export`], so every replica makes the same state of it, whichever snapshot it ran from.
-//! A row whose layout has not changed is copied by its bytes, with [`same`]. **If you change a stored row, convert it
-//! here,** from the frozen row's fields.
+//! A section whose layout has not changed is copied by its bytes. **If you change a stored row, convert it here,** from
+//! the frozen row's fields.
 
 use std::any::type_name;
+use std::io::{BufReader, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules_v3::export::Export;
-use tidewater_types::codec;
-use tidewater_types::seal::Rules;
+use tidewater_types::UnixMillis;
+use tidewater_types::codec::encode;
 
 use crate::Engine;
-use crate::snapshot::Saved;
+use crate::markets::{Basis, Market};
 
 /// The live value that has the bytes of a frozen one.
 fn same<New: BorshDeserialize>(old: &impl BorshSerialize) -> New {
-    New::try_from_slice(&codec::encode(old))
+    New::try_from_slice(&encode(old))
         .unwrap_or_else(|error| panic!("{} is not laid out as under rules 3: {error}", type_name::<New>()))
 }
 
@@ -24,25 +25,89 @@ impl Engine {
     /// Its header is the last of rules 3, whose state hash is by those rules. So it can be snapshotted only after its
     /// next seal.
     pub fn import(old: &Export) -> Self {
-        let Export { ladders, early_cancels, guards, notes, labels, label_fences, links, sweeps, .. } = old;
-        let Export { epoch_ends, pledges, settling, stranded, kept_places, passed, .. } = old;
-        let saved = Saved {
-            header: same(&old.header),
-            totals: same(&old.totals),
-            policy: same(&old.policy),
-            senders: same(&old.senders),
-            registry: same(&old.registry),
-            grants: same(&old.grants),
-            fences: same(&old.fences),
-            markets: same(&old.markets),
-            accounts: same(&old.accounts),
-            positions: same(&old.positions),
-            orders: same(&old.orders),
-            waiting: same(&old.waiting),
-            side_tables: same(&(ladders, early_cancels, guards, notes, labels, label_fences, links, sweeps)),
-            keys: same(&old.keys),
-            added: Some(same(&(Rules::V4, epoch_ends, pledges, settling, stranded, kept_places, passed))),
-        };
-        saved.into_engine().expect("every take that waits has its key")
+        let mut engine = Self::empty(same(&old.header));
+        engine.sections(&mut |name, section| {
+            let Some(bytes) = bytes_of(name, old) else { return };
+            let mut bytes = bytes.as_slice();
+            let reader = &mut BufReader::new(&mut bytes as &mut dyn Read);
+            let is_whole = section.read(reader).is_ok() && reader.bytes().next().is_none();
+            assert!(is_whole, "the section {name} is not laid out as under rules 3");
+        });
+        engine.derive().expect("every take that waits has its key")
     }
+}
+
+/// `None` for a section that rules 3 lacked, which so starts as in a new venue.
+fn bytes_of(section: &str, old: &Export) -> Option<Vec<u8>> {
+    let totals = &old.totals;
+    Some(match section {
+        "times" => encode(&totals.times),
+        "controls" => encode(&totals.controls),
+        "markets" => encode(&markets(old)),
+        "treasury" => {
+            encode(&(totals.deposits, totals.fees, totals.insurance, totals.withdrawals, &totals.cover))
+        }
+        "collection" => encode(&totals.collection),
+        "timer_turns" => encode(&(totals.next_to_fire, totals.next_to_expire)),
+        "liquidation_turns" => encode(&totals.turns),
+        "ticks" => encode(&totals.ticks),
+        "protectors" => encode(&old.guards),
+        "sweeps" => encode(&(&old.sweeps, &old.passed)),
+        "epoch_ends" => encode(&old.epoch_ends),
+        "policy" => encode(&old.policy),
+        "accounts" => encode(&old.accounts),
+        "positions" => encode(&old.positions),
+        "senders" => encode(&old.senders),
+        "links" => encode(&old.links),
+        "grants" => encode(&old.grants),
+        "registry" => encode(&old.registry),
+        "fences" => encode(&old.fences),
+        "label_fences" => encode(&old.label_fences),
+        "early_cancels" => encode(&old.early_cancels),
+        "ladders" => encode(&old.ladders),
+        "orders" => encode(&old.orders),
+        "notes" => encode(&old.notes),
+        "labels" => encode(&old.labels),
+        "pledges" => encode(&old.pledges),
+        "settling" => encode(&old.settling),
+        "waiting" => encode(&old.waiting),
+        "kept_places" => encode(&old.kept_places),
+        "stranded" => encode(&old.stranded),
+        "keys" => encode(&old.keys),
+        _ => return None,
+    })
+}
+
+fn markets(old: &Export) -> Vec<Market> {
+    let markets = old.markets.iter().map(|old| Market {
+        id: same(&old.id),
+        spec: same(&old.spec),
+        tick_value: old.tick_value,
+        mark: same(&old.mark),
+        initial: old.initial,
+        maintenance: old.maintenance,
+        halted: old.halted,
+        delisted: old.delisted,
+        max_open_interest: old.max_open_interest,
+        old_leverages: same(&notices(&encode(&old.old_leverages))),
+        was_closed: old.was_closed,
+        liquidates_from: old.liquidates_from,
+        is_unsettled: old.is_unsettled,
+        basis: match same(&old.basis) {
+            (2u8, value) => Basis::Settled(value),
+            (3, value) => Basis::Frozen(value),
+            _ => unreachable!("a seal of rules 3 gives every market a settled value"),
+        },
+        // They ended in a range of recent marks, which only rules 2 read.
+        prices: BorshDeserialize::deserialize(&mut encode(&old.prices).as_slice())
+            .expect("it began as today's"),
+        funding: same(&old.funding),
+    });
+    markets.collect()
+}
+
+/// Their count was one byte.
+fn notices(bytes: &[u8]) -> Vec<(u16, UnixMillis)> {
+    let (count, mut rest) = (bytes[0], &bytes[1..]);
+    (0..count).map(|_| BorshDeserialize::deserialize(&mut rest).expect("they were counted")).collect()
 }

@@ -1,94 +1,75 @@
 //! The replicated state machine: books, margin, keys, blocks and the state hash.
 //!
-//! An [`Engine`] is a pure function of the calls made to it, in integers. Its fields are of two kinds.
-//! *State* lives in `store::Table`s and the key buckets, which keep a running hash of it and share it
-//! with snapshots. All else (price levels, lists, cached margins) is *derived*: a restore rebuilds it,
-//! possibly in another layout. `store`'s types keep that from results: a slot has no number, order or encoding,
-//! a table lists its rows only by id, and only a row's derived part can change without the hash following.
+//! An [`Engine`] is a pure function of the calls made to it, in integers. The trading rules are in `docs/trading.md` and
+//! `docs/risk.md`. It runs only the newest rules. Older ones are frozen in `crates/rules`, and `import` takes over from them.
 //!
-//! To follow a message, start at `messages`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
+//! # The owners
+//!
+//! Each piece of state has one owner, whose fields are private. An owner knows only of those above it here.
+//!
+//! | owner | holds | split by |
+//! |---|---|---|
+//! | `clock`, `controls`, `policy` | The time, whether the venue trades, and the shares | |
+//! | `block` | The open block's records, and what its messages cost | |
+//! | `keys` | What became of each recent key | Sender |
+//! | `markets` | Terms, marks, and a lot's margin | Market |
+//! | `accounts` | Balances, positions, margin and liquidation prices; the venue's own money | Account |
+//! | `access` | Senders, grants, freezes, dead-man switches and protection | Sender, account |
+//! | `fences` | What cancels leave behind, and the one test of whether an order was stopped | Sender, account |
+//! | `books` | Resting orders, matching and sweeps | Sender; the levels by market |
+//! | `risk` | Funding, liquidation, deleveraging and pledges | |
+//!
+//! An owner's fields are grouped by what they belong to: a holder's sender or account, a market, or the whole venue.
+//! Work that spans owners is a method of a *view* that borrows just those: `Ledger` moves money, `Trading` changes the
+//! books, and `RiskPass` is risk's part of a seal. Only `messages`, `seal` and `queries` see the whole engine.
+//!
+//! # State, and what is not
+//!
+//! *State* is what an owner lists in its `sections`, which are hashed and stored. What is *derived* (price levels, lists,
+//! cached margins) is rebuilt by its `derive` after a restore, possibly in another layout. *Scratch* decides nothing.
+//! `store`'s types keep layouts from results: a slot has no number, order or encoding, a table lists its rows only by id,
+//! and only a row's derived part can change without the hash following.
+//!
+//! # Where a new order type goes
+//!
+//! | step | place |
+//! |---|---|
+//! | Its action becomes the one internal order | `incoming` |
+//! | What it does at its commit, and when it runs | A file in `messages/orders/`, and `messages::claim::Phase` |
+//! | Cancels that came first stop it | It passes `Fences::barrier`, as every order does |
+//! | If it waits off the book, as a stop order would | A table in `books/`, listed in its `sections`, which `sweep_all` and cancels also search |
+//! | If the venue fires it | A line in `seal`'s `run_phases` |
+//! | It is checked, trades and rests | `books::place` |
+//!
+//! To follow a message, start at `messages`.
 
-mod account;
-mod added_state;
-mod admin;
-mod audit;
-mod authority;
-mod body;
-mod book;
-mod cancel;
+mod access;
+mod accounts;
+mod block;
+mod books;
+mod clock;
 mod controls;
-mod cost;
-mod details;
-mod distress;
-mod doubt;
-
-mod early_cancels;
 mod engine;
 mod fences;
-mod fills;
-mod frozen;
-mod funding;
-mod grants;
-mod idle;
-//mod import;
-mod insurance;
-mod kept_places;
-mod key_index;
-mod key_row;
+mod import;
+mod incoming;
 mod keys;
-mod labels;
-mod ledger;
 pub mod limits;
-mod links;
-mod liquidation;
-mod listing;
-mod logins;
-mod margin;
-mod margin_cache;
-mod market;
-mod matching;
+mod markets;
 mod messages;
-mod notes;
-mod open_block;
-mod operate;
-mod oracle;
-mod order;
-mod order_index;
-mod orders;
-mod overdue;
-mod own_accounts;
-mod place;
-mod placement;
-mod pledges;
-mod prefetch;
-mod protection;
-mod query;
-mod queue;
-mod quotes;
-mod reduce_only;
-mod registry;
-mod risk_index;
-
-mod scope_index;
-mod senders;
-mod set_back;
-mod settling_budget;
-mod side_tables;
+mod pipeline;
+mod policy;
+mod queries;
+mod risk;
+mod scope;
+mod seal;
 mod snapshot;
-mod status;
 mod store;
-mod stranded;
-mod sweeps;
-mod take_turns;
-mod takes;
-mod ticks;
-mod timers;
-mod tombstones;
 
-pub use audit::FrozenAudit;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
-pub use pledges::Pledge;
+pub use queries::FrozenAudit;
+pub use risk::Pledge;
 pub use snapshot::Snapshot;
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.

@@ -4,6 +4,8 @@
 //! so a position is worth less than 2^89 and an account's 2^10 positions less than 2^99. That leaves 28
 //! bits of an `i128` for scaling by millionths.
 
+use tidewater_types::Rejection;
+
 /// A threshold of size. This crate's own unit tests have the `tiny` one, so that a small venue crosses it.
 pub(crate) const fn sized(real: usize, tiny: usize) -> usize {
     if cfg!(test) { tiny } else { real }
@@ -64,7 +66,7 @@ pub const MESSAGES_PER_STEP: usize = 4;
 /// no turn get one, of this many fills.
 pub const LIQUIDATION_OVERRUN: usize = 2;
 pub const SHORT_TURN_FILLS: usize = sized(256, 1);
-/// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
+/// Whatever the budget, each market with a passed liquidation price gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
 /// Positions that one search reads to find out which markets can be settled. Only quick searches follow a longer one,
 /// until the blocks since have made up for it.
@@ -126,3 +128,7 @@ pub fn has_room_for_order(own: u32, all: usize, accounts: usize) -> bool {
 
 /// An owner that has this many accounts can open no more by itself.
 pub const MAX_OWN_ACCOUNTS: usize = 100;
+
+pub(crate) fn in_range(is_in_range: bool) -> Result<(), Rejection> {
+    if is_in_range { Ok(()) } else { Err(Rejection::OutOfRange) }
+}

@@ -15,7 +15,7 @@ use tidewater_types::{AccountId, Effect, MarketId, Rejection, SenderId};
 
 use self::rough::{Input, Rough};
 use crate::Engine;
-use crate::engine::Pace;
+
 use crate::venue::{audit, genesis, restored};
 
 const BLOCKS: usize = 100;
@@ -112,12 +112,12 @@ fn an_order_that_has_ended_counts_for_nothing() {
     for_each_seed(300, |seed| {
         let mut rough = Rough::new(seed).without_budgets();
         let [mut lazy, mut eager] = [(); 2].map(|()| Engine::new(&genesis()));
-        eager.pace = Pace { small_sweep: u32::MAX, timer_steps: usize::MAX };
+        eager.books.make_eager();
         for _ in 0..BLOCKS {
             let input = rough.block();
             let [block, eagers] = [&mut lazy, &mut eager].map(|engine| play(engine, &input));
             // An order that overtook a large sweep of its scope rests at the back of its tick, and may so fill later.
-            if lazy.sweeps.has_put_back {
+            if lazy.books.has_put_back() {
                 return;
             }
             assert_same(records(&block).filter_map(outcome), records(&eagers).filter_map(outcome));

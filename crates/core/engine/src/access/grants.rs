@@ -9,13 +9,12 @@ use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
+use crate::clock::{SetBack, Timers};
 use crate::limits::MAX_GRANTS_PER_OWNER;
-use crate::set_back::SetBack;
 use crate::store::{Bits, Keyed, Row, Table};
-use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Terms {
+pub struct GrantTerms {
     /// In order. Empty means all.
     pub markets: Vec<MarketId>,
     pub expires: Option<UnixMillis>,
@@ -24,7 +23,7 @@ pub struct Terms {
     pub limits: Option<Box<Limits>>,
 }
 
-impl Terms {
+impl GrantTerms {
     pub fn covers(&self, market: MarketId) -> bool {
         self.markets.is_empty() || self.markets.binary_search(&market).is_ok()
     }
@@ -38,7 +37,7 @@ pub struct Grant {
     pub latest: Key,
     /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
     /// grant that it overtook can run.
-    pub terms: Option<Terms>,
+    pub terms: Option<GrantTerms>,
     #[borsh(skip)]
     pub owner: SenderId,
 }
@@ -103,7 +102,7 @@ impl Grants {
     }
 
     /// Of the grant in force.
-    pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+    pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&GrantTerms> {
         self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
     }
 
@@ -123,11 +122,11 @@ impl Grants {
         self.listed(account, agent)?.expires
     }
 
-    fn listed(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+    fn listed(&self, account: AccountId, agent: SenderId) -> Option<&GrantTerms> {
         self.table.by_id((account, agent))?.terms.as_ref()
     }
 
-    fn has_lapsed(&self, terms: &Terms) -> bool {
+    fn has_lapsed(&self, terms: &GrantTerms) -> bool {
         terms.expires.is_some_and(|at| self.expiries.has_passed(at))
     }
 
@@ -145,7 +144,7 @@ impl Grants {
     }
 
     pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
-        let Terms { markets, expires, .. } = self.terms(account, agent)?.clone();
+        let GrantTerms { markets, expires, .. } = self.terms(account, agent)?.clone();
         Some(GrantView { agent, markets, expires })
     }
 
@@ -155,7 +154,7 @@ impl Grants {
         account: AccountId,
         agent: SenderId,
         key: Key,
-        terms: Terms,
+        terms: GrantTerms,
     ) -> Result<(), Rejection> {
         if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
             return Err(Rejection::Superseded);

@@ -8,12 +8,12 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::link::{LABEL_HOLD_MS, MAX_SIGNERS, Signer};
-use tidewater_types::{Entry, Key, Rejection, SenderId, UnixMillis};
+use tidewater_types::{Key, Rejection, SenderId, UnixMillis};
 
-use crate::Engine;
-use crate::operate::in_range;
-use crate::placement::name_of;
-use crate::set_back::SetBack;
+use super::Access;
+use crate::block::name_of;
+use crate::clock::SetBack;
+use crate::limits::in_range;
 use crate::store::{Keyed, Row, Table};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -88,7 +88,7 @@ impl Links {
         }
     }
 
-    fn held_until(&self, link: SenderId, label: Label) -> UnixMillis {
+    pub fn held_until(&self, link: SenderId, label: Label) -> UnixMillis {
         match self.table.by_id((link, Some(label), None)) {
             Some(&LinkRow::Hold(.., until)) => until,
             _ => 0,
@@ -99,10 +99,6 @@ impl Links {
         matches!(self.table.by_id((order.sender, None, Some(order.key))), Some(&LinkRow::Expiry(_, at)) if at < now)
     }
 
-    pub fn forget_expiry(&mut self, order: OrderRef) {
-        self.table.take((order.sender, None, Some(order.key)));
-    }
-
     pub fn forget(&mut self, now: UnixMillis) {
         while let Some(&(_, link, label)) = self.holds.first().filter(|(until, ..)| *until <= now) {
             self.holds.pop_first();
@@ -111,14 +107,14 @@ impl Links {
     }
 }
 
-impl Engine {
-    fn is_link(&self, sender: SenderId) -> bool {
+impl Access {
+    pub fn is_link(&self, sender: SenderId) -> bool {
         self.senders.first_key(sender).is_some_and(|key| key.is_link())
     }
 
     /// The order is about to be queued.
     #[inline(always)]
-    pub(crate) fn note_expiry(&mut self, Routed { entry, signatory, .. }: &Routed) {
+    pub fn note_expiry(&mut self, Routed { entry, signatory, .. }: &Routed) {
         if let Some(at) = signatory.as_ref().and_then(|it| it.link.expires)
             && entry.key.is_of_link_order()
             && self.is_link(entry.sender)
@@ -127,7 +123,18 @@ impl Engine {
         }
     }
 
-    pub(crate) fn set_signer(&mut self, link: SenderId, key: Key, signer: Signer) -> Result<(), Rejection> {
+    /// The order has run.
+    pub fn forget_expiry(&mut self, order: OrderRef) {
+        self.links.table.take((order.sender, None, Some(order.key)));
+    }
+
+    pub fn set_signer(
+        &mut self,
+        link: SenderId,
+        key: Key,
+        signer: Signer,
+        now: UnixMillis,
+    ) -> Result<(), Rejection> {
         if !self.is_link(link) || self.registry.is_retired(link) {
             return Err(Rejection::NotAuthorised);
         }
@@ -135,32 +142,18 @@ impl Engine {
         if signers.iter().any(|&(other, by)| other.name == signer.name && key < by) {
             return Err(Rejection::Superseded);
         }
-        signers.retain(|(other, by)| {
-            other.name != signer.name && (other.is_valid(self.now) || by.deadline() >= self.now)
-        });
+        signers
+            .retain(|(other, by)| other.name != signer.name && (other.is_valid(now) || by.deadline() >= now));
         in_range(signers.len() < MAX_SIGNERS)?;
         signers.push((signer, key));
         self.links.put(LinkRow::Signers(link, signers));
         Ok(())
     }
 
-    /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label
-    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
-    pub(crate) fn repeats_label(&self, entry: &Entry, label: Label) -> bool {
-        let old = entry.action.predecessor().map(|old| old.key());
-        let is_cancelled = |key| self.keys.is_queued_and_cancelled(entry.sender, key);
-        self.is_link(entry.sender)
-            && (self.labels.keys(entry.sender, label).any(|key| Some(key) != old && !is_cancelled(key))
-                || old.is_none() && self.links.held_until(entry.sender, label) > self.now)
-    }
-
     /// The order is about to trade.
-    pub(crate) fn hold_label(&mut self, order: OrderRef) {
+    pub fn hold_label(&mut self, order: OrderRef, label: Label, now: UnixMillis) {
         let until = order.key.created() + LABEL_HOLD_MS;
-        if let Some(label) = self.labels.of(order)
-            && self.is_link(order.sender)
-            && until > self.links.held_until(order.sender, label).max(self.now)
-        {
+        if self.is_link(order.sender) && until > self.links.held_until(order.sender, label).max(now) {
             self.links.put(LinkRow::Hold(order.sender, label, until));
         }
     }

@@ -5,18 +5,17 @@
 
 use tidewater_types::admin::Logout;
 use tidewater_types::batch::Routed;
-use tidewater_types::block::Removal;
 use tidewater_types::login::{Generation, Login, Signatory};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Effect, Height, HolderId, Key, PublicKey, Rejection, SenderId};
+use tidewater_types::{Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
-use crate::Engine;
-use crate::fences::Scope;
+use super::Access;
+use super::registry::{Credential, Fact, Subject};
+use crate::accounts::Accounts;
+use crate::clock::KEY_LEAD_MS;
 use crate::limits::OPERATOR_HANDOVER_MS;
-use crate::registry::{Credential, Fact, Subject};
-use crate::set_back::KEY_LEAD_MS;
 
-impl Engine {
+impl Access {
     /// `None` also for a key that was replaced or retired.
     pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
         self.key_owner(public_key).filter(|identity| self.is_current(identity.sender, public_key))
@@ -42,14 +41,14 @@ impl Engine {
     /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, the signature
     /// has expired, or a gateway whose clock is wrong has let it in long before its time.
     #[inline(always)]
-    pub(crate) fn why_void(&self, Routed { entry, signatory, .. }: &Routed) -> Option<Rejection> {
-        if entry.key.created() > self.now.saturating_add(KEY_LEAD_MS) {
+    pub fn why_void(&self, Routed { entry, signatory, .. }: &Routed, now: UnixMillis) -> Option<Rejection> {
+        if entry.key.created() > now.saturating_add(KEY_LEAD_MS) {
             return Some(Rejection::KeyInFuture);
         }
         if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {
             return None;
         }
-        self.check_signatory(entry.sender, signatory.as_deref().copied().unwrap_or_default()).err()
+        self.check_signatory(entry.sender, signatory.as_deref().copied().unwrap_or_default(), now).err()
     }
 
     #[inline(never)]
@@ -57,26 +56,26 @@ impl Engine {
         &self,
         sender: SenderId,
         Signatory { generation, link }: Signatory,
+        now: UnixMillis,
     ) -> Result<(), Rejection> {
-        let is_listed = |agent| {
-            self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(self.now))
-        };
+        let is_listed =
+            |agent| self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(now));
         if self.has_ended(sender, generation) || !link.agent.is_none_or(is_listed) {
             return Err(Rejection::NotAuthorised);
         }
-        if link.expires.is_some_and(|expires| expires < self.now) { Err(Rejection::Late) } else { Ok(()) }
+        if link.expires.is_some_and(|expires| expires < now) { Err(Rejection::Late) } else { Ok(()) }
     }
 
     /// The last block in which a replaced key of the operator's may still have acted. Only a venue that ran
     /// release 0.2.0 has one, since that could not tell its messages from the new key's.
-    pub(crate) fn old_keys_until(&self) -> Option<Height> {
+    pub fn old_keys_until(&self) -> Option<Height> {
         match self.registry.table.by_id(Subject::OldKeysUntil) {
             Some(&Fact::OldKeysUntil(height)) => Some(height),
             _ => None,
         }
     }
 
-    pub(crate) fn disconnect(&mut self, holder: HolderId) {
+    pub fn disconnect(&mut self, holder: HolderId) {
         let disconnects = self.registry.disconnects(holder).saturating_add(1);
         self.registry.put(Fact::Disconnects(holder, disconnects));
         self.registry.logouts.push(Logout::Holder { holder, disconnects });
@@ -99,7 +98,7 @@ impl Engine {
     }
 
     /// The sender that has this key, or once had it.
-    pub(crate) fn key_owner(&self, public_key: &PublicKey) -> Option<Identity> {
+    pub fn key_owner(&self, public_key: &PublicKey) -> Option<Identity> {
         self.senders.identify(public_key).or_else(|| self.identity(self.registry.login(*public_key)?))
     }
 
@@ -110,19 +109,32 @@ impl Engine {
     }
 
     /// The sender's newest key. The reader has none until the operator gives it one.
-    pub(crate) fn public_key(&self, sender: SenderId) -> Option<PublicKey> {
+    pub fn public_key(&self, sender: SenderId) -> Option<PublicKey> {
         self.registry.credential(sender).map(|newest| newest.public_key).or(self.senders.first_key(sender))
     }
 
-    pub(crate) fn check_unused(&self, public_key: &PublicKey) -> Result<(), Rejection> {
+    pub fn check_unused(&self, public_key: &PublicKey) -> Result<(), Rejection> {
         if self.key_owner(public_key).is_some() { Err(Rejection::AlreadyExists) } else { Ok(()) }
     }
 
-    pub(crate) fn replace_key(
+    pub fn onboard(&mut self, public_key: PublicKey) -> Result<SenderId, Rejection> {
+        self.check_unused(&public_key)?;
+        self.senders.onboard(public_key)
+    }
+
+    pub fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<SenderId, Rejection> {
+        if self.senders.is_holder(HolderId(minter.0)) {
+            self.check_unused(&public_key)?;
+        }
+        self.senders.mint(minter, public_key)
+    }
+
+    pub fn replace_key(
         &mut self,
         key: Key,
         sender: SenderId,
         public_key: PublicKey,
+        now: UnixMillis,
     ) -> Result<(), Rejection> {
         self.identity(sender)
             .filter(|_| !self.registry.is_retired(sender))
@@ -132,27 +144,26 @@ impl Engine {
             return Err(Rejection::Superseded);
         }
         let next_from =
-            if sender == SenderId::OPERATOR { Key::new(self.now + OPERATOR_HANDOVER_MS, 0) } else { key };
+            if sender == SenderId::OPERATOR { Key::new(now + OPERATOR_HANDOVER_MS, 0) } else { key };
         self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
         self.registry.put(Fact::Login { public_key, sender });
         self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
-        // All that waits for a seal came by the old key.
-        for (_, claim) in self.block.queues.iter_mut().flatten().filter(|(it, _)| it.sender == sender) {
-            claim.veto = Some(Rejection::NotAuthorised);
-        }
+
         Ok(())
     }
 
     /// For the key's minter and the operator. The key's grants stay listed, and give it nothing.
-    pub(crate) fn retire_key(&mut self, sender: SenderId, agent: SenderId) -> Result<Effect, Rejection> {
+    pub fn retire_key(
+        &mut self,
+        sender: SenderId,
+        agent: SenderId,
+        accounts: &Accounts,
+    ) -> Result<(), Rejection> {
         let (holder, public_key) =
             self.senders.holder(agent).zip(self.public_key(agent)).ok_or(Rejection::UnknownSender)?;
         let is_minted = holder.0 != agent.0;
         // Nobody could ever reach the money of a key that owns an account.
-        if !is_minted
-            || self.registry.accounts(agent).next().is_some()
-            || (sender.0 != holder.0 && sender != SenderId::OPERATOR)
-        {
+        if !is_minted || accounts.owns_any(agent) || (sender.0 != holder.0 && sender != SenderId::OPERATOR) {
             return Err(Rejection::NotAuthorised);
         }
         if !self.registry.is_retired(agent) {
@@ -161,7 +172,6 @@ impl Engine {
             self.registry.logouts.push(Logout::Key(public_key));
             self.grants.invalidate();
         }
-        let scope = Scope { sender: Some(agent), account: None, market: None };
-        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::Revoked) as u32 })
+        Ok(())
     }
 }

@@ -4,21 +4,18 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::Removal;
 use tidewater_types::orders::{MAX_WINDOW_MS, Protection};
 use tidewater_types::{Key, Rejection, SenderId, UnixMillis};
 
-use crate::Engine;
-use crate::fences::Scope;
-use crate::operate::in_range;
-use crate::set_back::SetBack;
+use crate::clock::SetBack;
+use crate::limits::in_range;
 use crate::store::{Keyed, Row, Table};
 
 /// A window slides in this many steps, so a fill may count for one step longer than the window.
 const STEPS: u64 = 16;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Guard {
+pub struct Protector {
     sender: SenderId,
     /// The message that set it. One that it overtook must not undo it.
     set_by: Key,
@@ -28,7 +25,7 @@ pub struct Guard {
     has_tripped: bool,
 }
 
-impl Keyed for Guard {
+impl Keyed for Protector {
     type Id = SenderId;
 
     fn id(&self) -> SenderId {
@@ -36,9 +33,9 @@ impl Keyed for Guard {
     }
 }
 
-impl Row for Guard {}
+impl Row for Protector {}
 
-impl Guard {
+impl Protector {
     /// Says whether this fill trips it.
     fn count(&mut self, value: i128, now: UnixMillis) -> bool {
         let Some(Protection { limit, window_ms }) = self.terms.filter(|_| !self.has_tripped) else {
@@ -57,16 +54,16 @@ impl Guard {
 }
 
 #[derive(Default)]
-pub struct Guards {
-    pub table: Table<Guard>,
+pub struct Protectors {
+    pub table: Table<Protector>,
     tripped: BTreeSet<SenderId>,
     /// Those that have tripped in the match under way.
     unswept: BTreeSet<SenderId>,
 }
 
-impl Guards {
-    pub fn restore(table: Table<Guard>) -> Self {
-        let tripped = table.sorted().filter(|guard| guard.has_tripped).map(|guard| guard.sender).collect();
+impl Protectors {
+    pub fn restore(table: Table<Protector>) -> Self {
+        let tripped = table.sorted().filter(|it| it.has_tripped).map(|it| it.sender).collect();
         Self { table, tripped, unswept: BTreeSet::new() }
     }
 
@@ -74,23 +71,26 @@ impl Guards {
         in_range(
             terms.is_none_or(|terms| terms.limit.0 > 0 && (1..=MAX_WINDOW_MS).contains(&terms.window_ms)),
         )?;
-        if self.table.by_id(sender).is_some_and(|guard| key < guard.set_by) {
+        if self.table.by_id(sender).is_some_and(|it| key < it.set_by) {
             return Err(Rejection::Superseded);
         }
         self.table.take(sender);
-        self.table.insert(Guard { sender, set_by: key, terms, fills: Vec::new(), has_tripped: false });
+        self.table.insert(Protector { sender, set_by: key, terms, fills: Vec::new(), has_tripped: false });
         self.tripped.remove(&sender);
         Ok(())
     }
 
     pub fn set_back(&mut self, back: SetBack) {
-        for slot in self.table.sorted().filter_map(|guard| self.table.find(guard.sender)).collect::<Vec<_>>()
-        {
-            self.table.update(slot, |guard| {
-                guard.set_by = back.key(guard.set_by);
-                guard.fills.iter_mut().for_each(|(end, _)| *end = back.time(*end));
+        for slot in self.table.sorted().filter_map(|it| self.table.find(it.sender)).collect::<Vec<_>>() {
+            self.table.update(slot, |it| {
+                it.set_by = back.key(it.set_by);
+                it.fills.iter_mut().for_each(|(end, _)| *end = back.time(*end));
             });
         }
+    }
+
+    pub fn take_unswept(&mut self) -> BTreeSet<SenderId> {
+        mem::take(&mut self.unswept)
     }
 
     #[inline(always)]
@@ -101,20 +101,10 @@ impl Guards {
     #[inline]
     pub fn note_fill(&mut self, maker: SenderId, value: i128, now: UnixMillis) {
         if let Some(slot) = self.table.find(maker)
-            && self.table.update(slot, |guard| guard.count(value, now))
+            && self.table.update(slot, |it| it.count(value, now))
         {
             self.tripped.insert(maker);
             self.unswept.insert(maker);
         }
-    }
-}
-
-impl Engine {
-    /// Call when an incoming order, or the liquidation of a position, has done all its trades.
-    pub(crate) fn follow_trades(&mut self) {
-        for sender in mem::take(&mut self.guards.unswept) {
-            self.sweep_all(Scope { sender: Some(sender), account: None, market: None }, Removal::Protection);
-        }
-        self.trim_reduce_only();
     }
 }

@@ -2,13 +2,14 @@
 //! reference, and the blocks in which it acted. Most senders and accounts appear nowhere here.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::admin::{Activity, Logout, Payment};
 use tidewater_types::login::Generation;
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
-use crate::set_back::SetBack;
+use crate::clock::SetBack;
 use crate::store::{Bits, Keyed, Row, Table};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -90,17 +91,14 @@ pub struct Registry {
     rekeyed: Bits,
     pub restrictions: BTreeMap<HolderId, u32>,
     activity: BTreeMap<(UnixMillis, Height), PublicKey>,
-    /// Derived from the accounts.
-    owned: BTreeSet<(SenderId, AccountId)>,
-    owners: Bits,
+
     /// Not state: what this node has yet to tell its gateways.
     pub logouts: Vec<Logout>,
 }
 
 impl Registry {
-    pub fn restore(table: &Table<Fact>, owned: impl Iterator<Item = (SenderId, AccountId)>) -> Self {
-        let mut registry = Self { owned: owned.collect(), ..Self::default() };
-        registry.owned.iter().for_each(|(owner, _)| registry.owners.insert(owner.0));
+    pub fn restore(table: &Table<Fact>) -> Self {
+        let mut registry = Self::default();
         table.sorted().for_each(|&fact| registry.put(fact));
         registry
     }
@@ -176,20 +174,6 @@ impl Registry {
             Some(&Fact::Disconnects(_, count)) => count,
             _ => 0,
         }
-    }
-
-    pub fn add_account(&mut self, owner: SenderId, account: AccountId) {
-        self.owned.insert((owner, account));
-        self.owners.insert(owner.0);
-    }
-
-    #[inline]
-    pub fn owns_any(&self, sender: SenderId) -> bool {
-        self.owners.contains(sender.0)
-    }
-
-    pub fn accounts(&self, owner: SenderId) -> impl Iterator<Item = AccountId> {
-        self.owned.range((owner, AccountId(0))..=(owner, AccountId(u32::MAX))).map(|&(_, account)| account)
     }
 
     pub fn login(&self, public_key: PublicKey) -> Option<SenderId> {

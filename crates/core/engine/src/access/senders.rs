@@ -4,10 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
+use crate::clock::{SetBack, Timers};
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
-use crate::set_back::SetBack;
 use crate::store::{Keyed, Numbered, Row, Table};
-use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sender {
@@ -58,6 +57,10 @@ impl Senders {
         }
         *self = Self::restore(std::mem::take(&mut self.table));
         self.switches.advance(back.to);
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
     }
 
     #[inline]
@@ -136,11 +139,11 @@ impl Senders {
     /// The time of the sender's switch, if it is due and waits for its turn.
     #[inline]
     pub fn overdue_switch(&self, sender: SenderId) -> Option<UnixMillis> {
-        let row = self.switches.any_due().then(|| &self.table[sender.0])?;
+        let row = self.switches.any_due().then(|| self.table.get(sender.0))??;
         row.dead_man.filter(|&at| self.switches.has_passed(at))
     }
 
-    fn move_switch(&mut self, sender: SenderId, at: Option<UnixMillis>) {
+    pub(super) fn move_switch(&mut self, sender: SenderId, at: Option<UnixMillis>) {
         let holder = self.table[sender.0].identity.holder;
         let before = self.table.update(sender.0, |row| std::mem::replace(&mut row.dead_man, at));
         before.into_iter().for_each(|before| self.switches.remove(holder, before, sender));

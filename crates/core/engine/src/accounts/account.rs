@@ -5,7 +5,7 @@ use std::ops::{AddAssign, SubAssign};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
-use crate::market::{MILLION, Market};
+use crate::markets::{MILLION, Market};
 use crate::store::{Extended, Keyed, Numbered, Row, Sum, pair};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -51,7 +51,7 @@ impl Row for Account {
     }
 }
 
-/// What an account is sure to keep while no market has passed one of its triggers.
+/// What an account is sure to keep while no market has passed one of its liquidation prices.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Guard {
     /// Equity of zero or more. This is for an account that is already below maintenance margin.
@@ -63,7 +63,7 @@ pub enum Guard {
 
 impl Guard {
     /// What one lot held on `side` adds to the amount that is guarded, apart from its cost. A gain in a frozen market counts
-    /// for nothing. Nor does a loss there trigger a distressed account, since those are reviewed in turn anyway.
+    /// for nothing. Nor does a loss there call up a distressed account, since those are reviewed in turn anyway.
     pub fn health(self, market: &Market, side: Side) -> i128 {
         let withheld = match (self, market.frozen_gain(side)) {
             (Self::Maintenance, gain) => gain.max(0) + i128::from(market.maintenance),
@@ -84,7 +84,7 @@ pub struct Position {
     pub cost: i128,
     /// The account is reviewed once the health of a lot falls below this. If it guards nothing, this is a lot's
     /// share of the account's deficit.
-    pub trigger: i128,
+    pub liquidation_price: i128,
     pub guard: Guard,
     /// The last round of its market's funding that it has paid.
     pub funding_round: bool,
@@ -110,7 +110,8 @@ impl Row for Position {
 
     #[inline]
     fn sum(&self) -> Sum {
-        let Self { account, market, lots, cost, trigger, guard, funding_round, open_lots: _ } = *self;
+        let Self { account, market, lots, cost, liquidation_price, guard, funding_round, open_lots: _ } =
+            *self;
         if self.is_blank() {
             return Sum::default();
         }
@@ -119,8 +120,8 @@ impl Row for Position {
             lots as u64,
             cost as u64,
             (cost >> 64) as u64,
-            trigger as u64,
-            (trigger >> 64) as u64,
+            liquidation_price as u64,
+            (liquidation_price >> 64) as u64,
         ])
     }
 }
@@ -161,9 +162,9 @@ impl Position {
         }
     }
 
-    /// What it would add to the amount that is guarded if its market stood at the trigger.
-    pub fn slack_at_trigger(&self) -> i128 {
-        i128::from(self.lots.abs()) * self.trigger - self.cost
+    /// What it would add to the amount that is guarded if its market stood at the liquidation price.
+    pub fn slack_at_liquidation_price(&self) -> i128 {
+        i128::from(self.lots.abs()) * self.liquidation_price - self.cost
     }
 
     /// Trades `lots` on `side`, and returns the profit realised. Whatever the rounding, the profit less

@@ -5,8 +5,8 @@ use std::collections::VecDeque;
 
 use tidewater_types::{AccountId, MarketId, Side};
 
-use crate::account::{Guard, Position};
-use crate::market::Market;
+use super::account::{Guard, Position, closable};
+use crate::markets::Market;
 use crate::store::{Heap, Places, Slot};
 
 /// Changes between one step of loading a change's memory and the next.
@@ -15,8 +15,8 @@ const AHEAD: usize = 8;
 /// The positions held on one side of one market.
 #[derive(Default)]
 struct Holders {
-    /// By what the triggers guard.
-    by_trigger: [Heap<Reverse<(i128, AccountId)>>; 3],
+    /// By what the liquidation prices guard.
+    by_price: [Heap<Reverse<(i128, AccountId)>>; 3],
     /// By cost per lot, which is negative for shorts: the most profitable come first.
     by_entry: Heap<(i64, AccountId)>,
     lots: u64,
@@ -32,39 +32,43 @@ struct Change {
     /// Before and after.
     guards: [Guard; 2],
     /// `None` for a rank that stays as it is.
-    trigger: Option<i128>,
+    liquidation_price: Option<i128>,
     entry_ticks: Option<i64>,
 }
 
 #[derive(Default)]
-pub struct RiskIndex {
+pub struct LiquidationIndex {
     /// Cancels wait for a seal's fills, so the heaps follow afterwards, and at the latest when they are read.
     changes: VecDeque<Change>,
     markets: Vec<[Holders; 2]>,
     /// By position.
-    trigger_places: Places,
+    price_places: Places,
     entry_places: Places,
 }
 
-impl RiskIndex {
-    pub fn add_market(&mut self) {
+impl LiquidationIndex {
+    pub(super) fn add_market(&mut self) {
         self.markets.push(Default::default());
     }
 
     /// Follows a change in one position.
-    pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
-        let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
-        *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
+    pub(super) fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
+        let sides = &mut self.markets[usize::from(market.id.0)];
+        for side in [Side::Buy, Side::Sell] {
+            let [before, after] = [before, after].map(|it| closable(it.lots, side.opposite()));
+            sides[side as usize].lots = sides[side as usize].lots - before + after;
+        }
         let entry_ticks = |position: &Position| {
             let value = i128::from(position.lots.abs()) * i128::from(market.tick_value);
             position.cost.checked_div(value).unwrap_or(0) as i64
         };
         let has_turned = before.side() != after.side();
-        let is_retriggered = has_turned || (before.guard, before.trigger) != (after.guard, after.trigger);
-        let trigger = is_retriggered.then_some(after.trigger);
+        let is_repriced =
+            has_turned || (before.guard, before.liquidation_price) != (after.guard, after.liquidation_price);
+        let liquidation_price = is_repriced.then_some(after.liquidation_price);
         let entry_ticks =
             Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
-        if trigger.is_none() && entry_ticks.is_none() {
+        if liquidation_price.is_none() && entry_ticks.is_none() {
             return;
         }
         self.changes.push_back(Change {
@@ -74,7 +78,7 @@ impl RiskIndex {
             before: before.side(),
             after: after.side(),
             guards: [before.guard, after.guard],
-            trigger,
+            liquidation_price,
             entry_ticks,
         });
     }
@@ -90,20 +94,20 @@ impl RiskIndex {
     }
 
     fn follow(&mut self, change: Change) {
-        let Change { position, account, before, after, guards: [old, new], trigger, .. } = change;
+        let Change { position, account, before, after, guards: [old, new], liquidation_price, .. } = change;
         let sides = &mut self.markets[usize::from(change.market.0)];
         if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
             if (before, old) != (after, new) {
-                holders.by_trigger[old as usize].remove(&mut self.trigger_places, position);
+                holders.by_price[old as usize].remove(&mut self.price_places, position);
             }
             if before != after {
                 holders.by_entry.remove(&mut self.entry_places, position);
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
-            if let Some(trigger) = trigger {
-                let rank = Reverse((trigger, account));
-                holders.by_trigger[new as usize].set(&mut self.trigger_places, position, rank);
+            if let Some(liquidation_price) = liquidation_price {
+                let rank = Reverse((liquidation_price, account));
+                holders.by_price[new as usize].set(&mut self.price_places, position, rank);
             }
             if let Some(ticks) = change.entry_ticks {
                 holders.by_entry.set(&mut self.entry_places, position, (ticks, account));
@@ -113,23 +117,27 @@ impl RiskIndex {
 
     fn prefetch(&self) {
         if let Some(change) = self.changes.get(2 * AHEAD) {
-            self.trigger_places.prefetch(change.position);
+            self.price_places.prefetch(change.position);
             self.entry_places.prefetch(change.position);
         }
         if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
             let holders = self.holders(market, side);
-            holders.by_trigger[Guard::Maintenance as usize].prefetch(&self.trigger_places, position);
+            holders.by_price[Guard::Maintenance as usize].prefetch(&self.price_places, position);
             holders.by_entry.prefetch(&self.entry_places, position);
         }
+    }
+
+    pub(super) fn is_balanced(&self) -> bool {
+        self.markets.iter().all(|[one, other]| one.lots == other.lots)
     }
 
     pub fn open_interest(&self, market: MarketId) -> u64 {
         self.holders(market, Side::Buy).lots
     }
 
-    /// An account whose trigger on `side` the market has passed: a distressed one, or else the one whose
-    /// trigger it has passed furthest.
-    pub fn triggered(&mut self, market: &Market, side: Side) -> Option<AccountId> {
+    /// An account whose liquidation price on `side` the market has passed: a distressed one, or else the one whose
+    /// liquidation price it has passed furthest.
+    pub fn most_exposed(&mut self, market: &Market, side: Side) -> Option<AccountId> {
         self.passed(market, side, Guard::Solvency, 0)
             .or_else(|| self.passed(market, side, Guard::Maintenance, 0))
     }
@@ -137,18 +145,18 @@ impl RiskIndex {
     /// Up to `most` of the holders on `side` that are known to be bankrupt, the worst first.
     pub fn bankrupt(&mut self, market: MarketId, side: Side, most: usize) -> Vec<AccountId> {
         self.catch_up(usize::MAX);
-        let holders = self.holders(market, side).by_trigger[Guard::Nothing as usize].ascending();
+        let holders = self.holders(market, side).by_price[Guard::Nothing as usize].ascending();
         holders.take(most).map(|Reverse((_, account))| account).collect()
     }
 
     /// Whether a holder on `side` is bankrupt, or the market has moved far enough that one not yet reviewed could be.
     pub fn may_hold_bankrupt_on(&mut self, market: &Market, side: Side) -> bool {
         self.passed(market, side, Guard::Solvency, 0).is_some()
-            || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
+            || self.holders(market.id, side).by_price[Guard::Nothing as usize].least().is_some()
             || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
     }
 
-    /// The holders on `side` whose triggers do not vouch for them if a lot adds only so much to what is guarded: of the
+    /// The holders on `side` whose liquidation prices do not vouch for them if a lot adds only so much to what is guarded: of the
     /// distressed, and of the others. That leaves out those known to be bankrupt. Call [`Self::catch_up`] first.
     pub fn at_risk(
         &self,
@@ -156,10 +164,12 @@ impl RiskIndex {
         side: Side,
         healths: [i128; 2],
     ) -> impl Iterator<Item = AccountId> {
-        let heaps = &self.holders(market, side).by_trigger;
+        let heaps = &self.holders(market, side).by_price;
         let each =
             [Guard::Solvency, Guard::Maintenance].map(|it| (&heaps[it as usize], healths[it as usize]));
-        let is_passed = |health| move |&Reverse((trigger, _)): &Reverse<(i128, AccountId)>| health < trigger;
+        let is_passed = |health| {
+            move |&Reverse((liquidation_price, _)): &Reverse<(i128, AccountId)>| health < liquidation_price
+        };
         each.into_iter()
             .filter(move |&(heap, health)| heap.least().as_ref().is_some_and(is_passed(health)))
             .flat_map(move |(heap, health)| heap.ascending().take_while(is_passed(health)))
@@ -169,8 +179,9 @@ impl RiskIndex {
     #[inline]
     fn passed(&mut self, market: &Market, side: Side, guard: Guard, by: i128) -> Option<AccountId> {
         self.catch_up(usize::MAX);
-        let Reverse((trigger, account)) = self.holders(market.id, side).by_trigger[guard as usize].least()?;
-        (guard.health(market, side) + by < trigger).then_some(account)
+        let Reverse((liquidation_price, account)) =
+            self.holders(market.id, side).by_price[guard as usize].least()?;
+        (guard.health(market, side) + by < liquidation_price).then_some(account)
     }
 
     /// The holder on `side` with the best entry price, in whole ticks; the lowest account of equals.

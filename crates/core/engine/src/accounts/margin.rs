@@ -4,23 +4,30 @@
 //! the closed lots' own share of equity. Either way no run of trades adds up to more leverage than one could.
 
 use tidewater_types::block::Removal;
-use tidewater_types::{Order, Price, Rejection, Side, Size, TimeInForce};
+use tidewater_types::{AccountId, MarketId, Order, Price, Side, Size, TimeInForce};
 
-use crate::Engine;
-use crate::account::{Standing, closable};
-
-use crate::ledger::Ledger;
+use super::Accounts;
+use super::account::{Standing, closable};
 use crate::limits::MAX_MATCHES;
-use crate::market::Markets;
-use crate::matching::Taker;
-use crate::order::Resting;
+use crate::markets::Markets;
 use crate::store::Slot;
+
+/// A resting order, as far as margin goes.
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub account: AccountId,
+    pub market: MarketId,
+    pub side: Side,
+    pub price: Price,
+    pub remaining: Size,
+    pub reduce_only: bool,
+}
 
 /// A maker's account as it will be after the steps of a plan so far.
 pub struct Maker {
     /// Its position, and what that was before the plan.
     pub lots: i64,
-    first_lots: i64,
+    pub first_lots: i64,
     /// What those steps lose, with the funding that it owes, and no more than its free margin before either.
     lost: i128,
     least_free: i128,
@@ -45,9 +52,9 @@ impl Maker {
     /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
     pub fn fill(
         &mut self,
-        (ledger, markets): (&Ledger, &Markets),
-        taker: &Taker,
-        order: &Resting,
+        (accounts, markets): (&Accounts, &Markets),
+        is_liquidation: bool,
+        order: &Offer,
         wanted: u64,
     ) -> Result<Size, Removal> {
         let most = if order.reduce_only { closable(self.lots, order.side) } else { u64::MAX };
@@ -56,10 +63,10 @@ impl Maker {
             return Err(Removal::ReduceOnly);
         }
         let (market, bought) = (&markets[order.market], order.side.sign() * lots as i64);
-        let fee = market.maker_fee(order.price, lots, taker.order.is_none());
+        let fee = market.maker_fee(order.price, lots, is_liquidation);
         let loss = i128::from(bought) * (market.lot_value(order.price) - market.worth()) + fee;
         // Initial margin counts the resting orders, so no fill of them needs more.
-        if self.lost + loss > self.least_free && !self.affords((ledger, markets), order, lots, loss, fee) {
+        if self.lost + loss > self.least_free && !self.affords((accounts, markets), order, lots, loss, fee) {
             return Err(Removal::Margin);
         }
         (self.lots, self.lost) = (self.lots + bought, self.lost + loss);
@@ -69,17 +76,17 @@ impl Maker {
     #[cold]
     fn affords(
         &mut self,
-        (ledger, markets): (&Ledger, &Markets),
-        order: &Resting,
+        (accounts, markets): (&Accounts, &Markets),
+        order: &Offer,
         lots: u64,
         loss: i128,
         fee: i128,
     ) -> bool {
         let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
         let Appraisal { standing: first, position_margin, in_doubt } = *self.first.get_or_insert_with(|| {
-            let standing = ledger.appraise(markets, order.account);
-            let firm = ledger.without_doubt(markets, order.account, standing, |it| it != order.market);
-            let position_margin = ledger.position_margin(markets, order.account);
+            let standing = accounts.appraise(markets, order.account);
+            let firm = accounts.without_doubt(markets, order.account, standing, |it| it != order.market);
+            let position_margin = accounts.position_margin(markets, order.account);
             Appraisal { standing, position_margin, in_doubt: standing.equity - firm.equity }
         });
         let grown =
@@ -97,23 +104,25 @@ impl Maker {
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
         covers(first.initial)
             || lots <= closable(self.lots, order.side)
-                && ledger
+                && accounts
                     .without_debts(order.account, firm(before))
                     .may_lose(loss, before.maintenance - after.maintenance)
             || covers(position_margin + grown(lots_after, market.initial))
     }
 }
 
-impl Engine {
+impl Accounts {
+    /// Fails with the margin that the order lacks.
     #[inline]
-    pub(crate) fn check_margin(
+    pub fn check_margin(
         &mut self,
+        markets: &Markets,
         order: &Order,
         position: Slot,
         price: Price,
         size: Size,
-    ) -> Result<(), Rejection> {
-        let (market, before) = (&self.markets[order.market], self.ledger.positions[position]);
+    ) -> Result<(), i128> {
+        let (market, before) = (&markets[order.market], self.positions[position]);
         let (side, lots) = (order.side, i64::from(size.0));
 
         // What the order would lose at once if all of it traded at its limit. The band bounds it.
@@ -126,22 +135,20 @@ impl Engine {
         let mut after = before;
         after.open_lots[side as usize] += lots;
         let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
-        let owed = self.debtors().owed_by(order.account, &self.ledger, &self.markets);
+        let owed = self.debtors().owed_by(order.account, self, markets);
         let needed = added + loss + owed;
-        if self.ledger.least_free(&self.markets, order.account, needed) >= needed {
+        if self.least_free(markets, order.account, needed) >= needed {
             return Ok(());
         }
-        let mut standing = self.ledger.standing(&self.markets, order.account);
+        let mut standing = self.standing(markets, order.account);
         standing.equity -= owed;
         let only_closes =
             order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
-        let margin_left = || {
-            self.ledger.position_margin(&self.markets, order.account)
-                - i128::from(lots) * i128::from(market.initial)
-        };
+        let margin_left =
+            || self.position_margin(markets, order.account) - i128::from(lots) * i128::from(market.initial);
         let released = i128::from(lots) * i128::from(market.maintenance);
-        let firm = self.ledger.without_doubt(&self.markets, order.account, standing, |it| it != order.market);
-        let firm = self.ledger.without_debts(order.account, firm);
+        let firm = self.without_doubt(markets, order.account, standing, |it| it != order.market);
+        let firm = self.without_debts(order.account, firm);
         // Each fill's fee is rounded up, and here no margin may be left to pay for that.
         let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
         let fills = if pays_fee { lots.min(MAX_MATCHES as i64) } else { 1 };
@@ -150,38 +157,7 @@ impl Engine {
         {
             Ok(())
         } else {
-            Err(self.lacks_margin(added + loss - standing.free()))
+            Err(added + loss - standing.free())
         }
-    }
-
-    /// Whether the plan just made for `taker`, which fills `lots`, keeps the market within its limit on open
-    /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
-    /// In an unsettled market it must also give nobody more lots on the winning side.
-    #[inline]
-    pub(crate) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
-        let (market, open) =
-            (&self.markets[taker.market], self.ledger.risk_index.open_interest(taker.market));
-        if market.is_unsettled && market.winners().is_some_and(|side| self.adds_to(side, taker, lots)) {
-            return Err(Rejection::OpenInterest);
-        }
-        let fits =
-            |added: i64| (i128::from(open) + i128::from(added)) * market.worth() <= market.max_open_interest;
-        if fits(lots as i64) {
-            return Ok(());
-        }
-        let added = self.planned(taker, lots).map(|(before, after)| after.max(0) - before.max(0)).sum();
-        if added <= 0 || fits(added) { Ok(()) } else { Err(Rejection::OpenInterest) }
-    }
-
-    #[cold]
-    fn adds_to(&self, side: Side, taker: &Taker, lots: u64) -> bool {
-        self.planned(taker, lots).any(|(before, after)| side.sign() * after > (side.sign() * before).max(0))
-    }
-
-    /// Each party's position before the plan, and after.
-    fn planned(&self, taker: &Taker, lots: u64) -> impl Iterator<Item = (i64, i64)> {
-        let held = self.ledger.positions[taker.position].lots;
-        let makers = self.plan.makers.values().map(|maker| (maker.first_lots, maker.lots));
-        makers.chain([(held, held + taker.side.sign() * lots as i64)])
     }
 }

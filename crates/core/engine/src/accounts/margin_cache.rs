@@ -4,46 +4,15 @@
 //! could have while every market stays within its [`Bounds`], which lasts until one leaves them. A check that
 //! passes with that figure passes with the exact one, and one that fails is made again, so it decides nothing.
 
-use crate::account::{Position, Standing};
-use crate::market::{Market, Markets};
+use super::account::{Position, Standing};
+use crate::markets::{Bounds, Markets};
 
-/// A market's bounds reach this part of its figures beyond them.
-const LEEWAY: i128 = 32;
-
-/// What a lot may be worth, and the most margin that it may need.
-#[derive(Clone, Copy)]
-pub struct Bounds {
-    least_worth: i128,
-    most_worth: i128,
-    most_margin: i128,
-}
-
-fn margin(market: &Market) -> i128 {
-    market.initial.max(market.maintenance).into()
-}
-
-impl Bounds {
-    pub fn around(market: &Market) -> Self {
-        let (worth, margin) = (market.worth(), margin(market));
-        Self {
-            least_worth: worth - worth / LEEWAY,
-            most_worth: worth + worth / LEEWAY,
-            // A price that waits to be confirmed adds to the margin.
-            most_margin: margin + margin / 4,
-        }
-    }
-
-    pub fn hold(&self, market: &Market) -> bool {
-        (self.least_worth..=self.most_worth).contains(&market.worth()) && margin(market) <= self.most_margin
-    }
-
-    /// The least that the position adds to its account's free margin.
+impl Position {
+    /// The least that it adds to its account's free margin.
     #[inline]
-    pub fn least_free(&self, position: &Position) -> i128 {
-        let worth = if position.lots > 0 { self.least_worth } else { self.most_worth };
-        i128::from(position.lots) * worth
-            - position.cost
-            - i128::from(position.worst_lots()) * self.most_margin
+    pub fn least_free(&self, bounds: &Bounds) -> i128 {
+        let worth = if self.lots > 0 { bounds.least_worth } else { bounds.most_worth };
+        i128::from(self.lots) * worth - self.cost - i128::from(self.worst_lots()) * bounds.most_margin
     }
 }
 
@@ -113,7 +82,7 @@ impl MarginCache {
             self.standing -= before.standing(market);
             self.standing += after.standing(market);
         }
-        self.add_free(bounds.least_free(after) - bounds.least_free(before));
+        self.add_free(after.least_free(bounds) - before.least_free(bounds));
     }
 
     #[inline(always)]

@@ -1,26 +1,45 @@
-//! Money and positions, with each account's margin and liquidation triggers kept up to date.
+//! Accounts: their money and positions, with each account's margin and liquidation prices kept up to date.
 //!
-//! Every open position of a sound account has a *trigger*, chosen so that the account would still meet
-//! its maintenance margin if all of its markets stood at their triggers at once. It therefore needs no
-//! attention until one of them passes its trigger, or a trade or payment breaks that rule. An account
-//! below maintenance margin has triggers too, which guard against negative equity in the same way.
+//! Every open position of a sound account has a *liquidation price*, chosen so that the account would still meet
+//! its maintenance margin if all of its markets stood at their liquidation prices at once. It therefore needs no
+//! attention until one of them passes its liquidation price, or a trade or payment breaks that rule. An account
+//! below maintenance margin has liquidation prices too, which guard against negative equity in the same way.
+//!
+//! An account shares margin with no other, so an isolated position is an account that trades one market.
+
+mod account;
+mod doubt;
+mod funding;
+mod ledger;
+mod liquidation_index;
+mod margin;
+mod margin_cache;
+mod treasury;
 
 use std::collections::BTreeSet;
+use std::mem;
+use std::ops::Index;
 
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
-use crate::account::{Account, Guard, Position, Standing};
-use crate::distress::Rank;
+use self::account::Guard;
+pub use self::account::{Account, Position, Standing, closable};
+use self::funding::Collection;
+pub use self::ledger::Ledger;
+use self::liquidation_index::LiquidationIndex;
+pub use self::margin::{Maker, Offer};
+use self::margin_cache::MarginCache;
+use self::treasury::Treasury;
+use crate::markets::{MILLION, Market, Markets};
+use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, prefetch};
 
-use crate::margin_cache::MarginCache;
-use crate::market::{MILLION, Market, Markets};
-use crate::risk_index::RiskIndex;
-use crate::store::{Keyed, Pages, Slot, Table, prefetch};
+/// An account's equity in millionths of its maintenance margin, and the account. The worst sort first.
+pub type Rank = (i32, AccountId);
 
 #[derive(Clone, Default)]
 struct Holdings {
-    /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
-    slack_at_triggers: i128,
+    /// The amount that is guarded, with every market at its liquidation price. Unused while bankrupt.
+    slack_at_prices: i128,
     /// The pledges that it has to give back. It can spend none of that, so it is initial margin.
     owed: i128,
     /// In order of market. Some may be blank.
@@ -28,38 +47,139 @@ struct Holdings {
 }
 
 #[derive(Default)]
-pub struct Ledger {
-    pub accounts: Table<Account>,
-    pub positions: Table<Position>,
-    pub risk_index: RiskIndex,
-    pub distressed: BTreeSet<Rank>,
-    /// How many accounts have negative equity [at worst](crate::frozen::Swing::at_worst), but for those that only wait to be closed at the marks.
-    pub bankrupt: u32,
-    /// Not state: for [`crate::Engine::liquidations`].
-    pub liquidations: u64,
-    /// Not state: for [`crate::Engine::halve_budgets`].
-    pub budget_halvings: u32,
+pub struct Accounts {
+    // State, by account.
+    accounts: Table<Account>,
+    positions: Table<Position>,
+
+    // State, of the whole venue.
+    treasury: Treasury,
+    collection: Collection,
+
+    // Derived, by account and by owner.
     margins: Pages<MarginCache>,
     holdings: Pages<Holdings>,
+    owned: BTreeSet<(SenderId, AccountId)>,
+    owners: Bits,
+
+    // Derived, by market and of the whole venue.
+    index: LiquidationIndex,
+    distressed: BTreeSet<Rank>,
+    bankrupt: u32,
+    /// All balances, less what the open positions cost. Longs equal shorts, so that is all equity at any prices.
+    equity: i128,
 }
 
-impl Ledger {
-    pub fn restore(markets: &Markets, accounts: Table<Account>, positions: &Table<Position>) -> Self {
-        let mut ledger = Self::default();
-        markets.ids().for_each(|_| ledger.risk_index.add_market());
-        for account in accounts.iter() {
-            ledger.margins.push(MarginCache::default());
-            ledger.holdings.push(Holdings { slack_at_triggers: account.balance, ..Holdings::default() });
-            ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
-            ledger.bankrupt += u32::from(account.is_bankrupt());
+impl Index<AccountId> for Accounts {
+    type Output = Account;
+
+    #[inline(always)]
+    fn index(&self, account: AccountId) -> &Account {
+        &self.accounts[account.0]
+    }
+}
+
+impl Accounts {
+    pub fn sections(&mut self, visit: &mut Visit) {
+        visit("treasury", &mut Whole(&mut self.treasury));
+        visit("collection", &mut Whole(&mut self.collection));
+        visit("accounts", &mut self.accounts);
+        visit("positions", &mut self.positions);
+    }
+
+    pub fn derive(&mut self, markets: &Markets) {
+        markets.ids().for_each(|_| self.index.add_market());
+        for account in self.accounts.iter() {
+            self.margins.push(MarginCache::default());
+            self.holdings.push(Holdings { slack_at_prices: account.balance, ..Holdings::default() });
+            self.owners.insert(account.owner.0);
+            self.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
+            self.bankrupt += u32::from(account.is_bankrupt());
+            self.equity += account.balance;
         }
-        ledger.accounts = accounts;
-        for saved in positions.sorted() {
-            let slot = ledger.position(saved.account, saved.market);
-            ledger.store(&markets[saved.market], slot, *saved);
-            ledger.risk_index.catch_up(usize::MAX);
+        self.owned = self.accounts.iter().map(|it| (it.owner, it.id)).collect();
+        for saved in mem::take(&mut self.positions).sorted() {
+            let slot = self.position(saved.account, saved.market);
+            self.store(&markets[saved.market], slot, *saved);
+            self.index.catch_up(usize::MAX);
         }
-        ledger
+    }
+
+    /// Call at the end of each block.
+    pub fn assert_balanced(&self) {
+        let held = self.equity + self.treasury.own_money() + self.collection.in_passing();
+        assert_eq!(held, self.treasury.deposits(), "money is neither made nor lost");
+        assert!(self.index.is_balanced(), "longs equal shorts in every market");
+    }
+
+    pub fn add_market(&mut self) {
+        self.index.add_market();
+        self.treasury.add_market();
+    }
+
+    #[inline]
+    pub fn len(&self) -> usize {
+        self.accounts.len()
+    }
+
+    /// In order of id.
+    pub fn iter(&self) -> impl Iterator<Item = &Account> {
+        self.accounts.iter()
+    }
+
+    #[inline(always)]
+    pub fn positions(&self) -> &Table<Position> {
+        &self.positions
+    }
+
+    pub fn freeze(&mut self) -> (FrozenTable<Account>, FrozenTable<Position>) {
+        (self.accounts.freeze(), self.positions.freeze())
+    }
+
+    pub fn treasury(&self) -> &Treasury {
+        &self.treasury
+    }
+
+    pub fn treasury_mut(&mut self) -> &mut Treasury {
+        &mut self.treasury
+    }
+
+    pub fn index(&self) -> &LiquidationIndex {
+        &self.index
+    }
+
+    /// For the searches that first bring it up to date.
+    pub fn index_mut(&mut self) -> &mut LiquidationIndex {
+        &mut self.index
+    }
+
+    #[inline]
+    pub fn open_interest(&self, market: MarketId) -> u64 {
+        self.index.open_interest(market)
+    }
+
+    /// Those that were below maintenance margin when last reviewed.
+    pub fn distressed(&self) -> &BTreeSet<Rank> {
+        &self.distressed
+    }
+
+    /// How many have negative equity [at worst](doubt::Swing::at_worst), but for those that only wait to be closed at the
+    /// marks.
+    pub fn bankrupt(&self) -> u32 {
+        self.bankrupt
+    }
+
+    #[inline]
+    pub fn owns_any(&self, sender: SenderId) -> bool {
+        self.owners.contains(sender.0)
+    }
+
+    pub fn owned_by(&self, owner: SenderId) -> impl Iterator<Item = AccountId> {
+        self.owned.range((owner, AccountId(0))..=(owner, AccountId(u32::MAX))).map(|&(_, account)| account)
+    }
+
+    pub fn check_owner(&self, sender: SenderId, account: AccountId) -> Result<(), Rejection> {
+        if self.owner(account)? == sender { Ok(()) } else { Err(Rejection::NotAuthorised) }
     }
 
     pub fn open(&mut self, owner: SenderId) -> AccountId {
@@ -67,6 +187,8 @@ impl Ledger {
         self.accounts.insert(Account { id, owner, balance: 0, distress: None });
         self.margins.push(MarginCache::default());
         self.holdings.push(Holdings::default());
+        self.owned.insert((owner, id));
+        self.owners.insert(owner.0);
         id
     }
 
@@ -164,7 +286,7 @@ impl Ledger {
         let mut least_free = standing.free();
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
-            least_free += markets.bounds(market).least_free(&self.positions[slot]);
+            least_free += self.positions[slot].least_free(markets.bounds(market));
         }
         (standing, least_free)
     }
@@ -179,10 +301,11 @@ impl Ledger {
     }
 
     /// Pays `amount` to the account, or takes it if negative.
-    pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
+    fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         self.accounts.update(account.0, |account| account.balance += amount);
+        self.equity += amount;
         self.margins[account.0].credit(markets, amount);
-        self.holdings[account.0].slack_at_triggers += amount;
+        self.holdings[account.0].slack_at_prices += amount;
         self.keep_guarded(markets, account);
     }
 
@@ -192,10 +315,10 @@ impl Ledger {
         self.margins[account.0].hold_back(markets, more);
     }
 
-    /// Reviews the account if its triggers no longer vouch for it, or it is no longer bankrupt.
+    /// Reviews the account if its liquidation prices no longer vouch for it, or it is no longer bankrupt.
     #[inline(always)]
     fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
-        let is_unguarded = self.holdings[account.0].slack_at_triggers < 0;
+        let is_unguarded = self.holdings[account.0].slack_at_prices < 0;
         let needs_review = match self.accounts[account.0].is_bankrupt() {
             true => self.standing(markets, account).equity >= 0,
             false => is_unguarded,
@@ -206,7 +329,7 @@ impl Ledger {
     }
 
     /// Books one side of a fill, and returns the profit realised. The position must owe no funding.
-    pub fn trade(
+    fn trade(
         &mut self,
         markets: &Markets,
         slot: Slot,
@@ -220,7 +343,7 @@ impl Ledger {
         let mut after = before;
         let profit = after.trade(market, side, lots, price);
         if after.side() != before.side() {
-            set_trigger(&mut after, market, self.accounts[account.0].guard(), i128::MAX);
+            set_liquidation_price(&mut after, market, self.accounts[account.0].guard(), i128::MAX);
             after.funding_round = market.funding.round;
         }
         self.store(market, slot, after);
@@ -229,10 +352,10 @@ impl Ledger {
         profit
     }
 
-    /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
+    /// Notes whether the account is distressed, and gives it new liquidation prices. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
         let standing = self.standing(markets, account);
-        // Triggers can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
+        // Liquidation prices can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
         // distressed. Its turn will find it sound.
         let swing = self.swing(markets, account);
         let worst = swing.at_worst(standing);
@@ -245,7 +368,7 @@ impl Ledger {
         self.set_distress(account, (firm.slack() < 0).then(|| worst.ratio_ppm()));
         let guard = self.accounts[account.0].guard();
         // Some slack is kept back, so that the next trades rarely force another review. It is at most half the
-        // maintenance margin, so that a bankrupt account's trigger is passed further than a sound one's.
+        // maintenance margin, so that a bankrupt account's liquidation price is passed further than a sound one's.
         let spare = match guard {
             Guard::Maintenance => firm.slack() - firm.slack().min(firm.maintenance) / 2,
             Guard::Solvency | Guard::Nothing => worst.equity,
@@ -254,9 +377,14 @@ impl Ledger {
         let open: Vec<Slot> = self.open_positions(account).map(|(slot, _)| slot).collect();
         for &slot in &open {
             let mut position = self.positions[slot];
-            let (market, before) = (&markets[position.market], (position.guard, position.trigger));
-            set_trigger(&mut position, market, guard, i128::from(market.maintenance) * ratio_ppm / MILLION);
-            if before != (position.guard, position.trigger) {
+            let (market, before) = (&markets[position.market], (position.guard, position.liquidation_price));
+            set_liquidation_price(
+                &mut position,
+                market,
+                guard,
+                i128::from(market.maintenance) * ratio_ppm / MILLION,
+            );
+            if before != (position.guard, position.liquidation_price) {
                 self.store(market, slot, position);
             }
         }
@@ -276,9 +404,10 @@ impl Ledger {
 
     fn store(&mut self, market: &Market, slot: Slot, after: Position) {
         let before = self.positions.update(slot, |position| std::mem::replace(position, after));
-        self.risk_index.update(market, slot, &before, &after);
-        self.holdings[after.account.0].slack_at_triggers +=
-            after.slack_at_trigger() - before.slack_at_trigger();
+        self.equity -= after.cost - before.cost;
+        self.index.update(market, slot, &before, &after);
+        self.holdings[after.account.0].slack_at_prices +=
+            after.slack_at_liquidation_price() - before.slack_at_liquidation_price();
     }
 
     /// Whether a check of the account's margin will most likely have to read its positions.
@@ -312,10 +441,10 @@ impl Ledger {
     }
 }
 
-/// Lets a lot lose up to `room`, and at most half of its value, before the trigger.
-fn set_trigger(position: &mut Position, market: &Market, guard: Guard, room: i128) {
+/// Lets a lot lose up to `room`, and at most half of its value, before the liquidation price.
+fn set_liquidation_price(position: &mut Position, market: &Market, guard: Guard, room: i128) {
     let room = room.min(market.worth() / 2);
-    (position.guard, position.trigger) = match (position.side(), guard) {
+    (position.guard, position.liquidation_price) = match (position.side(), guard) {
         (None, _) => (Guard::Nothing, 0),
         (Some(_), Guard::Nothing) => (guard, -room),
         (Some(side), _) => (guard, guard.health(market, side) - room),

@@ -1,4 +1,4 @@
-//! The insurance fund, and the bounded part of it that each market may draw on.
+//! The venue's own money: its fees, the insurance fund, and the bounded part of it that each market may draw on.
 //!
 //! Whoever holds both sides of a market gains whatever the fund pays there, and the venue can't tell who
 //! does. So a market's *cover* is only what its own traders have paid in fees and penalties, unless the
@@ -7,24 +7,28 @@
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::balance::Cause;
+use tidewater_types::balance::{Cause, Transfer};
 use tidewater_types::block::Record;
-use tidewater_types::{AccountId, MarketId, Money};
+use tidewater_types::{AccountId, MarketId, Money, Rejection};
 
-use crate::Engine;
-use crate::limits::FUND_PARTS;
+use super::ledger::Ledger;
+use crate::limits::{FUND_PARTS, MAX_DEPOSITS, in_range};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Cover {
+pub struct Treasury {
+    deposits: i128,
+    fees: i128,
+    insurance: i128,
+    /// How many there have been.
+    withdrawals: u64,
+    cover: Cover,
+}
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Cover {
     markets: Vec<i128>,
     /// For a deficit with no position behind it: one part of all that the fund has received.
     reserve: i128,
-}
-
-impl Cover {
-    pub fn add_market(&mut self) {
-        self.markets.push(0);
-    }
 }
 
 impl Index<MarketId> for Cover {
@@ -41,52 +45,138 @@ impl IndexMut<MarketId> for Cover {
     }
 }
 
-impl Engine {
-    pub(crate) fn add_to_fund(&mut self, amount: i128) {
-        self.totals.insurance += amount;
-        self.totals.cover.reserve += amount / FUND_PARTS;
+impl Treasury {
+    pub(super) fn add_market(&mut self) {
+        self.cover.markets.push(0);
+    }
+
+    /// Deposits, also to the insurance fund, less withdrawals.
+    pub fn deposits(&self) -> i128 {
+        self.deposits
+    }
+
+    pub fn fees(&self) -> i128 {
+        self.fees
+    }
+
+    pub fn insurance(&self) -> i128 {
+        self.insurance
+    }
+
+    pub(super) fn own_money(&self) -> i128 {
+        self.fees + self.insurance
+    }
+
+    pub fn check_receivable(&self, amount: Money) -> Result<(), Rejection> {
+        in_range((0..=MAX_DEPOSITS - self.deposits).contains(&amount.0))
+    }
+
+    fn receive(&mut self, amount: Money) -> Result<(), Rejection> {
+        self.check_receivable(amount)?;
+        self.deposits += amount.0;
+        Ok(())
+    }
+
+    pub fn fund_insurance(&mut self, amount: Money) -> Result<(), Rejection> {
+        self.receive(amount).map(|()| self.add_to_fund(amount.0))
+    }
+
+    #[inline]
+    pub(super) fn earn_fees(&mut self, market: MarketId, fees: i128) {
+        self.fees += fees;
+        self.cover[market] += fees;
+    }
+
+    /// Money that no market has earned.
+    pub(super) fn add_to_fees(&mut self, amount: i128) {
+        self.fees += amount;
+    }
+
+    pub fn pay_fees(&mut self, Money(amount): Money, to_insurance: bool) -> Result<(), Rejection> {
+        in_range((1..=self.fees.min(self.deposits)).contains(&amount))?;
+        self.fees -= amount;
+        if to_insurance {
+            self.add_to_fund(amount);
+        } else {
+            self.deposits -= amount;
+        }
+        Ok(())
+    }
+
+    fn add_to_fund(&mut self, amount: i128) {
+        self.insurance += amount;
+        self.cover.reserve += amount / FUND_PARTS;
     }
 
     /// The most that the fund would pay now towards the market's deficits.
-    pub(crate) fn cover(&self, market: MarketId) -> i128 {
-        self.totals.cover[market].min(self.totals.insurance / FUND_PARTS).max(0)
+    pub fn cover(&self, market: MarketId) -> i128 {
+        self.cover[market].min(self.insurance / FUND_PARTS).max(0)
     }
 
-    pub(crate) fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
-        self.add_to_fund(amount);
-        self.totals.cover[market] += amount;
+    pub fn set_cover(&mut self, market: MarketId, cover: Money) {
+        self.cover[market] = cover.0;
+    }
+}
+
+impl Ledger<'_> {
+    pub fn deposit(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
+        self.accounts.owner(account)?;
+        self.accounts.treasury.receive(amount)?;
+        self.credit(account, amount.0, Cause::Deposit);
+        Ok(())
+    }
+
+    /// Pays money out of the venue. The caller has checked that the account can spare it.
+    pub fn pay_out(&mut self, account: AccountId, amount: Money, cause: Cause) {
+        self.accounts.treasury.deposits -= amount.0;
+        self.credit(account, -amount.0, cause);
+    }
+
+    /// Likewise, with the next number.
+    pub fn withdraw(&mut self, account: AccountId, amount: Money) {
+        self.accounts.treasury.withdrawals += 1;
+        self.pay_out(account, amount, Cause::Withdrawal { number: self.accounts.treasury.withdrawals });
+    }
+
+    pub fn transfer(&mut self, Transfer { from, to, amount }: Transfer) {
+        self.credit(from, -amount.0, Cause::Transfer { other: to });
+        self.credit(to, amount.0, Cause::Transfer { other: from });
+    }
+
+    pub fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
+        self.accounts.treasury.add_to_fund(amount);
+        self.accounts.treasury.cover[market] += amount;
         self.book_insurance(account, -amount, Cause::Penalty);
     }
 
     /// Pays what the market's cover allows of `deficit`, and returns that.
-    pub(crate) fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
-        let paid = deficit.min(self.cover(market));
+    pub fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
+        let paid = deficit.min(self.accounts.treasury.cover(market));
         if paid > 0 {
             // Cut to what was available, or else each payment would find a new part of the fund.
-            self.totals.cover[market] = self.cover(market) - paid;
-            self.totals.insurance -= paid;
+            self.accounts.treasury.cover[market] = self.accounts.treasury.cover(market) - paid;
+            self.accounts.treasury.insurance -= paid;
             self.book_insurance(account, paid, Cause::Insurance);
-            self.note_paid(account, market, None, paid);
         }
         paid
     }
 
-    pub(crate) fn refund_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
-        self.totals.cover[market] += amount;
-        self.totals.insurance += amount;
+    pub fn refund_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
+        self.accounts.treasury.cover[market] += amount;
+        self.accounts.treasury.insurance += amount;
         self.book_insurance(account, -amount, Cause::Insurance);
     }
 
     /// One account gives a pledge back to another, which leaves the fund as it was.
-    pub(crate) fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
+    pub fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
         self.book_insurance(from, -amount, Cause::Insurance);
         self.book_insurance(to, amount, Cause::Insurance);
     }
 
-    pub(crate) fn draw_reserve(&mut self, account: AccountId, deficit: i128) {
-        let paid = deficit.min(self.totals.cover.reserve).min(self.totals.insurance);
-        self.totals.cover.reserve -= paid;
-        self.totals.insurance -= paid;
+    pub fn draw_reserve(&mut self, account: AccountId, deficit: i128) {
+        let paid = deficit.min(self.accounts.treasury.cover.reserve).min(self.accounts.treasury.insurance);
+        self.accounts.treasury.cover.reserve -= paid;
+        self.accounts.treasury.insurance -= paid;
         self.book_insurance(account, paid, Cause::Insurance);
     }
 

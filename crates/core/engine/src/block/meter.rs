@@ -6,11 +6,9 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
-use tidewater_types::{Class, Entry, GatewayId, SenderId};
+use tidewater_types::{Class, SenderId};
 
-use crate::Engine;
 use crate::limits::FREE_STEPS;
 
 /// None of it is state.
@@ -19,45 +17,41 @@ pub struct Meter {
     /// Of the message that is running.
     pub steps: usize,
     /// All cost beyond list prices since this engine started.
-    pub extra_total: u64,
+    extra_total: u64,
     /// Dead orders that have been cleared. That is nobody's cost, but takes as long as a message.
-    pub cleared_total: u64,
+    cleared_total: u64,
     bills: BTreeMap<(SenderId, Class), Bill>,
 }
 
-/// What so many steps cost beyond the list price, if anything.
-#[inline(always)]
-pub fn extra_cost(steps: usize) -> Option<u32> {
-    (steps > FREE_STEPS).then(|| (steps - FREE_STEPS) as u32)
-}
-
-impl Engine {
-    /// Call it as a message ends, before its record.
+impl Meter {
+    /// Ends a message, and returns what its steps cost beyond the list price, if anything.
     #[inline(always)]
-    pub(crate) fn charge(&mut self, entry: &Entry, gateway: GatewayId) {
-        if let Some(extra) = extra_cost(mem::take(&mut self.meter.steps)) {
-            self.bill(entry, gateway, extra);
-        }
+    pub fn take_extra(&mut self) -> Option<u32> {
+        let steps = mem::take(&mut self.steps);
+        (steps > FREE_STEPS).then(|| (steps - FREE_STEPS) as u32)
     }
 
-    #[cold]
-    fn bill(&mut self, entry: &Entry, gateway: GatewayId, extra: u32) {
-        let (sender, listed) = (entry.sender, entry.action.cost());
-        let (Some(class), Some(holder)) = (entry.action.class(), self.senders.holder(sender)) else { return };
-        self.explain(entry, gateway, Detail::Cost(listed + extra));
-        self.meter.extra_total += u64::from(extra);
-        let bill = self.meter.bills.entry((sender, class));
-        let bill = bill.or_insert(Bill { holder, sender, class, listed: 0, extra: 0 });
-        (bill.listed, bill.extra) = (bill.listed.saturating_add(listed), bill.extra.saturating_add(extra));
+    pub fn bill(&mut self, bill: Bill) {
+        self.extra_total += u64::from(bill.extra);
+        let all = self.bills.entry((bill.sender, bill.class)).or_insert(Bill { listed: 0, extra: 0, ..bill });
+        (all.listed, all.extra) =
+            (all.listed.saturating_add(bill.listed), all.extra.saturating_add(bill.extra));
     }
 
-    /// What each sender has been charged beyond list prices since the last call.
+    pub fn note_cleared(&mut self, orders: u32) {
+        self.cleared_total += u64::from(orders);
+    }
+
     pub fn take_bills(&mut self) -> Vec<Bill> {
-        mem::take(&mut self.meter.bills).into_values().collect()
+        mem::take(&mut self.bills).into_values().collect()
     }
 
-    /// All work beyond list prices since this engine started, whether anybody paid for it or not.
-    pub fn extra_work_total(&self) -> u64 {
-        self.meter.extra_total + self.meter.cleared_total
+    #[inline]
+    pub fn extra_total(&self) -> u64 {
+        self.extra_total
+    }
+
+    pub fn work_total(&self) -> u64 {
+        self.extra_total + self.cleared_total
     }
 }

@@ -4,7 +4,7 @@
 //! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
 //! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
 
-use crate::Engine;
+use super::Trading;
 use crate::limits::sized;
 use crate::store::Cursor;
 
@@ -21,25 +21,17 @@ pub struct EvictionCursors {
     orders: usize,
 }
 
-impl Engine {
+impl Trading<'_> {
     /// The caller must hold no slot of an empty order list or a blank position.
-    pub(crate) fn drop_idle_rows(&mut self) {
-        let EvictionCursors { lists, positions, orders } = &mut self.eviction;
+    pub(super) fn drop_idle_rows(&mut self) {
+        let EvictionCursors { lists, positions, orders } = &mut self.books.eviction;
         *orders = (*orders + 1) % ORDERS_TOGETHER;
-        if *orders == 0 && self.order_index.slab.len() >= KEPT_ROWS {
-            self.order_index.drop_idle(self.order_index.slab.next_slots(lists, LOOKS * ORDERS_TOGETHER));
+        if *orders == 0 && self.books.lists.slab.len() >= KEPT_ROWS {
+            self.books.lists.drop_idle(self.books.lists.slab.next_slots(lists, LOOKS * ORDERS_TOGETHER));
         }
-        if *orders == 0 && self.ledger.positions.len() >= KEPT_ROWS {
-            self.ledger.drop_idle(self.ledger.positions.next_slots(positions, LOOKS * ORDERS_TOGETHER));
+        if *orders == 0 && self.accounts.positions().len() >= KEPT_ROWS {
+            let slots = self.accounts.positions().next_slots(positions, LOOKS * ORDERS_TOGETHER);
+            self.accounts.drop_idle(slots);
         }
-    }
-
-    /// How many rows the engine keeps for combinations of account, sender and market, and for positions.
-    pub fn derived_rows(&self) -> [usize; 2] {
-        [self.order_index.slab.len(), self.ledger.positions.len()]
-    }
-
-    pub fn resting_orders(&self) -> usize {
-        self.orders.len()
     }
 }

@@ -9,16 +9,17 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::hash::Hash;
 use std::iter;
 
 use tidewater_types::block::Record;
 use tidewater_types::{MarketId, Price, Side, Size};
 
+use super::order::Resting;
+use super::queue::{Queue, QueuePlace, Queues};
+use super::ticks::Priority;
 use crate::limits::sized;
-use crate::order::Resting;
-use crate::queue::{Queue, QueuePlace, Queues};
 use crate::store::{Keyed, NONE, Slab, Slot, Table};
-use crate::ticks::Priority;
 
 /// How many orders that were in order a sort may move back.
 const MOST_OVERTAKEN: usize = sized(64, 1);
@@ -54,7 +55,7 @@ pub struct Level {
     unsorted_from: Option<Priority>,
     /// How many have joined since the queue was last in order.
     unsorted: u32,
-    /// It is in `Books::changed`.
+    /// It is in `Levels::changed`.
     changed: bool,
 }
 
@@ -82,7 +83,7 @@ struct Ladder {
 }
 
 #[derive(Default)]
-pub struct Books {
+pub struct Levels {
     pub slab: Slab<Level>,
     pub queues: Queues,
     stragglers: BTreeMap<(LevelId, Priority), Slot>,
@@ -91,9 +92,15 @@ pub struct Books {
     changed: Vec<(LevelId, Slot)>,
 }
 
-impl Books {
+impl Levels {
     pub fn add_market(&mut self) {
         self.ladders.push(Default::default());
+    }
+
+    /// Whether any market's best bid reaches its best ask.
+    pub fn any_crossed(&self) -> bool {
+        let best = |sides: &[Ladder; 2]| sides[Side::Buy as usize].best.zip(sides[Side::Sell as usize].best);
+        self.ladders.iter().filter_map(best).any(|(bid, ask)| bid >= ask)
     }
 
     /// From the best price outwards.

@@ -9,16 +9,11 @@ use tidewater_types::balance::FillKind;
 use tidewater_types::block::{Fill, OrderRef, Party, Removal};
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
-use crate::Engine;
-use crate::margin::Maker;
-use crate::order::Resting;
+use super::Trading;
+use super::order::Resting;
+use crate::accounts::{Ledger, Maker};
+use crate::scope::Scope;
 use crate::store::{Keyed, Slot};
-
-/// Whether an order on `side` with this limit may trade at `price`.
-#[inline(always)]
-pub fn reaches(side: Side, limit: Price, price: Price) -> bool {
-    if side == Side::Buy { price <= limit } else { price >= limit }
-}
 
 pub struct Taker {
     pub account: AccountId,
@@ -55,23 +50,23 @@ pub struct Plan {
     pub makers: HashMap<AccountId, Maker>,
 }
 
-impl Engine {
+impl Trading<'_> {
     /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended.
-    pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
-        let mut plan = mem::take(&mut self.plan);
+    pub fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
+        let mut plan = mem::take(&mut self.books.plan);
         let Plan { steps, makers } = &mut plan;
         steps.clear();
         makers.clear();
-        self.ledger.prefetch_account(taker.account);
+        self.accounts.prefetch_account(taker.account);
         let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
-        let debtors = self.debtors();
+        let debtors = self.accounts.debtors();
         'levels: while let Some((next, level)) =
-            self.books.next_level(&mut self.orders, book, price, taker.limit)
+            self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
         {
             price = Some(next);
-            for slot in self.books.in_turn(&self.orders, level, self.any_ended()) {
-                if self.is_ended(&self.orders[slot]) {
+            for slot in self.books.levels.in_turn(&self.books.orders, level, self.any_ended()) {
+                if self.is_ended(&self.books.orders[slot]) {
                     ended.push(slot);
                     continue;
                 }
@@ -80,11 +75,11 @@ impl Engine {
                     break 'levels;
                 }
                 reach.orders_met += 1;
-                let order = &self.orders[slot];
-                self.ledger.prefetch_account(order.account);
-                self.orders.prefetch_index(self.orders.hash(order.id()));
-                self.tombstones.prefetch(order.account, order.sender);
-                if let Some(cause) = self.overdue(order.account, order.sender) {
+                let order = &self.books.orders[slot];
+                self.accounts.prefetch_account(order.account);
+                self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
+                self.books.tombstones.prefetch(order.account, order.sender);
+                if let Some(cause) = self.access.why_due(order.account, order.sender) {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
                 } else if order.account == taker.account {
@@ -94,11 +89,17 @@ impl Engine {
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
                 } else {
                     let maker = makers.entry(order.account).or_insert_with(|| {
-                        let lots = self.ledger.positions[self.order_index.slab[order.list()].position].lots;
-                        let owed = debtors.owed_by(order.account, &self.ledger, &self.markets);
-                        Maker::new(lots, self.ledger.least_free(&self.markets, order.account, 1), owed)
+                        let lots =
+                            self.accounts.positions()[self.books.lists.slab[order.list()].position].lots;
+                        let owed = debtors.owed_by(order.account, self.accounts, self.markets);
+                        Maker::new(lots, self.accounts.least_free(self.markets, order.account, 1), owed)
                     });
-                    match maker.fill((&self.ledger, &self.markets), taker, order, taker.lots - reach.lots) {
+                    match maker.fill(
+                        (self.accounts, self.markets),
+                        taker.order.is_none(),
+                        &order.offer(),
+                        taker.lots - reach.lots,
+                    ) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),
                         Ok(size) => {
                             reach.lots += u64::from(size.0);
@@ -114,7 +115,7 @@ impl Engine {
                 }
             }
         }
-        self.plan = plan;
+        self.books.plan = plan;
         if !ended.is_empty() {
             self.pass(ended);
         }
@@ -122,35 +123,54 @@ impl Engine {
     }
 
     /// Carries out the plan just made for `taker`.
-    pub(crate) fn carry_out(&mut self, taker: &Taker) {
-        let mut steps = mem::take(&mut self.plan.steps);
-        self.block.traded = Default::default();
+    pub fn carry_out(&mut self, taker: &Taker) {
+        let mut steps = mem::take(&mut self.books.plan.steps);
+        *self.block.traded() = Default::default();
         for step in steps.drain(..) {
             match step {
-                Step::Remove(slot, cause) => _ = self.remove(self.orders[slot].id(), cause),
+                Step::Remove(slot, cause) => _ = self.remove(self.books.orders[slot].id(), cause),
                 Step::Fill(slot, size) => self.fill(taker, slot, size),
             }
         }
-        self.plan.steps = steps;
+        self.books.plan.steps = steps;
+    }
+
+    /// Books a fill between two positions. `kind` is the taker's.
+    #[inline]
+    pub fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot, kind: FillKind) {
+        Ledger { accounts: self.accounts, markets: self.markets, block: self.block }
+            .settle(fill, maker, taker, kind);
+        self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
+        self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
+    }
+
+    /// Call when an incoming order, or the liquidation of a position, has done all its trades.
+    pub fn follow_trades(&mut self) {
+        for sender in self.access.take_tripped() {
+            self.sweep_all(Scope::of_sender(sender), Removal::Protection);
+        }
+        self.trim_reduce_only();
     }
 
     fn fill(&mut self, taker: &Taker, slot: Slot, size: Size) {
-        let order = self.orders[slot];
+        let order = self.books.orders[slot];
         let ends_early = order.reduce_only
             && size == order.remaining
-            && self.notes.by_id(order.name()).is_some_and(|note| note.is_cut);
-        if self.labels.any() {
-            taker.order.into_iter().chain([order.name()]).for_each(|name| self.hold_label(name));
+            && self.books.notes.by_id(order.name()).is_some_and(|note| note.is_cut);
+        if self.books.labels.any() {
+            for name in taker.order.into_iter().chain([order.name()]) {
+                self.books.labels.of(name).inspect(|&label| self.access.hold_label(name, label, self.now));
+            }
         }
         self.reduce(slot, size);
         let market = &self.markets[taker.market];
-        self.guards.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
+        self.access.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
         let (lots, is_liquidation) = (size.0.into(), taker.order.is_none());
         let (kind, taker_fee) = match is_liquidation {
             true => (FillKind::Liquidation, Money(0)),
             false => (FillKind::Trade, Money(market.fee(order.price, lots, market.spec.taker_fee_ppm))),
         };
-        self.block.traded.add(taker.market, order.price, size, taker_fee);
+        self.block.traded().add(taker.market, order.price, size, taker_fee);
         let fill = Fill {
             market: taker.market,
             price: order.price,
@@ -163,10 +183,10 @@ impl Engine {
             },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        self.settle(fill, self.order_index.slab[order.list()].position, taker.position, kind);
-        // A client of the base protocol never heard of the cut, and would take the order to rest on.
+        self.settle(fill, self.books.lists.slab[order.list()].position, taker.position, kind);
+        // A client that does not follow `Reduced` records would take the order to rest on.
         if ends_early {
-            self.block.removed(&Resting { remaining: Size(0), ..order }, Removal::ReduceOnly);
+            Resting { remaining: Size(0), ..order }.record_removal(self.block, Removal::ReduceOnly);
         }
     }
 }

@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::Size;
 use tidewater_types::block::OrderRef;
 
-use crate::Engine;
-use crate::order::{Resting, order_id};
+use super::Books;
+use super::order::{Resting, order_id};
 use crate::store::{Keyed, Row};
 
 /// Of an order that rests, or of an amendment that is queued.
@@ -38,9 +38,23 @@ impl Keyed for Note {
 
 impl Row for Note {}
 
-impl Engine {
+impl Books {
+    /// What the order and those that it amends have filled.
+    pub fn filled(&self, order: OrderRef) -> Size {
+        self.notes.by_id(order).map_or(Size(0), |note| note.filled)
+    }
+
+    /// Keeps what an amendment has inherited while it is queued, where the next one can find it.
+    pub fn keep_inherited(&mut self, order: OrderRef, filled: Size) {
+        self.notes.insert(Note { filled, ..Note::blank(order) });
+    }
+
+    pub fn take_inherited(&mut self, order: OrderRef) -> Size {
+        self.notes.take(order).map_or(Size(0), |note| note.filled)
+    }
+
     /// Changes the note of an order that rests. It is dropped when the order leaves the book.
-    pub(crate) fn annotate(&mut self, order: &Resting, change: impl FnOnce(&mut Note)) {
+    pub(super) fn annotate(&mut self, order: &Resting, change: impl FnOnce(&mut Note)) {
         let slot =
             self.notes.find(order.name()).unwrap_or_else(|| self.notes.insert(Note::blank(order.name())));
         self.notes.update(slot, change);
@@ -48,7 +62,7 @@ impl Engine {
     }
 
     /// Has the order drop its note and label when it leaves the book. False if it does not rest.
-    pub(crate) fn mark_noted(&mut self, OrderRef { sender, key }: OrderRef) -> bool {
+    pub(super) fn mark_noted(&mut self, OrderRef { sender, key }: OrderRef) -> bool {
         let slot = self.orders.find(order_id(sender, key));
         slot.map(|slot| self.orders.derived_mut(slot).mark_noted()).is_some()
     }

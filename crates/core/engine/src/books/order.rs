@@ -1,14 +1,16 @@
-//! A resting order, and the links that are threaded through the orders of an [`OrderList`](crate::order_index::OrderList).
+//! A resting order, and the links that are threaded through the orders of an [`OrderList`](super::order_index::OrderList).
 
 use std::iter;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::OrderRef;
+use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
-use crate::queue::QueuePlace;
+use super::queue::QueuePlace;
+use super::ticks::Priority;
+use crate::accounts::Offer;
+use crate::block::OpenBlock;
 use crate::store::{Extended, Keyed, NONE, Row, Slot, Sum, Table, pair, some};
-use crate::ticks::Priority;
 
 /// One cache line.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -79,6 +81,17 @@ impl Location {
 impl Resting {
     pub fn name(&self) -> OrderRef {
         OrderRef { sender: self.sender, key: self.key }
+    }
+
+    #[inline(always)]
+    pub fn offer(&self) -> Offer {
+        let Self { account, market, side, price, remaining, reduce_only, .. } = *self;
+        Offer { account, market, side, price, remaining, reduce_only }
+    }
+
+    #[inline(always)]
+    pub fn record_removal(&self, block: &mut OpenBlock, cause: Removal) {
+        block.removed(self.name(), self.account, self.market, self.remaining, cause);
     }
 
     #[inline(always)]

@@ -9,10 +9,10 @@ use std::num::NonZeroU64;
 
 use tidewater_types::{AccountId, Key, MarketId, SenderId};
 
-use crate::fences::Scope;
+use super::order::{ListEnds, Resting};
+use super::scope_index::ScopeIndex;
 use crate::limits::sized;
-use crate::order::{ListEnds, Resting};
-use crate::scope_index::ScopeIndex;
+use crate::scope::Scope;
 use crate::store::{Keyed, NONE, Slab, Slot, Table, pair};
 
 /// The mean number of orders from one skip pointer to the next.

@@ -3,36 +3,38 @@
 use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
-use crate::Engine;
-use crate::account::closable;
-use crate::kept_places::may_rest;
+use super::Trading;
+use super::matching::Taker;
+use super::order::{Location, Resting};
+use super::order_index::OrderList;
+use super::prefetch::Guesses;
+use super::ticks::Priority;
+use crate::accounts::closable;
+use crate::incoming::{Incoming, may_rest};
 use crate::limits::{
     MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
 };
-use crate::matching::{Taker, reaches};
-use crate::order::{Location, Resting};
-use crate::order_index::OrderList;
-use crate::prefetch::Guesses;
+use crate::markets::reaches;
 use crate::store::Slot;
-use crate::ticks::Priority;
 
-impl Engine {
+impl Trading<'_> {
     /// The order list must be right. `inherited` is how much of its size the orders that it amends have filled.
     #[inline]
-    pub(crate) fn place(
+    pub fn place(
         &mut self,
-        name @ OrderRef { sender, key }: OrderRef,
-        order: &Order,
+        &Incoming { name, terms: order, .. }: &Incoming,
         Guesses { list, level }: Guesses,
         priority: Priority,
         inherited: Size,
     ) -> Result<Effect, Rejection> {
+        let OrderRef { sender, key } = name;
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
         if inherited.0 > 0 && inherited >= order.size {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
-        let position = self.order_index.slab[list].position;
-        let price = self.check_price(order)?;
+        let position = self.books.lists.slab[list].position;
+        self.controls.check_open()?;
+        let price = self.markets[market].check_price(order, self.now)?;
         self.reclaim(account);
         let size = loop {
             match self.check_limits(sender, order, list, price, Size(order.size.0 - inherited.0)) {
@@ -50,7 +52,7 @@ impl Engine {
             if time_in_force == TimeInForce::PostOnly {
                 return Err(Rejection::WouldTake);
             }
-            if self.is_reopening() {
+            if self.controls.is_reopening(self.now) {
                 return Err(Rejection::Reopening);
             }
             let order = Some(name);
@@ -66,12 +68,12 @@ impl Engine {
             };
             let reach = self.plan(&taker, MAX_MATCHES);
             let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
-            self.meter.steps += steps;
+            self.block.meter.steps += steps;
             if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
                 return Err(Rejection::CannotFill);
             }
             self.check_open_interest(&taker, reach.lots)?;
-            self.meter.steps += steps;
+            self.block.meter.steps += steps;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;
@@ -93,11 +95,11 @@ impl Engine {
             location: Location::in_list(list),
         };
         // A large sweep since it got its priority has killed only what rested then.
-        if self.sweeps.any() && self.sweeps.is_dead(&{ rest }) {
-            rest.priority = self.totals.ticks.rejoin(priority);
+        if self.books.sweeps.any() && self.books.sweeps.is_dead(&{ rest }) {
+            rest.priority = self.books.ticks.rejoin(priority);
             #[cfg(test)]
             {
-                self.sweeps.has_put_back = true;
+                self.books.sweeps.has_put_back = true;
             }
         }
         if reduce_only && rest.remaining.0 > 0 {
@@ -109,7 +111,7 @@ impl Engine {
         if rest.remaining.0 > 0 {
             let slot = self.rest(rest, level);
             if let filled @ 1.. = inherited.0 + filled {
-                self.annotate(&{ self.orders[slot] }, |note| note.add_fill(Size(filled)));
+                self.books.annotate(&{ self.books.orders[slot] }, |note| note.add_fill(Size(filled)));
             }
             if reduce_only {
                 self.trim_reduce_only();
@@ -121,6 +123,7 @@ impl Engine {
     #[inline(always)]
     fn crosses(&self, order: &Order, price: Price) -> bool {
         self.books
+            .levels
             .best(order.market, order.side.opposite())
             .is_some_and(|best| reaches(order.side, price, best))
     }
@@ -134,20 +137,6 @@ impl Engine {
             || rejection == Rejection::TooManyOrders && self.clear_some_of(sender)
     }
 
-    /// The order's limit price.
-    #[inline]
-    pub(crate) fn check_price(&self, order: &Order) -> Result<Price, Rejection> {
-        let market = &self.markets[order.market];
-        self.check_open()?;
-        market.check_trading(self.now)?;
-        match order.price {
-            Price(bps) if order.time_in_force == TimeInForce::Market => Ok(market.limit(order.side, bps)),
-            Price(0) => Err(Rejection::OutOfRange),
-            price if reaches(order.side, market.limit(order.side, u32::MAX), price) => Ok(price),
-            _ => Err(Rejection::PriceBand),
-        }
-    }
-
     /// The checks that tombstones or dead orders can make fail, and never pass.
     #[inline]
     fn check_limits(
@@ -158,12 +147,13 @@ impl Engine {
         price: Price,
         unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let OrderList { position, is_limited, .. } = self.order_index.slab[list];
+        let OrderList { position, is_limited, .. } = self.books.lists.slab[list];
         let size = self.check_size(sender, order, position, unfilled)?;
         if is_limited {
             self.check_grant_limits(sender, order, position, price, size)?;
         }
-        self.check_margin(order, position, price, size).map(|()| size)
+        let margin = self.accounts.check_margin(self.markets, order, position, price, size);
+        margin.map(|()| size).map_err(|lacking| self.block.lacks_margin(lacking))
     }
 
     /// What the order may trade, cut to the position if it is reduce-only.
@@ -175,16 +165,16 @@ impl Engine {
         position: Slot,
         unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let position = &self.ledger.positions[position];
+        let position = &self.accounts.positions()[position];
         // A position below the minimum size must still be closable.
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let open = self.tombstones.open_orders(order.account);
+        let open = self.books.tombstones.open_orders(order.account);
         let fits =
-            |dead: usize| has_room_for_order(open, self.orders.len() - dead, self.ledger.accounts.len());
-        let has_room = open.max(self.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
-            && (fits(0) || fits(self.sweeps.dead()));
+            |dead: usize| has_room_for_order(open, self.books.orders.len() - dead, self.accounts.len());
+        let has_room = open.max(self.books.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
+            && (fits(0) || fits(self.books.sweeps.dead()));
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }

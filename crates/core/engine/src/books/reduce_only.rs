@@ -8,12 +8,12 @@ use foldhash::HashMap;
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::{AccountId, MarketId, Side, Size};
 
-use crate::Engine;
-use crate::account::closable;
-use crate::book::rank;
-use crate::order::Resting;
+use super::Trading;
+use super::levels::rank;
+use super::order::Resting;
+use super::ticks::Priority;
+use crate::accounts::closable;
 use crate::store::{Keyed, Slot};
-use crate::ticks::Priority;
 
 type Group = (AccountId, MarketId, Side);
 
@@ -73,17 +73,17 @@ impl ReduceOnlyOrders {
     }
 }
 
-impl Engine {
+impl Trading<'_> {
     /// How much of a new reduce-only order the position backs, after those that would fill before it.
-    pub(crate) fn backed_part(&mut self, order: &Resting) -> Size {
+    pub(super) fn backed_part(&mut self, order: &Resting) -> Size {
         let lots = u64::from(order.remaining.0);
         let mut excess = self.excess(group(order), lots);
-        if let Some(closing) = self.reduce_only.groups.get(&group(order)) {
+        if let Some(closing) = self.books.reduce_only.groups.get(&group(order)) {
             let mut behind = closing.orders.range(turn(order)..).rev();
             while excess > 0
                 && let Some((_, &slot)) = behind.next()
             {
-                excess = excess.saturating_sub(self.orders[slot].remaining.0.into());
+                excess = excess.saturating_sub(self.books.orders[slot].remaining.0.into());
             }
         }
         Size(lots.saturating_sub(excess) as u32)
@@ -91,9 +91,9 @@ impl Engine {
 
     /// Call after trades, and after a reduce-only order has joined the book.
     #[inline]
-    pub(crate) fn trim_reduce_only(&mut self) {
-        if !self.reduce_only.unchecked.is_empty() {
-            let mut groups = mem::take(&mut self.reduce_only.unchecked);
+    pub(super) fn trim_reduce_only(&mut self) {
+        if !self.books.reduce_only.unchecked.is_empty() {
+            let mut groups = mem::take(&mut self.books.reduce_only.unchecked);
             groups.sort_unstable();
             groups.into_iter().for_each(|group| self.trim(group));
         }
@@ -101,14 +101,15 @@ impl Engine {
 
     fn trim(&mut self, group: Group) {
         while let excess @ 1.. = self.excess(group, 0) {
-            let (_, &slot) = self.reduce_only.groups[&group].orders.last_key_value().expect("they have lots");
-            let order @ Resting { account, market, .. } = self.orders[slot];
+            let (_, &slot) =
+                self.books.reduce_only.groups[&group].orders.last_key_value().expect("they have lots");
+            let order @ Resting { account, market, .. } = self.books.orders[slot];
             if excess >= order.remaining.0.into() {
                 self.remove(order.id(), Removal::ReduceOnly);
             } else {
                 let size = Size(excess as u32);
                 self.shrink(slot, size);
-                self.annotate(&order, |note| note.is_cut = true);
+                self.books.annotate(&order, |note| note.is_cut = true);
                 self.block.record(&Record::Reduced { order: order.name(), account, market, size });
             }
         }
@@ -116,9 +117,9 @@ impl Engine {
 
     /// By how much the group and `more` lots outgrow the position. If they do, none of them is dead.
     fn excess(&mut self, (account, market, side): Group, more: u64) -> u64 {
-        let position = self.ledger.positions.by_id((account, market)).map_or(0, |position| position.lots);
+        let position = self.accounts.positions().by_id((account, market)).map_or(0, |position| position.lots);
         loop {
-            let lots = self.reduce_only.lots(account, market, side);
+            let lots = self.books.reduce_only.lots(account, market, side);
             let excess = (lots + more).saturating_sub(closable(position, side));
             if excess == 0 || !self.clear_some_on(account) {
                 return excess;

@@ -11,9 +11,9 @@ use std::mem;
 use foldhash::HashMap;
 use tidewater_types::{AccountId, MarketId, SenderId};
 
-use crate::fences::Scope;
+use super::order_index::OrderList;
 use crate::limits::sized;
-use crate::order_index::OrderList;
+use crate::scope::Scope;
 use crate::store::{Pages, Slab, Slot, note_reads, prefetch};
 
 const BY_ACCOUNT: usize = 0;

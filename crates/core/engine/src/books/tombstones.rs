@@ -7,15 +7,15 @@
 //!
 //! Which rows are tombstones differs between replicas, so it must decide nothing. They can only overstate an
 //! account's margin and open lots. A check that passes with them therefore passes without them, and one
-//! that fails is made again after [`Engine::reclaim_all`]. Every walk of an order list skips them.
+//! that fails is made again after [`Trading::reclaim_all`]. Every walk of an order list skips them.
 
 use std::iter;
 
 use tidewater_types::{AccountId, SenderId};
 
-use crate::Engine;
+use super::order::Resting;
+use super::{Books, Trading};
 use crate::limits::sized;
-use crate::order::Resting;
 use crate::store::{NONE, Pages, Slot, some};
 
 /// Bounds the work of reclaiming or skipping all of one account's.
@@ -106,46 +106,48 @@ impl Tombstones {
     }
 }
 
-impl Engine {
+impl Trading<'_> {
     /// Frees the account's newest tombstone. False if it has none.
     #[inline]
-    pub(crate) fn reclaim(&mut self, account: AccountId) -> bool {
-        let Some(slot) = self.tombstones.top(account) else { return false };
+    pub(super) fn reclaim(&mut self, account: AccountId) -> bool {
+        let Some(slot) = self.books.tombstones.top(account) else { return false };
         self.detach(slot);
-        let counts = &mut self.tombstones.accounts[account.0];
-        (counts.top, counts.tombstones) = (self.orders[slot].below(), counts.tombstones - 1);
-        self.orders.release(slot);
+        let counts = &mut self.books.tombstones.accounts[account.0];
+        (counts.top, counts.tombstones) = (self.books.orders[slot].below(), counts.tombstones - 1);
+        self.books.orders.release(slot);
         true
     }
 
     /// Makes the account's margin exact. False if it was already.
-    pub(crate) fn reclaim_all(&mut self, account: AccountId) -> bool {
+    pub fn reclaim_all(&mut self, account: AccountId) -> bool {
         iter::from_fn(|| self.reclaim(account).then_some(())).count() > 0
     }
 
     /// Takes a tombstone out of its order list and its position, unless that has been done.
     #[inline(always)]
-    pub(crate) fn detach(&mut self, slot: Slot) {
-        let order = self.orders[slot];
+    pub(super) fn detach(&mut self, slot: Slot) {
+        let order = self.books.orders[slot];
         if order.is_attached() {
-            self.orders.derived_mut(slot).list = NONE;
-            self.order_index.remove(&mut self.orders, &order);
+            self.books.orders.derived_mut(slot).list = NONE;
+            self.books.lists.remove(&mut self.books.orders, &order);
             self.expose(&order, -i64::from(order.remaining.0));
         }
     }
 
-    /// The account's tombstones that still count in its positions' open lots.
-    pub(crate) fn overstating(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let slots = iter::successors(self.tombstones.top(account), |&slot| some(self.orders[slot].below()));
-        slots.map(|slot| &self.orders[slot]).filter(|order| order.is_attached())
-    }
-
-    pub(crate) fn tidy(&mut self) {
-        for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.tombstones.accounts.len()) {
-            if !self.reclaim(AccountId(self.tombstones.next_to_tidy)) {
-                self.tombstones.next_to_tidy =
-                    (self.tombstones.next_to_tidy + 1) % self.tombstones.accounts.len() as u32;
+    pub(super) fn tidy(&mut self) {
+        for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.books.tombstones.accounts.len()) {
+            if !self.reclaim(AccountId(self.books.tombstones.next_to_tidy)) {
+                self.books.tombstones.next_to_tidy =
+                    (self.books.tombstones.next_to_tidy + 1) % self.books.tombstones.accounts.len() as u32;
             }
         }
+    }
+}
+
+impl Books {
+    /// The account's tombstones that still count in its positions' open lots.
+    pub(super) fn overstating(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let slots = iter::successors(self.tombstones.top(account), |&slot| some(self.orders[slot].below()));
+        slots.map(|slot| &self.orders[slot]).filter(|order| order.is_attached())
     }
 }

@@ -13,8 +13,6 @@ use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::peer::ClockOrder;
 use tidewater_types::{Key, UnixMillis};
 
-use crate::Engine;
-
 /// Beyond this many, two runs count as one, with the gap between them.
 const MOST_RUNS: usize = 16;
 /// A gateway's idea of the time may be a little ahead of the newest anchor's.
@@ -58,7 +56,7 @@ impl Times {
     }
 
     /// `remembered` are the creation times of the keys that are about to be forgotten, in order.
-    fn set_back(
+    pub fn set_back(
         &mut self,
         SetBack { from, to }: SetBack,
         remembered: impl Iterator<Item = Range<UnixMillis>>,
@@ -98,7 +96,7 @@ impl Times {
         }
     }
 
-    fn order(&self, now: UnixMillis) -> Option<ClockOrder> {
+    pub fn order(&self, now: UnixMillis) -> Option<ClockOrder> {
         let ahead = self
             .spent
             .iter()
@@ -148,46 +146,5 @@ impl SetBack {
     /// The key of the message that last decided something. It must bar no new one.
     pub fn key(self, key: Key) -> Key {
         key.min(Key::new(self.to, 0))
-    }
-}
-
-impl Engine {
-    /// Where the open block leaves the clock, if that is in the past.
-    pub(crate) fn set_back_due(&self) -> Option<SetBack> {
-        (self.skipped_heights > 0 && self.offered_time < self.now)
-            .then_some(SetBack { from: self.now, to: self.offered_time })
-    }
-
-    /// Call only between blocks, when no key is queued.
-    pub(crate) fn set_back(&mut self, back: SetBack) {
-        self.now = back.to;
-        self.totals.times.set_back(back, self.keys.times());
-        self.totals.ticks.follow(back.to);
-        self.totals.controls.set_back(back);
-        self.keys.set_back(back.to, self.totals.times.set_backs);
-        (self.fences, self.ladders, self.early_cancels, self.label_fences) = Default::default();
-        self.guards.set_back(back);
-        self.senders.set_back(back);
-        self.grants.set_back(back);
-        self.registry.set_back(back);
-        self.links.set_back(back);
-        for id in self.markets.ids() {
-            self.markets.change(id, |market| {
-                market.prices.set_back(back);
-                market.funding.at = market.funding.at.min(back.to);
-                market.liquidates_from = back.time(market.liquidates_from);
-                market.old_leverages.set_back(back);
-            });
-        }
-    }
-
-    /// How many times the clock has been set back. The archive files keys by that and their creation times.
-    pub fn set_backs(&self) -> u32 {
-        self.totals.times.set_backs
-    }
-
-    /// What the primary should do with the clock. The operator's command is given only once.
-    pub fn take_clock_order(&mut self) -> Option<ClockOrder> {
-        self.clock_command.take().map(ClockOrder::Set).or_else(|| self.totals.times.order(self.now))
     }
 }

@@ -1,6 +1,7 @@
 //! What an owner's cancel leaves behind, to stop an agent's order that it overtook.
 
 use std::collections::BTreeSet;
+use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
@@ -53,8 +54,9 @@ impl EarlyCancels {
 
     /// Finding the owner misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
-    pub fn stops(&self, key: Key, owner: impl FnOnce() -> SenderId) -> bool {
-        self.keys.contains(&key) && self.sorted.contains(&EarlyCancel { key, owner: owner() })
+    pub fn stops(&self, key: Key, owner: impl FnOnce() -> Option<SenderId>) -> bool {
+        self.keys.contains(&key)
+            && owner().is_some_and(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.

@@ -3,82 +3,31 @@
 //! Nearly all traffic falls in the newest bucket or two, which stay in cache, and forgetting a bucket
 //! costs nothing per key.
 
+mod bucket;
+mod index;
+mod retired;
+mod row;
+mod stranded;
+
 use std::hash::BuildHasher;
-use std::io::{self, Read, Write};
 use std::mem;
 use std::ops::Range;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::quality::RandomState;
 use tidewater_types::action::Fingerprint;
-use tidewater_types::key::KEY_LIFETIME_MS;
-use tidewater_types::key::shift;
+use tidewater_types::block::OrderRef;
+use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
 
-use crate::key_index::{KeyIndex, Vacancy};
-use crate::key_row::{KeyRow, Name, Stage};
+use self::bucket::{BUCKET_MS, Bucket, bucket_number};
+pub use self::retired::RetiredKeys;
+use self::row::{KeyRow, Name, Stage};
+use self::stranded::Stranded;
+use crate::clock::Clock;
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Frozen, Pages, Sum};
+use crate::store::{Table, Visit};
 
-/// A power of two.
-pub const BUCKET_MS: u64 = 32;
 /// A new bucket expects as many keys as the fullest of this many before it.
 const SIZING_BUCKETS: usize = 12;
-
-#[inline(always)]
-fn bucket_number(key: Key) -> u64 {
-    key.created() / BUCKET_MS
-}
-
-struct Bucket {
-    number: u64,
-    /// The block that was open when the bucket was made.
-    first_height: Height,
-    rows: Pages<KeyRow>,
-    index: KeyIndex,
-    /// Its seed is secret, so clients cannot choose keys that collide.
-    hasher: RandomState,
-    sum: Sum,
-}
-
-impl Bucket {
-    fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
-        let index = KeyIndex::with_capacity(expected_keys);
-        Self {
-            number,
-            first_height,
-            rows: Pages::default(),
-            index,
-            hasher: RandomState::default(),
-            sum: Sum::default(),
-        }
-    }
-
-    #[inline(always)]
-    fn find(&self, name: Name) -> Result<u32, Vacancy> {
-        self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
-    }
-
-    fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        self.rows[self.find(Name::new(sender, key)).ok()?].fate(self.first_height)
-    }
-
-    #[inline(always)]
-    fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> u32 {
-        self.sum.add(row.sum());
-        let slot = self.rows.push(row);
-        self.index.insert(vacancy, slot);
-        slot
-    }
-
-    #[inline(always)]
-    fn update(&mut self, slot: u32, change: impl FnOnce(KeyRow) -> KeyRow) {
-        let row = &mut self.rows[slot];
-        self.sum.subtract(row.sum());
-        *row = change(*row);
-        self.sum.add(row.sum());
-    }
-}
 
 /// A key that is committed and has no outcome yet. Good until the first seal after its deadline.
 #[derive(Clone, Copy, Default)]
@@ -89,16 +38,34 @@ pub struct Ticket {
 
 #[derive(Default)]
 pub struct Keys {
+    // State.
     /// In order of number.
     buckets: Vec<Bucket>,
+    stranded: Table<Stranded>,
+
+    // Derived from the clock.
     /// Keys created before this have left memory.
     horizon: UnixMillis,
-    retired: Vec<RetiredKeys>,
     /// See [`shift`].
-    pub shift: u64,
+    shift: u64,
+
+    // Local to this engine.
+    retired: Vec<RetiredKeys>,
 }
 
 impl Keys {
+    pub fn sections(&mut self, visit: &mut Visit) {
+        visit("stranded", &mut self.stranded);
+        visit("keys", &mut self.buckets);
+    }
+
+    /// Sets the horizon. What lies before it was retired before the snapshot.
+    pub fn derive(&mut self, clock: &Clock) {
+        self.shift = shift(clock.set_backs());
+        self.retire(clock.now());
+        self.retired.clear();
+    }
+
     /// Where the bucket is, or belongs. On a busy venue the numbers have no gaps, so a guess finds it.
     #[inline(always)]
     fn place(&self, number: u64) -> Result<usize, usize> {
@@ -125,7 +92,15 @@ impl Keys {
         self.place(ticket.bucket).expect("buckets retire only between blocks")
     }
 
-    pub fn fate(&self, sender: SenderId, key: Key, now: UnixMillis) -> Fate {
+    /// [`Fate::TooOld`] for a key whose creation time has been retired.
+    pub fn fate(&self, sender: SenderId, key: Key, clock: &Clock) -> Fate {
+        match self.recent_fate(sender, key, clock.now()) {
+            fate if fate != Fate::TooOld && !clock.is_spent(key) => fate,
+            _ => self.stranded.by_id(OrderRef { sender, key }).map_or(Fate::TooOld, Stranded::fate),
+        }
+    }
+
+    pub fn recent_fate(&self, sender: SenderId, key: Key, now: UnixMillis) -> Fate {
         let known = self.bucket(key).and_then(|bucket| bucket.fate(sender, key));
         known.unwrap_or(match key {
             _ if key.created() < self.horizon => Fate::TooOld,
@@ -191,7 +166,10 @@ impl Keys {
         let place = self.place_of(ticket);
         let bucket = &mut self.buckets[place];
         let blocks = outcome.height.since(bucket.first_height);
-        bucket.update(ticket.slot, |row| row.ran(blocks, outcome.effect));
+        bucket.update(ticket.slot, |row| {
+            assert!(row.is_queued(), "a key has one outcome");
+            row.ran(blocks, outcome.effect)
+        });
     }
 
     #[inline]
@@ -299,23 +277,6 @@ impl Keys {
         mem::take(&mut self.retired)
     }
 
-    pub fn sum(&self) -> Sum {
-        let mut sum = Sum::default();
-        for bucket in &self.buckets {
-            sum.add(Sum::of(&(bucket.number, bucket.first_height, bucket.sum)));
-        }
-        sum
-    }
-
-    pub fn freeze(&mut self) -> Vec<FrozenBucket> {
-        let freeze = |&mut Bucket { number, first_height, ref mut rows, .. }| FrozenBucket {
-            number,
-            first_height,
-            rows: rows.freeze(),
-        };
-        self.buckets.iter_mut().map(freeze).collect()
-    }
-
     #[inline(always)]
     pub fn prefetch(&self, sender: SenderId, key: Key) {
         if let Some(bucket) = self.bucket(key) {
@@ -334,87 +295,5 @@ impl Keys {
     #[inline(always)]
     pub fn prefetch_ticket(&self, ticket: Ticket) {
         self.buckets[self.place_of(ticket)].rows.prefetch(ticket.slot);
-    }
-}
-
-/// A `Vec` of these is decoded as [`Keys`].
-#[derive(Clone)]
-pub struct FrozenBucket {
-    number: u64,
-    first_height: Height,
-    rows: Frozen<KeyRow>,
-}
-
-impl BorshSerialize for FrozenBucket {
-    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.number, self.first_height, self.rows.len() as u32).serialize(writer)?;
-        self.rows.iter().try_for_each(|row| row.serialize(writer))
-    }
-}
-
-impl BorshDeserialize for Keys {
-    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let mut keys = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let (number, first_height, rows) = <(u64, Height, u32)>::deserialize_reader(reader)?;
-            let mut bucket = Bucket::new(number, first_height, rows as usize);
-            for _ in 0..rows {
-                let row = KeyRow::deserialize_reader(reader)?;
-                let Err(vacancy) = bucket.find(row.name()) else {
-                    return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
-                };
-                bucket.push(vacancy, row);
-            }
-            if keys.buckets.last().is_some_and(|last| last.number >= number) {
-                return Err(io::Error::new(
-                    io::ErrorKind::InvalidData,
-                    "the snapshot's keys are out of order",
-                ));
-            }
-            keys.buckets.push(bucket);
-        }
-        Ok(keys)
-    }
-}
-
-/// All the keys that ever ran of those created in one span of time. Each span begins where the last ended.
-pub struct RetiredKeys {
-    created: Range<UnixMillis>,
-    /// The span's last bucket. The others were empty.
-    bucket: Option<Bucket>,
-}
-
-impl RetiredKeys {
-    pub fn created(&self) -> Range<UnixMillis> {
-        self.created.clone()
-    }
-
-    /// At least the number of keys that ran: it also counts those that only a cancel named.
-    pub fn len(&self) -> usize {
-        self.bucket.as_ref().map_or(0, |bucket| bucket.rows.len())
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.len() == 0
-    }
-
-    /// [`Fate::Ran`], if the key is here.
-    pub fn get(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        let bucket = self.bucket.as_ref().filter(|_| bucket_number(key) == bucket_number(self.last_key()))?;
-        bucket.fate(sender, key)
-    }
-
-    /// Each key that ran, with its [`Fate::Ran`].
-    pub fn iter(&self) -> impl Iterator<Item = (SenderId, Key, Fate)> {
-        self.bucket.iter().flat_map(move |bucket| {
-            bucket.rows.iter().filter_map(move |row| {
-                let (sender, key) = row.name().expand(self.last_key());
-                Some((sender, key, row.fate(bucket.first_height)?))
-            })
-        })
-    }
-
-    fn last_key(&self) -> Key {
-        Key::new(self.created.end - 1, u128::MAX)
     }
 }

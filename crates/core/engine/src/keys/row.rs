@@ -1,10 +1,12 @@
 //! One remembered key in 32 bytes. At full rate there are 18 million of them.
 
+use std::hash::Hash;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size};
 
-use crate::keys::BUCKET_MS;
+use super::bucket::BUCKET_MS;
 use crate::limits::MAX_MARKETS;
 use crate::store::{Sum, pair};
 
@@ -90,6 +92,11 @@ impl KeyRow {
             2 => Stage::QueuedAndCancelled,
             _ => Stage::Ran,
         }
+    }
+
+    #[inline(always)]
+    pub fn is_queued(&self) -> bool {
+        matches!(self.stage(), Stage::Queued | Stage::QueuedAndCancelled)
     }
 
     /// No key is queued between blocks, so the state hash never needs such a row.

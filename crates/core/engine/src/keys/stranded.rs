@@ -5,7 +5,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
-
 use tidewater_types::{Effect, Fate, Height, Outcome, Rejection};
 
 use crate::store::{Keyed, Row};

@@ -1,24 +1,28 @@
-//! Markets: their terms, and what one lot is worth and needs as margin.
-
-mod old_leverages;
-
-use std::ops::Index;
+//! One market: its terms, and what one lot is worth and needs as margin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
+use tidewater_types::{MarketId, Order, Price, Rejection, Side, TimeInForce, UnixMillis};
 
-use self::old_leverages::OldLeverages;
-use crate::doubt::Basis;
-use crate::funding::Funding;
-use crate::limits::*;
-use crate::margin_cache::Bounds;
-use crate::oracle::Prices;
-use crate::store::{Keyed, Numbered, Row, Table};
+use super::basis::Basis;
+use super::funding::Funding;
+use super::old_leverages::OldLeverages;
+use super::oracle::Prices;
+use crate::limits::{
+    DEFAULT_MAX_OPEN_INTEREST, MAX_BAND_BPS, MAX_FEE_PPM, MAX_LEVERAGE, MAX_LOT_VALUE, MAX_SYMBOL_BYTES,
+    MAX_TICK_VALUE, ORACLE_STALE_MS,
+};
+use crate::store::{Keyed, Numbered, Row};
 
 pub const MILLION: i128 = 1_000_000;
 pub const BILLION: i128 = 1_000_000_000;
+
+/// Whether an order on `side` with this limit may trade at `price`.
+#[inline(always)]
+pub fn reaches(side: Side, limit: Price, price: Price) -> bool {
+    if side == Side::Buy { price <= limit } else { price >= limit }
+}
 
 /// Rounds towards positive infinity. `divisor` must be positive.
 #[inline]
@@ -145,6 +149,18 @@ impl Market {
         }
     }
 
+    /// The worst price at which the order may trade, if the market takes it now.
+    #[inline]
+    pub fn check_price(&self, order: &Order, now: UnixMillis) -> Result<Price, Rejection> {
+        self.check_trading(now)?;
+        match order.price {
+            Price(bps) if order.time_in_force == TimeInForce::Market => Ok(self.limit(order.side, bps)),
+            Price(0) => Err(Rejection::OutOfRange),
+            price if reaches(order.side, self.limit(order.side, u32::MAX), price) => Ok(price),
+            _ => Err(Rejection::PriceBand),
+        }
+    }
+
     pub fn check_mark(&self, price: Price) -> Result<(), Rejection> {
         if (1..=MAX_LOT_VALUE).contains(&self.lot_value(price)) { Ok(()) } else { Err(Rejection::OutOfRange) }
     }
@@ -156,7 +172,7 @@ impl Market {
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
     /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
     /// No price frees margin in a frozen market.
-    fn set_margins(&mut self) {
+    pub(super) fn set_margins(&mut self) {
         if self.is_frozen() {
             self.is_unsettled = self.unsettled_move() != 0;
         }
@@ -212,104 +228,4 @@ fn is_visible(character: char) -> bool {
         u32::from(character),
         0..=0x20 | 0x7f..=0xa0 | 0xad | 0x61c | 0x1680 | 0x180e | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0xfeff
     )
-}
-
-pub struct Markets {
-    pub table: Table<Market>,
-    /// Rises whenever the worth or margin of some lot changes.
-    version: u64,
-    bounds: Vec<Bounds>,
-    /// The version at which a market last left its bounds, and got new ones.
-    bounded_since: u64,
-    frozen: usize,
-}
-
-impl Default for Markets {
-    fn default() -> Self {
-        Self::restore(Table::default())
-    }
-}
-
-impl Index<MarketId> for Markets {
-    type Output = Market;
-
-    #[inline(always)]
-    fn index(&self, market: MarketId) -> &Market {
-        &self.table[u32::from(market.0)]
-    }
-}
-
-impl Markets {
-    pub fn restore(table: Table<Market>) -> Self {
-        let bounds = table.iter().map(Bounds::around).collect();
-        let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        Self { table, version: 1, bounds, bounded_since: 1, frozen }
-    }
-
-    #[inline]
-    pub fn any_frozen(&self) -> bool {
-        self.frozen > 0
-    }
-
-    #[inline]
-    pub fn version(&self) -> u64 {
-        self.version
-    }
-
-    #[inline]
-    pub fn bounded_since(&self) -> u64 {
-        self.bounded_since
-    }
-
-    #[inline(always)]
-    pub fn bounds(&self, market: MarketId) -> &Bounds {
-        &self.bounds[usize::from(market.0)]
-    }
-
-    #[inline]
-    pub fn get(&self, market: MarketId) -> Result<&Market, Rejection> {
-        self.table.get(u32::from(market.0)).ok_or(Rejection::UnknownMarket)
-    }
-
-    /// The market, unless it is unknown or delisted.
-    pub fn listed(&self, market: MarketId) -> Result<&Market, Rejection> {
-        self.get(market)
-            .and_then(|market| if market.delisted { Err(Rejection::Delisted) } else { Ok(market) })
-    }
-
-    pub fn ids(&self) -> impl Iterator<Item = MarketId> + use<> {
-        (0..self.table.len() as u16).map(MarketId)
-    }
-
-    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
-        if self.table.len() == MAX_MARKETS {
-            return Err(Rejection::OutOfRange);
-        }
-        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
-        // Clients may write a symbol in any case, so a twin would take another market's orders.
-        if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
-            return Err(Rejection::AlreadyExists);
-        }
-        self.bounds.push(Bounds::around(&market));
-        let id = market.id;
-        self.table.insert(market);
-        Ok(id)
-    }
-
-    /// The only way to change a market. Its margins follow.
-    pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
-        self.table.update(u32::from(market.0), |market| {
-            let before = (market.mark, market.initial, market.maintenance);
-            self.frozen -= usize::from(market.is_frozen());
-            let result = change(market);
-            self.frozen += usize::from(market.is_frozen());
-            market.set_margins();
-            self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
-            let bounds = &mut self.bounds[usize::from(market.id.0)];
-            if !bounds.hold(market) {
-                (*bounds, self.bounded_since) = (Bounds::around(market), self.version);
-            }
-            result
-        })
-    }
 }

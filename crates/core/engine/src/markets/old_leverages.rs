@@ -3,8 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::UnixMillis;
 
+use crate::clock::SetBack;
 use crate::limits::MARGIN_NOTICE_MS;
-use crate::set_back::SetBack;
 
 /// Leverages above the terms', each with the time at which its notice ends. The highest is first, and ends first.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

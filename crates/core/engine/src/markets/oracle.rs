@@ -2,13 +2,12 @@
 //! *pending* until a later price bears it out, so that no single price closes a sound position.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::detail::Detail;
-use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, UnixMillis};
+use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
 
-use crate::Engine;
+use super::Markets;
+use super::market::Market;
+use crate::clock::{Clock, SetBack};
 use crate::limits::FAR_PRICE_WAIT_MS;
-use crate::market::Market;
-use crate::set_back::SetBack;
 
 /// A run of prices that are all far from the mark, on one side of it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -74,43 +73,25 @@ impl Market {
     }
 }
 
-impl Engine {
-    /// Takes every price that it can. It is rejected only if it can take none.
-    pub(crate) fn take_prices(
+impl Markets {
+    /// A market in which no position `is_held` takes any price at once.
+    pub fn take_price(
         &mut self,
-        entry @ &Entry { key, .. }: &Entry,
-        gateway: GatewayId,
-        prices: &[(MarketId, Price)],
-    ) -> Result<Effect, Rejection> {
-        self.check_not_future(key)?;
-        let mut refused = Vec::new();
-        for (place, &(market, price)) in prices.iter().enumerate() {
-            if let Err(reason) = self.take_price(market, price, key) {
-                let place = place.try_into().unwrap_or(u16::MAX);
-                self.explain(entry, gateway, Detail::PriceRefused { place, market, reason });
-                refused.push((market, reason));
-            }
-        }
-        match refused.first() {
-            None => Ok(Effect::Done),
-            Some(&(_, reason)) if refused.len() == prices.len() => Err(reason),
-            Some(&(market, reason)) => {
-                let refused = refused.len().try_into().unwrap_or(u16::MAX);
-                Ok(Effect::PartlyPriced { refused, market, reason })
-            }
-        }
-    }
-
-    fn take_price(&mut self, id: MarketId, price: Price, key: Key) -> Result<(), Rejection> {
-        let market = self.markets.listed(id)?;
+        id: MarketId,
+        price: Price,
+        key: Key,
+        is_held: bool,
+        clock: &Clock,
+    ) -> Result<(), Rejection> {
+        let market = self.listed(id)?;
         market.check_mark(price)?;
         // Or else a message that names a market twice would bear itself out.
         if key == market.prices.key {
             return Err(Rejection::OutOfRange);
         }
-        if !self.is_overtaken(key, market.prices.key) {
-            let (now, is_held) = (self.now, self.ledger.risk_index.open_interest(id) > 0);
-            self.markets.change(id, |market| {
+        if !clock.is_overtaken(key, market.prices.key) {
+            let now = clock.now();
+            self.change(id, |market| {
                 if is_held {
                     market.offer(price, now);
                 } else {

@@ -7,20 +7,27 @@
 
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
+use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId, Size};
 
+use super::outcome::Verdict;
 use crate::Engine;
-use crate::fences::Scope;
-use crate::limits::MAX_AGENTS_SEARCHED;
-use crate::operate::in_range;
-use crate::order::{Resting, order_id};
+use crate::books::{Resting, order_id};
+use crate::limits::{MAX_AGENTS_SEARCHED, in_range};
+use crate::pipeline::pipeline;
+use crate::scope::Scope;
+
+#[inline(always)]
+pub(super) fn cancelled(order: &Resting) -> Effect {
+    Effect::Cancelled { market: Some(order.market), size: order.remaining }
+}
 
 impl Engine {
     /// Cancels `order`, which is not one of the sender's own that rests. Unless it is the sender's and queued, the key
     /// also names every order on the sender's accounts that has it. Returns the first of those that rested.
     #[inline]
-    pub(crate) fn cancel_absent(
+    pub(super) fn cancel_absent(
         &mut self,
         OrderRef { sender, key }: OrderRef,
         order: Key,
@@ -33,18 +40,19 @@ impl Engine {
             _ = self.cancel_early(sender, order);
             return Err(Rejection::Ambiguous);
         }
-        if self.grants.agents(sender).next().is_none() || is_queued {
+        if self.access.grants().agents(sender).next().is_none() || is_queued {
             self.check_cancellable(key, order)?;
             self.cancel_early(sender, order)?;
             // The order may be of an agent whose grant is on its way too.
-            if self.registry.owns_any(sender) && !self.is_queued(sender, order) {
+            if self.accounts.owns_any(sender) && !self.is_queued(sender, order) {
                 self.bar(sender, order);
             }
             return Ok(None);
         }
-        let agents: Vec<SenderId> = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
+        let agents: Vec<SenderId> =
+            self.access.grants().agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
         let (searched, mut first) = (&agents[..agents.len().min(MAX_AGENTS_SEARCHED)], None);
-        self.meter.steps += searched.len();
+        self.block.meter.steps += searched.len();
         for &agent in searched {
             first = first.or(self.remove_for_owner(sender, OrderRef { sender: agent, key: order }, cause));
         }
@@ -62,33 +70,29 @@ impl Engine {
         }
     }
 
-    pub(crate) fn is_queued(&self, sender: SenderId, key: Key) -> bool {
+    pub(super) fn is_queued(&self, sender: SenderId, key: Key) -> bool {
         matches!(self.fate(sender, key), Fate::Committed { .. })
     }
 
     /// A cancel is remembered until the order's deadline, which must not be far off.
     fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
-        let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created());
-        in_range(order != key && (is_near || self.is_spent(order)))
+        let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.clock.now().max(key.created());
+        in_range(order != key && (is_near || self.clock.is_spent(order)))
     }
 
-    /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
-    #[inline]
-    fn is_spent(&self, order: Key) -> bool {
-        self.totals.times.is_spent(order)
-    }
-
-    /// Stops any order with this key on the owner's accounts.
+    /// Stops any order with this key on the owner's accounts. A spent key can no longer run, so no cancel of it is kept.
     fn bar(&mut self, owner: SenderId, order: Key) {
-        if !self.is_spent(order) {
-            self.early_cancels.raise(owner, order);
+        if !self.clock.is_spent(order) {
+            self.fences.cancel_for_owner(owner, order);
         }
     }
 
     /// Cancels an order that is queued or still on its way.
     #[inline]
-    pub(crate) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
-        if !self.is_spent(order) && self.keys.cancel(sender, order, self.now, self.open_height()) {
+    pub(super) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
+        if !self.clock.is_spent(order)
+            && self.keys.cancel(sender, order, self.clock.now(), self.block.height())
+        {
             Ok(())
         } else {
             Err(Rejection::OrderGone)
@@ -97,19 +101,19 @@ impl Engine {
 
     /// The operator may do all that an owner may to end orders.
     fn is_owner_of(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
-        Ok(self.ledger.owner(account)? == sender || sender == SenderId::OPERATOR)
+        Ok(self.accounts.owner(account)? == sender || sender == SenderId::OPERATOR)
     }
 
     fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
         let id = order_id(name.sender, name.key);
-        self.fire_overdue_of(id);
+        self.trading().fire_overdue_of(id);
         let order =
-            *self.orders.by_id(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
-        self.remove(id, cause).then_some(order)
+            *self.books.order(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
+        self.trading().remove(id, cause).then_some(order)
     }
 
     /// None of the named orders that the sender may cancel rests or fills after this.
-    pub(crate) fn cancel_many(
+    pub(super) fn cancel_many(
         &mut self,
         sender: SenderId,
         key: Key,
@@ -120,10 +124,10 @@ impl Engine {
             self.check_cancellable(key, name.key)?;
         }
         let mut orders = 0;
-        self.pipeline(names, |engine, _, &name, _| {
-            engine.fire_overdue_of(order_id(name.sender, name.key));
+        pipeline(self, names, |engine, _, &name, _| {
+            engine.trading().fire_overdue_of(order_id(name.sender, name.key));
             let is_removed = match name.sender == sender {
-                true => engine.remove(order_id(sender, name.key), Removal::Cancelled),
+                true => engine.trading().remove(order_id(sender, name.key), Removal::Cancelled),
                 false => engine.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
             };
             if is_removed {
@@ -137,10 +141,39 @@ impl Engine {
         Ok(Effect::Swept { orders })
     }
 
+    pub(super) fn cancel_labelled(&mut self, sender: SenderId, key: Key, label: Label) -> Effect {
+        self.fences.cancel_labelled(sender, label, key);
+        self.trading().clear_ended_labelled(sender, label);
+        let mut orders = 0;
+        for key in self.books.labels().keys(sender, label).collect::<Vec<_>>() {
+            if self.trading().remove(order_id(sender, key), Removal::Cancelled) {
+                orders += 1;
+            } else if self.is_queued(sender, key) {
+                // It keeps its label until the seal, so another cancel meets it again.
+                self.block.meter.steps += 1;
+                _ = self.cancel_early(sender, key);
+            }
+        }
+        Effect::Swept { orders }
+    }
+
+    /// A cancel that the quick path at its commit has not taken.
+    #[inline]
+    pub(super) fn cancel(&mut self, name: OrderRef, order: Key) -> Verdict {
+        let id = order_id(name.sender, order);
+        let guess = self.books.sight(id);
+        let own = self.trading().take_alive(id, guess);
+        match own.map_or_else(|| self.cancel_absent(name, order, Removal::Cancelled), |order| Ok(Some(order)))
+        {
+            Ok(Some(order)) => (Some(order.account), Ok(cancelled(&order))),
+            early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
+        }
+    }
+
     /// Of the orders that have not run, it stops those with smaller keys and those that are committed. No clock can tell
     /// what came first, but commits do: an order that was acknowledged before this was sent is committed before it, and
     /// one that is sent after its outcome is committed after it.
-    pub(crate) fn cancel_all(
+    pub(super) fn cancel_all(
         &mut self,
         sender: SenderId,
         key: Key,
@@ -152,11 +185,10 @@ impl Engine {
         if !is_owner && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
         }
-        agent.map(|agent| self.senders.check(agent)).transpose()?;
+        agent.map(|agent| self.access.senders().check(agent)).transpose()?;
         market.map(|market| self.markets.get(market)).transpose()?;
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
-        self.fences.raise(scope, key);
-        self.block.cancel_alls.raise(scope);
-        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
+        self.fences.cancel_all(scope, key);
+        Ok(Effect::Swept { orders: self.trading().sweep_all(scope, Removal::CancelAll) as u32 })
     }
 }

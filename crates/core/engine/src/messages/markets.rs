@@ -1,29 +1,26 @@
-//! The life of a market: it is listed, halted, given new terms, and at last delisted and settled.
+//! The messages about a market: the operator lists it, halts it, gives it new terms and delists it, and the oracle prices it.
 
-use tidewater_types::balance::FillKind;
-use tidewater_types::block::Removal;
+use tidewater_types::detail::Detail;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{Key, MarketId, Price, Rejection, Side};
+use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, Side};
 
 use crate::Engine;
+use crate::block::name_of;
 use crate::controls::Setting;
-use crate::fills::ForcedPrice;
-use crate::limits::{MAX_DEPOSITS, SETTLEMENT_STEPS_PER_BLOCK};
-use crate::store::Keyed;
+use crate::limits::MAX_DEPOSITS;
 
 impl Engine {
-    pub(crate) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
-        let market = self.markets.list(spec, self.now)?;
+    pub(super) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
+        let market = self.markets.list(spec, self.clock.now())?;
         self.books.add_market();
-        self.ledger.risk_index.add_market();
-        self.totals.cover.add_market();
+        self.accounts.add_market();
         Ok(market)
     }
 
-    pub(crate) fn set_halted(&mut self, market: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
+    pub(super) fn set_halted(&mut self, market: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
         self.markets.listed(market)?;
-        self.decide(Setting::Halt(market), key)?;
+        self.controls.decide(Setting::Halt(market), key, &self.clock)?;
         self.markets.change(market, |market| {
             market.halted = halted;
             market.was_closed |= halted;
@@ -31,24 +28,51 @@ impl Engine {
         Ok(())
     }
 
-    pub(crate) fn set_terms(&mut self, id: MarketId, terms: Terms, key: Key) -> Result<(), Rejection> {
+    pub(super) fn set_terms(&mut self, id: MarketId, terms: Terms, key: Key) -> Result<(), Rejection> {
         let spec = self.markets.listed(id)?.spec_with(&terms)?;
         let mut amounts = terms.max_open_interest.iter().chain(&terms.cover);
         if !amounts.all(|amount| (0..=MAX_DEPOSITS).contains(&amount.0)) {
             return Err(Rejection::OutOfRange);
         }
-        self.decide(Setting::Terms(id), key)?;
+        self.controls.decide(Setting::Terms(id), key, &self.clock)?;
         self.markets.change(id, |market| {
-            market.set_spec(spec, self.now);
+            market.set_spec(spec, self.clock.now());
             market.max_open_interest =
                 terms.max_open_interest.map_or(market.max_open_interest, |most| most.0);
         });
-        terms.cover.inspect(|cover| self.totals.cover[id] = cover.0);
+        terms.cover.inspect(|&cover| self.accounts.treasury_mut().set_cover(id, cover));
         Ok(())
     }
 
+    /// Takes every price that it can. It is rejected only if it can take none.
+    pub(super) fn take_prices(
+        &mut self,
+        entry @ &Entry { key, .. }: &Entry,
+        gateway: GatewayId,
+        prices: &[(MarketId, Price)],
+    ) -> Result<Effect, Rejection> {
+        self.clock.check_not_future(key)?;
+        let mut refused = Vec::new();
+        for (place, &(market, price)) in prices.iter().enumerate() {
+            let is_held = self.markets.get(market).is_ok() && self.accounts.open_interest(market) > 0;
+            if let Err(reason) = self.markets.take_price(market, price, key, is_held, &self.clock) {
+                let place = place.try_into().unwrap_or(u16::MAX);
+                self.block.explain(name_of(entry), gateway, Detail::PriceRefused { place, market, reason });
+                refused.push((market, reason));
+            }
+        }
+        match refused.first() {
+            None => Ok(Effect::Done),
+            Some(&(_, reason)) if refused.len() == prices.len() => Err(reason),
+            Some(&(market, reason)) => {
+                let refused = refused.len().try_into().unwrap_or(u16::MAX);
+                Ok(Effect::PartlyPriced { refused, market, reason })
+            }
+        }
+    }
+
     /// The price becomes the mark for good. It must be within the band, since a slip can't be undone.
-    pub(crate) fn delist(&mut self, id: MarketId, price: Option<Price>) -> Result<(), Rejection> {
+    pub(super) fn delist(&mut self, id: MarketId, price: Option<Price>) -> Result<(), Rejection> {
         let market = self.markets.listed(id)?;
         let price = price.unwrap_or(market.mark);
         market.check_mark(price)?;
@@ -56,60 +80,9 @@ impl Engine {
             return Err(Rejection::PriceBand);
         }
         self.markets.change(id, |market| {
-            market.set_mark(price, self.now);
+            market.set_mark(price, self.clock.now());
             market.delisted = true;
         });
         Ok(())
-    }
-
-    /// Clears delisted markets, a part in each block. Bankrupt holders are deleveraged first, so that
-    /// the rest can be closed at the mark, which changes nobody's equity.
-    pub(crate) fn settle_delisted(&mut self) {
-        let mut steps = if self.totals.controls.disks_full { 0 } else { SETTLEMENT_STEPS_PER_BLOCK };
-        for market in self.markets.ids() {
-            if self.markets[market].delisted {
-                steps -= self.clear_book(market, steps);
-                if self.liquidates_in(market) && !self.markets[market].is_unsettled {
-                    steps -= self.close_holders(market, steps);
-                }
-            }
-        }
-    }
-
-    /// Returns the steps taken, as does the next.
-    fn clear_book(&mut self, market: MarketId, most: usize) -> usize {
-        let mut orders = Vec::new();
-        for (side, limit) in [(Side::Buy, Price(0)), (Side::Sell, Price(u32::MAX))] {
-            let mut price = None;
-            while orders.len() < most
-                && let Some((next, level)) =
-                    self.books.next_level(&mut self.orders, (market, side), price, limit)
-            {
-                price = Some(next);
-                let slots = self.books.in_turn(&self.orders, level, false).take(most - orders.len());
-                orders.extend(slots.map(|slot| self.orders[slot].id()));
-            }
-        }
-        orders.iter().for_each(|&order| _ = self.remove(order, Removal::Delisted));
-        orders.len()
-    }
-
-    fn close_holders(&mut self, market: MarketId, most: usize) -> usize {
-        let mut steps = 0;
-        while steps < most
-            && let Some(long) = self.ledger.risk_index.most_profitable(market, Side::Buy)
-        {
-            let position = self.ledger.position(long, market);
-            let short = self.first_opposite(position);
-            self.close_against(
-                position,
-                self.ledger.positions[position].lots.unsigned_abs(),
-                short,
-                ForcedPrice::At(self.markets[market].mark),
-                FillKind::Settlement,
-            );
-            steps += 1;
-        }
-        steps
     }
 }

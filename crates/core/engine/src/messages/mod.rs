@@ -1,29 +1,41 @@
 //! The life of a message: its key is claimed at its commit, and it runs then or at a seal.
+//!
+//! [`Engine::execute`] leads to the file for each kind of message. Those files only put the owners' steps in order.
+
+mod admin;
+mod cancels;
+mod claim;
+mod grants;
+mod markets;
+mod money;
+mod operator;
+mod orders;
+mod outcome;
+mod prefetch;
+mod queues;
 
 use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
-use tidewater_types::block::{OrderRef, Record, Removal};
-use tidewater_types::orders::LimitedGrant;
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::peer::Notice;
 use tidewater_types::quick::fingerprint_all;
-use tidewater_types::{
-    AccountId, Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId, Size,
-};
+use tidewater_types::{Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId};
 
+pub use self::admin::hash_of;
+use self::cancels::cancelled;
+use self::claim::may_be_mended;
+pub use self::claim::{Claim, Phase};
+use self::outcome::Verdict;
+pub use self::queues::SealQueues;
 use crate::Engine;
-use crate::engine::Verdict;
-use crate::open_block::{Claim, Phase, may_be_mended};
-use crate::order::{Resting, order_id};
-use crate::placement::name_of;
-use crate::prefetch::{Guesses, Notes};
+use crate::block::name_of;
+use crate::books::{Guesses, Notes, order_id};
+use crate::incoming::Incoming;
+use crate::pipeline::pipeline;
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
-
-#[inline(always)]
-fn cancelled(order: &Resting) -> Effect {
-    Effect::Cancelled { market: Some(order.market), size: order.remaining }
-}
 
 impl Engine {
     /// Takes in committed entries, and gives each a notice. Cancels, exits, operator actions that move no
@@ -35,7 +47,8 @@ impl Engine {
             // the cache, that would wait for all of them.
             let mut contents = [Fingerprint::default(); CHUNK];
             fingerprint_all(entries, &mut contents);
-            self.pipeline(
+            pipeline(
+                self,
                 entries,
                 #[inline(always)]
                 |engine, at, routed @ Routed { gateway, entry, .. }, notes| {
@@ -45,77 +58,65 @@ impl Engine {
                 },
             );
         }
-        self.block.body.catch_up();
+        self.block.catch_up();
     }
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
     fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {
         let Routed { gateway, stamp, ref entry, .. } = *routed;
-        if self.totals.times.is_spent(entry.key) {
+        if self.clock.is_spent(entry.key) {
             return tell(self.skip(routed, content));
         }
-        let void = self.why_void(routed);
-        if self.any_overdue() {
-            self.fire_overdue_before(entry);
-        }
+        let void = self.access.why_void(routed, self.clock.now());
+        self.fire_overdue_before(entry);
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
             && void.is_none()
-            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), notes.named)
-            && !self.sweeps.is_dead(order)
+            && let Some((found, order)) = self.books.locate(order_id(entry.sender, order), notes.named)
             && entry.sender != SenderId::OPERATOR
             && let (account, outcome) =
-                (order.account, Outcome { height: self.open_height(), effect: cancelled(order) })
-            && self.keys.add(entry.sender, entry.key, content, self.now, outcome)
+                (order.account, Outcome { height: self.block.height(), effect: cancelled(order) })
+            && self.keys.add(entry.sender, entry.key, content, self.clock.now(), outcome)
         {
-            self.unrest(found);
+            self.trading().unrest(found);
             self.block.ran(entry, Some(account), outcome.effect);
             return tell(Fate::Ran { content, outcome });
         }
         let Some((ticket, is_cancelled)) =
-            self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
+            self.keys.claim(entry.sender, entry.key, content, self.clock.now(), self.block.height())
         else {
             return tell(self.skip(routed, content));
         };
         if entry.sender == SenderId::OPERATOR {
-            self.note_activity();
+            self.access.note_activity(self.block.height(), self.clock.now());
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
-        claim.committed = self.block.cancel_alls.now();
+        claim.committed = self.fences.moment();
         if let Some(rejection) = void {
             return tell(self.judge(entry, claim, (None, Err(rejection))));
         }
-        if let Some(order) = entry.action.order() {
+        if let Some(order) = Incoming::of(entry) {
             claim.guesses = Guesses::of(notes);
-            claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
-            let label = self.label_for(entry);
-            if let Some(old) = entry.action.predecessor() {
-                self.succeed(entry, order, old, notes.named, &mut claim);
-            }
-            if let Some(label) = label {
-                self.attach_label(entry, label, &mut claim);
-            }
-            let phase = Phase::of_order(order);
-            if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {
+            claim.priority = self.books.ticks().admit(stamp, gateway, self.clock.now());
+            self.receive_order(&order, notes.named, &mut claim);
+            let (phase, account) = (Phase::of_order(order.terms), Some(order.terms.account));
+            if phase == Phase::Makes && self.access.senders().check(entry.sender).is_ok() {
                 // Nothing trades before the seal, so the order can go on the book now.
-                match self.run_order(entry, order, claim, is_cancelled) {
-                    Ok(effect) => return tell(self.conclude(entry, claim, Some(order.account), effect)),
+                match self.run_order(&order, claim) {
+                    Ok(effect) => return tell(self.conclude(entry, claim, account, effect)),
                     Err(rejection) if may_be_mended(rejection) => {}
                     Err(rejection) => {
-                        return tell(self.judge(entry, claim, (Some(order.account), Err(rejection))));
+                        return tell(self.judge(entry, claim, (account, Err(rejection))));
                     }
                 }
             }
-            self.charge(entry, gateway);
-            self.note_queued(entry, claim);
-            self.note_expiry(routed);
-            self.block.queue(phase, entry, claim);
+            self.queue_order(routed, phase, claim);
         } else if let Some(phase) = Phase::of(&entry.action) {
-            self.block.queue(phase, entry, claim);
+            self.queues.push(phase, entry, claim);
         } else {
             if let Action::Quote(_) = entry.action {
-                claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
+                claim.priority = self.books.ticks().admit(stamp, gateway, self.clock.now());
             }
             return tell(self.run(entry, claim));
         }
@@ -127,83 +128,60 @@ impl Engine {
         let name @ OrderRef { sender, key } = name_of(entry);
         let fate = self.fate(sender, key);
         if let Fate::Committed { content: first } = fate {
-            self.block.echoes.push((gateway, name));
+            self.queues.echoes.push((gateway, name));
             if first == content && entry.action.order().is_some_and(|order| order.class() == Class::Take) {
-                self.block.retries.push((name, self.totals.ticks.admit(stamp, gateway, self.now)));
+                self.queues.retries.push((name, self.books.ticks().admit(stamp, gateway, self.clock.now())));
             }
         }
         if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
-            self.block.duplicates += 1;
-            self.block.record(&Record::Duplicate { sender, key });
+            self.block.duplicate(name);
         } else {
             self.block.record(&Record::Expired { sender, key });
         }
         fate
     }
 
+    /// Comes before a message runs. It fires the sender's switch and the timers of an order that it names, if they are
+    /// overdue.
+    #[inline(always)]
+    pub(crate) fn fire_overdue_before(&mut self, &Entry { sender, ref action, .. }: &Entry) {
+        if self.access.any_overdue() {
+            let cancelled = if let Action::Cancel { order } = *action { Some(order) } else { None };
+            self.trading().fire_overdue_for(sender, cancelled.or(action.predecessor().map(Predecessor::key)));
+        }
+    }
+
     #[inline(always)]
     pub(crate) fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
-        let verdict = match self.senders.check(entry.sender) {
+        let verdict = match self.access.senders().check(entry.sender) {
             Ok(()) => self.execute(entry, claim),
             Err(rejection) => (None, Err(rejection)),
         };
         self.judge(entry, claim, verdict)
     }
 
-    #[inline(always)]
-    fn judge(&mut self, entry: &Entry, claim: Claim, (account, result): Verdict) -> Fate {
-        // A stranger must not be able to write to an account's feed.
-        let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
-        if let Err(rejection) = result {
-            self.explain_rejection(entry, claim.gateway, rejection);
-        }
-        self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
-    }
-
-    #[inline(always)]
-    fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
-        let outcome = Outcome { height: self.open_height(), effect };
-        self.keys.settle(claim.ticket, outcome);
-        self.charge(entry, claim.gateway);
-        if self.labels.any() {
-            self.conclude_label(entry, account);
-        }
-        self.block.ran(entry, account, effect);
-        Fate::Ran { content: claim.content, outcome }
-    }
-
     #[inline]
     fn execute(&mut self, entry: &Entry, claim: Claim) -> Verdict {
         let Entry { sender, key, ref action } = *entry;
         let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
+        if let Some(order) = Incoming::of(entry) {
+            return (Some(order.terms.account), self.run_queued(&order, claim));
+        }
         match *action {
-            Action::Place(ref order) | Action::Replace { ref order, .. } => {
-                (Some(order.account), self.run_queued(entry, order, claim))
-            }
-            Action::PlaceWith(ref it) => (Some(it.order.account), self.run_queued(entry, &it.order, claim)),
-            Action::PlaceLabelled(ref it) => {
-                (Some(it.placement.order.account), self.run_queued(entry, &it.placement.order, claim))
+            Action::Place(_) | Action::Replace { .. } | Action::PlaceWith(_) | Action::PlaceLabelled(_) => {
+                unreachable!("it is an order")
             }
             _ if let Some(rejection) = claim.veto => (None, Err(rejection)),
             // Its cancel was told that it would never run. A mass quote still pulls the old quotes.
             _ if self.keys.is_cancelled(claim.ticket) && !matches!(action, Action::Quote(_)) => {
                 (None, Err(Rejection::CancelledFirst))
             }
-            _ if self.totals.controls.disks_full
+            _ if self.controls.are_disks_full()
                 && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
             {
                 (None, Err(Rejection::DisksFull))
             }
-            Action::Cancel { order }
-                if let id = order_id(sender, order)
-                    && let Some(order) = self.take_alive(id, self.orders.sight(id)) =>
-            {
-                (Some(order.account), Ok(cancelled(&order)))
-            }
-            Action::Cancel { order } => match self.cancel_absent(name_of(entry), order, Removal::Cancelled) {
-                Ok(Some(order)) => (Some(order.account), Ok(cancelled(&order))),
-                early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
-            },
+            Action::Cancel { order } => self.cancel(name_of(entry), order),
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
             Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
             Action::AddAccount => {
@@ -216,13 +194,13 @@ impl Engine {
                 (account, self.quote(entry, claim, ladder))
             }
             Action::Protect(ref terms) => {
-                (None, done(self.guards.set(sender, key, terms.as_deref().copied())))
+                (None, done(self.access.protect(sender, key, terms.as_deref().copied())))
             }
             Action::CancelAll { account, market, agent } => (
                 account.filter(|&account| self.may_read(sender, account)),
                 self.cancel_all(sender, key, account, market, agent),
             ),
-            Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
+            Action::DeadMan { at } => (None, done(self.access.set_dead_man(sender, key, at))),
             Action::Grant { account, agent, ref markets, expires } => {
                 (Some(account), done(self.grant(sender, key, (account, agent), markets, expires, None)))
             }
@@ -234,7 +212,9 @@ impl Engine {
                 )
             }
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
-            Action::SetSigner(ref signer) => (None, done(self.set_signer(sender, key, **signer))),
+            Action::SetSigner(ref signer) => {
+                (None, done(self.access.set_signer(sender, key, **signer, self.clock.now())))
+            }
             Action::RetireKey { agent } => (None, self.retire_key(sender, agent)),
             Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
             Action::Withdraw { account, amount } => {

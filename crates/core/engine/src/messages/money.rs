@@ -1,18 +1,16 @@
-//! What an owner can do among its own accounts: list them, open more, and move money between them.
+//! Opening accounts, withdrawals and transfers.
 
-use tidewater_types::balance::{Cause, Transfer};
-use tidewater_types::query::{AccountSummary, Answer};
+use tidewater_types::balance::Transfer;
 use tidewater_types::{AccountId, HolderId, Money, Rejection, SenderId};
 
 use crate::Engine;
-use crate::limits::{MAX_OWN_ACCOUNTS, PAGE};
-use crate::operate::in_range;
+use crate::limits::{MAX_ACCOUNTS, MAX_OWN_ACCOUNTS, in_range};
 
 impl Engine {
     /// The operator opens a holder's first account. Minted keys open none, or else they would multiply the limit.
-    pub(crate) fn add_account(&mut self, owner: SenderId) -> Result<AccountId, Rejection> {
-        let owned = self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS).count();
-        if owned == 0 || self.senders.holder(owner) != Some(HolderId(owner.0)) {
+    pub(super) fn add_account(&mut self, owner: SenderId) -> Result<AccountId, Rejection> {
+        let owned = self.accounts.owned_by(owner).take(MAX_OWN_ACCOUNTS).count();
+        if owned == 0 || self.access.senders().holder(owner) != Some(HolderId(owner.0)) {
             return Err(Rejection::NotAuthorised);
         }
         in_range(owned < MAX_OWN_ACCOUNTS)?;
@@ -20,29 +18,77 @@ impl Engine {
     }
 
     /// It may take what a withdrawal could.
-    pub(crate) fn transfer(
+    pub(super) fn transfer(
         &mut self,
         sender: SenderId,
-        Transfer { from, to, amount }: Transfer,
+        transfer @ Transfer { from, to, amount }: Transfer,
     ) -> Result<(), Rejection> {
-        [from, to].into_iter().try_for_each(|account| self.check_owner(sender, account))?;
-        [from, to].into_iter().try_for_each(|account| self.check_unfrozen(account))?;
+        [from, to].into_iter().try_for_each(|account| self.accounts.check_owner(sender, account))?;
+        [from, to].into_iter().try_for_each(|account| self.access.check_unfrozen(account))?;
         in_range(from != to)?;
-        self.check_open()?;
-        self.take_out(from, amount, Cause::Transfer { other: to })?;
-        self.totals.deposits += amount.0;
-        self.credit(to, amount.0, Cause::Transfer { other: from });
+        self.controls.check_open()?;
+        self.check_free(from, amount)?;
+        self.ledger().transfer(transfer);
         Ok(())
     }
 
-    pub(crate) fn accounts_of(&self, owner: SenderId, after: Option<AccountId>) -> Answer {
-        let summary = |id| AccountSummary {
-            id,
-            balance: Money(self.ledger.balance(id)),
-            equity: Money(self.ledger.appraise(&self.markets, id).equity),
+    pub(super) fn withdraw(
+        &mut self,
+        sender: SenderId,
+        account: AccountId,
+        amount: Money,
+    ) -> Result<(), Rejection> {
+        self.accounts.check_owner(sender, account)?;
+        self.access.check_unfrozen(account)?;
+        self.controls.check_open()?;
+        self.check_free(account, amount)?;
+        self.ledger().withdraw(account, amount);
+        Ok(())
+    }
+
+    pub(super) fn check_opening(&self, deposit: Money) -> Result<(), Rejection> {
+        in_range(self.accounts.len() < MAX_ACCOUNTS)?;
+        self.accounts.treasury().check_receivable(deposit)
+    }
+
+    pub(super) fn open_account(&mut self, owner: SenderId, deposit: Money) -> Result<AccountId, Rejection> {
+        self.access.senders().check(owner)?;
+        if self.access.registry().is_retired(owner) {
+            return Err(Rejection::UnknownSender);
+        }
+        self.check_opening(deposit)?;
+        let account = self.accounts.open(owner);
+
+        self.books.fit(&self.access, &self.accounts);
+        self.ledger().deposit(account, deposit).map(|()| account)
+    }
+
+    /// Whether the account can spare this much, once it has paid its funding.
+    ///
+    /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
+    pub(super) fn check_free(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
+        in_range(amount.0 > 0)?;
+        if self
+            .accounts
+            .open_positions(account)
+            .any(|(_, position)| self.markets[position.market].is_stale(self.clock.now()))
+        {
+            return Err(Rejection::StaleOracle);
+        }
+        self.ledger().pay_all_funding(account);
+        let most = loop {
+            self.trading().reclaim_all(account);
+            let free = self.accounts.standing(&self.markets, account).free();
+            let held = self.accounts.balance(account).min(self.accounts.treasury().deposits());
+            // Dead orders are cleared only as far as their margin is in the way.
+            if free >= amount.0.min(held) || !self.trading().clear_some_on(account) {
+                break free.min(held);
+            }
         };
-        let mut rest = self.registry.accounts(owner).skip_while(|&account| Some(account) <= after);
-        let accounts = rest.by_ref().take(PAGE).map(summary).collect();
-        Answer::Accounts { accounts, more: rest.next().is_some() }
+        if amount.0 > most {
+            return Err(self.block.lacks_margin(amount.0.saturating_sub(most)));
+        }
+
+        Ok(())
     }
 }

@@ -4,7 +4,7 @@ use tidewater_types::Money;
 use tidewater_types::query::{Audit, PositionView};
 
 use crate::Engine;
-use crate::account::{Account, Position};
+use crate::accounts::{Account, Position};
 use crate::store::FrozenTable;
 
 /// It shares memory with the engine, which copies a row before changing it, so gather it soon.
@@ -17,15 +17,15 @@ pub struct FrozenAudit {
 impl Engine {
     /// Its cost is by the page, not by the account.
     pub fn freeze_audit(&mut self) -> FrozenAudit {
-        let (accounts, positions) = (self.ledger.accounts.freeze(), self.ledger.positions.freeze());
+        let (accounts, positions) = self.accounts.freeze();
         FrozenAudit { totals: self.audit_totals(), accounts, positions }
     }
 
-    pub(crate) fn audit_totals(&self) -> Audit {
+    pub(super) fn audit_totals(&self) -> Audit {
         Audit {
-            height: self.header.height,
-            fees: Money(self.totals.fees + self.totals.collection.in_passing),
-            insurance: Money(self.totals.insurance),
+            height: self.block.parent().height,
+            fees: Money(self.accounts.treasury().fees() + self.accounts.collection().in_passing()),
+            insurance: Money(self.accounts.treasury().insurance()),
             markets: self.market_views(),
             accounts: Vec::new(),
         }

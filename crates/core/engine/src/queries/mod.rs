@@ -1,24 +1,24 @@
 //! Answers to questions about the state.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::{BTreeMap, BinaryHeap};
+mod admin;
+mod audit;
+mod logins;
+mod status;
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
-use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
-    AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
+    AccountSummary, AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query,
+    QueryError,
 };
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, MarketId, Money, Order, SenderId, Side, Size};
 
+pub use self::audit::FrozenAudit;
 use crate::Engine;
-use crate::account::Position;
+use crate::incoming::Incoming;
 use crate::limits::{MAX_LEVELS_SHOWN, PAGE};
-use crate::order::{ListEnds, Resting};
-use crate::placement::name_of;
-use crate::store::{Slot, some};
 
 const MAX_QUEUED_SHOWN: usize = 4 * PAGE;
 
@@ -32,17 +32,17 @@ impl Engine {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
             Query::OpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
-                let (orders, more) = self.open_orders(account, after);
+                let (orders, more) = self.books.open_orders(&self.access, account, after);
                 Answer::OpenOrders { orders, more }
             }),
             Query::LabelledOrders { account, after } => self.check_reader(asker, account).map(|()| {
                 let (orders, more) = self.labelled_orders(account, after);
-                Answer::LabelledOrders { height: self.header.height, orders, more }
+                Answer::LabelledOrders { height: self.block.parent().height, orders, more }
             }),
             Query::WorkingOrders { account, after } => self.check_reader(asker, account).and_then(|()| {
                 let queued = self.queued_replaces(asker, account)?;
                 let (orders, more) = self.labelled_orders(account, after);
-                Ok(Answer::WorkingOrders { height: self.header.height, orders, more, queued })
+                Ok(Answer::WorkingOrders { height: self.block.parent().height, orders, more, queued })
             }),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
@@ -50,7 +50,9 @@ impl Engine {
                 self.admin_answer(query).map(Answer::Admin).ok_or(QueryError::NotFound)
             }
             Query::Audit | Query::Admin(_) => Err(QueryError::Forbidden),
-            Query::Signers => Ok(Answer::Signers(self.links.signers(asker).iter().map(|it| it.0).collect())),
+            Query::Signers => {
+                Ok(Answer::Signers(self.access.links().signers(asker).iter().map(|it| it.0).collect()))
+            }
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Status => Ok(Answer::Status(self.status())),
             Query::Risk => Ok(Answer::Risk(self.market_risks())),
@@ -72,25 +74,26 @@ impl Engine {
     }
 
     fn check_reader(&self, asker: SenderId, account: AccountId) -> Result<(), QueryError> {
-        self.ledger.owner(account).map_err(|_| QueryError::NotFound)?;
+        self.accounts.owner(account).map_err(|_| QueryError::NotFound)?;
         if self.may_read(asker, account) { Ok(()) } else { Err(QueryError::Forbidden) }
     }
 
     /// A holder's weight is its own business and the operator's.
     fn policy_view(&self, asker: SenderId) -> Policy {
-        let (Policy { capacity, budgets, weights }, own) = (&self.policy, self.senders.holder(asker));
+        let (Policy { capacity, budgets, weights }, own) =
+            (self.policy(), self.access.senders().holder(asker));
         let shown = weights.iter().filter(|(holder, _)| asker.reads_all() || own == Some(*holder));
         Policy { capacity: *capacity, budgets: *budgets, weights: shown.copied().collect() }
     }
 
-    pub(crate) fn market_views(&self) -> Vec<MarketView> {
-        let views = self.markets.table.iter().map(|market| MarketView {
+    pub(super) fn market_views(&self) -> Vec<MarketView> {
+        let views = self.markets.iter().map(|market| MarketView {
             id: market.id,
             spec: market.spec.clone(),
             mark: market.mark,
             halted: market.halted || market.delisted,
-            stale: market.is_stale(self.now),
-            open_interest: self.ledger.risk_index.open_interest(market.id),
+            stale: market.is_stale(self.clock.now()),
+            open_interest: self.accounts.open_interest(market.id),
         });
         views.collect()
     }
@@ -105,7 +108,7 @@ impl Engine {
         if bids.len().max(asks.len()) > MAX_LEVELS_SHOWN {
             return Err(QueryError::Busy);
         }
-        Ok(BookView { market, height: self.header.height, bids, asks })
+        Ok(BookView { market, height: self.block.parent().height, bids, asks })
     }
 
     fn depth(&self, market: MarketId) -> Result<MarketAnswer, QueryError> {
@@ -116,11 +119,11 @@ impl Engine {
                 .map(|(price, level)| CountedLevel { price, lots: level.lots, orders: level.count })
                 .collect()
         });
-        Ok(MarketAnswer::Depth(Depth { height: self.header.height, bids, asks }))
+        Ok(MarketAnswer::Depth(Depth { height: self.block.parent().height, bids, asks }))
     }
 
     fn position_views(&self, account: AccountId) -> Vec<PositionView> {
-        let views = self.ledger.open_positions(account).map(|(_, position)| PositionView {
+        let views = self.accounts.open_positions(account).map(|(_, position)| PositionView {
             market: position.market,
             size: position.lots,
             cost: Money(position.cost),
@@ -129,67 +132,57 @@ impl Engine {
     }
 
     fn account_view(&self, asker: SenderId, account: AccountId) -> AccountView {
-        let mut grants: Vec<_> = self.grants.views(account).take(PAGE).collect();
+        let mut grants: Vec<_> = self.access.grants().views(account).take(PAGE).collect();
         // A gateway lets an agent follow the account by the terms that it finds here.
         if grants.last().is_some_and(|last| last.agent < asker) {
-            grants.extend(self.grants.view(account, asker));
+            grants.extend(self.access.grants().view(account, asker));
         }
-        let standing = self.ledger.appraise(&self.markets, account);
-        let worst = self.ledger.swing(&self.markets, account).at_worst(standing);
+        let standing = self.accounts.appraise(&self.markets, account);
+        let worst = self.accounts.swing(&self.markets, account).at_worst(standing);
         AccountView {
             id: account,
-            owner: self.ledger.accounts[account.0].owner,
-            height: self.header.height,
-            balance: Money(self.ledger.balance(account)),
+            owner: self.accounts[account].owner,
+            height: self.block.parent().height,
+            balance: Money(self.accounts.balance(account)),
             equity: Money(standing.equity),
-            initial_margin: Money(standing.initial - self.overstated_margin(account)),
+            initial_margin: Money(
+                standing.initial
+                    - self.books.overstated_margin((&self.markets, &self.accounts, &self.access), account),
+            ),
             maintenance_margin: Money(standing.maintenance + standing.equity - worst.equity),
-            open_orders: self.tombstones.open_orders(account) - self.ended_on(account).count() as u32,
+            open_orders: self.books.count_open(&self.access, account),
             positions: self.position_views(account),
             grants,
         }
     }
 
-    /// The initial margin that the account's tombstones and dead orders still hold.
-    fn overstated_margin(&self, account: AccountId) -> i128 {
-        let mut exact = BTreeMap::new();
-        for order in self.overstating(account).chain(self.ended_on(account)) {
-            let slot = self.order_index.slab[order.list()].position;
-            let (_, position) = exact.entry(order.market).or_insert((slot, self.ledger.positions[slot]));
-            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
-        }
-        let initial = |position: &Position| position.standing(&self.markets[position.market]).initial;
-        exact.values().map(|(slot, exact)| initial(&self.ledger.positions[*slot]) - initial(exact)).sum()
-    }
-
     fn labelled(&self, open: OpenOrder) -> LabelledOrder {
-        let filled = self.notes.by_id(open.order).map(|note| note.filled).unwrap_or_default();
-        LabelledOrder { open, label: self.labels.of(open.order), filled }
+        let filled = self.books.filled(open.order);
+        LabelledOrder { open, label: self.books.labels().of(open.order), filled }
     }
 
     fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<LabelledOrder>, bool) {
-        let (orders, more) = self.open_orders(account, after);
+        let (orders, more) = self.books.open_orders(&self.access, account, after);
         (orders.into_iter().map(|open| self.labelled(open)).collect(), more)
     }
 
     /// Those that have ended their old orders, and that nothing has stopped. Anybody's may name the account, so only its
     /// owner's and agents' count. Whoever sees a take can pull its quotes first, so only the owner sees another holder's.
     fn queued_replaces(&self, asker: SenderId, account: AccountId) -> Result<Vec<LabelledOrder>, QueryError> {
-        self.senders.check(asker).map_err(|_| QueryError::Forbidden)?;
-        let is_owner = self.ledger.owner(account).is_ok_and(|owner| owner == asker);
+        self.access.senders().check(asker).map_err(|_| QueryError::Forbidden)?;
+        let is_owner = self.accounts.owner(account).is_ok_and(|owner| owner == asker);
         let is_shown = |sender: SenderId| {
-            let is_trusted = is_owner || self.senders.holder(sender) == self.senders.holder(asker);
+            let is_trusted =
+                is_owner || self.access.senders().holder(sender) == self.access.senders().holder(asker);
             sender == asker
                 || is_trusted && !asker.reads_all() && !sender.reads_all() && self.may_read(sender, account)
         };
-        let live = self.block.queues.iter().flatten().filter_map(|(entry, claim)| {
-            let order =
-                entry.action.predecessor().and(entry.action.order()).filter(|it| it.account == account);
-            let Order { market, side, price, size, reduce_only, .. } =
-                *order.filter(|_| is_shown(entry.sender))?;
-            let is_cancelled = self.keys.is_queued_and_cancelled(entry.sender, entry.key);
-            self.check_uncancelled(entry, claim.committed, (account, market), is_cancelled).ok()?;
-            let open = OpenOrder { order: name_of(entry), market, side, price, remaining: size, reduce_only };
+        let live = self.queues.iter().filter_map(|(entry, claim)| {
+            let order = Incoming::of(entry)
+                .filter(|it| it.after.is_some() && it.terms.account == account && is_shown(entry.sender))?;
+            let Order { market, side, price, size, reduce_only, .. } = *order.terms;
+            self.check_uncancelled(claim.candidate(order.name, account, market)).ok()?;
+            let open = OpenOrder { order: order.name, market, side, price, remaining: size, reduce_only };
             let mut shown = self.labelled(open);
             shown.open.remaining = Size(size.0.saturating_sub(shown.filled.0));
             claim.veto.is_none().then_some(shown)
@@ -198,49 +191,20 @@ impl Engine {
         if queued.len() > MAX_QUEUED_SHOWN { Err(QueryError::Busy) } else { Ok(queued) }
     }
 
-    /// Merges the account's order lists, each of which is in order of key.
-    ///
-    /// A page never ends at a quote. Each mass quote gives its ladder new names, which fall on either side of any cursor
-    /// among its sender's quotes.
-    fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
-        let head = |from: Option<Slot>| {
-            ListEnds::forwards(&self.orders, from)
-                .find(|&slot| !self.orders[slot].is_tombstone() && !self.is_ended(&self.orders[slot]))
+    fn accounts_of(&self, owner: SenderId, after: Option<AccountId>) -> Answer {
+        let summary = |id| AccountSummary {
+            id,
+            balance: Money(self.accounts.balance(id)),
+            equity: Money(self.accounts.appraise(&self.markets, id).equity),
         };
-        let first = |list: Slot| {
-            let key =
-                match after.map(|after| (self.order_index.slab[list].sender.cmp(&after.sender), after.key)) {
-                    Some((Ordering::Less, _)) => return None,
-                    Some((Ordering::Equal, key)) => Some(key),
-                    Some((Ordering::Greater, _)) | None => None,
-                };
-            head(self.order_index.after(&self.orders, list, key))
-        };
-        let mut slots: Vec<Slot> =
-            self.order_index.of_account(account).into_iter().filter_map(first).collect();
-        let ranked = |(list, &slot): (usize, &Slot)| Reverse((self.orders[slot].name(), list));
-        let mut heads: BinaryHeap<_> = slots.iter().enumerate().map(ranked).collect();
-        let mut orders: Vec<OpenOrder> = Vec::new();
-        while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
-            && let Some(Reverse((order, list))) = heads.pop()
-        {
-            let Resting { market, side, price, remaining, reduce_only, location, .. } =
-                self.orders[slots[list]];
-            orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
-            if let Some(next) = head(some(location.link.next)) {
-                slots[list] = next;
-                heads.push(ranked((list, &next)));
-            }
-        }
-        (orders, !heads.is_empty())
+        let mut rest = self.accounts.owned_by(owner).skip_while(|&account| Some(account) <= after);
+        let accounts = rest.by_ref().take(PAGE).map(summary).collect();
+        Answer::Accounts { accounts, more: rest.next().is_some() }
     }
 
     fn audit(&self) -> Audit {
-        let accounts = self
-            .ledger
-            .accounts
-            .iter()
-            .map(|account| (Money(account.balance), self.position_views(account.id)));
+        let accounts =
+            self.accounts.iter().map(|account| (Money(account.balance), self.position_views(account.id)));
         Audit { accounts: accounts.collect(), ..self.audit_totals() }
     }
 }

@@ -6,27 +6,28 @@ use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::{MarketId, Money, Side};
 
 use crate::Engine;
-use crate::market::Market;
+use crate::markets::Market;
+use crate::risk::Pledge;
 
 impl Engine {
     /// Whether an order can run now, and if not, why. It costs a pass over the markets.
     pub fn status(&self) -> Status {
-        let listed = || self.markets.table.iter().filter(|market| !market.delisted);
+        let listed = || self.markets.iter().filter(|market| !market.delisted);
         let which =
             |is_so: &dyn Fn(&Market) -> bool| listed().filter(|it| is_so(it)).map(|it| it.id).collect();
-        let controls = &self.totals.controls;
+
         Status {
-            height: self.header.height,
-            time: self.now,
-            stopped: controls.stopped,
-            disks_full: controls.disks_full,
-            reopening_until: self.is_reopening().then_some(controls.reopening_until),
+            height: self.block.parent().height,
+            time: self.clock.now(),
+            stopped: self.controls.is_stopped(),
+            disks_full: self.controls.are_disks_full(),
+            reopening_until: self.controls.reopening_until(self.clock.now()),
             markets: listed().count() as u16,
             halted: which(&|market| market.halted),
-            stale: which(&|market| market.is_stale(self.now)),
-            insurance: Money(self.totals.insurance),
-            fees: Money(self.totals.fees),
-            negative_equity: self.ledger.bankrupt,
+            stale: which(&|market| market.is_stale(self.clock.now())),
+            insurance: Money(self.accounts.treasury().insurance()),
+            fees: Money(self.accounts.treasury().fees()),
+            negative_equity: self.accounts.bankrupt(),
         }
     }
 
@@ -34,7 +35,7 @@ impl Engine {
         self.markets.get(market).is_ok()
     }
 
-    pub(crate) fn tickers(&self, only: Option<MarketId>) -> Result<MarketAnswer, QueryError> {
+    pub(super) fn tickers(&self, only: Option<MarketId>) -> Result<MarketAnswer, QueryError> {
         let ticker = |market: &Market| {
             let best =
                 |side| self.books.levels(market.id, side).next().map(|(price, level)| (price, level.lots));
@@ -43,34 +44,57 @@ impl Engine {
                 mark: market.mark,
                 bid: best(Side::Buy),
                 ask: best(Side::Sell),
-                open_interest: self.ledger.risk_index.open_interest(market.id),
+                open_interest: self.accounts.open_interest(market.id),
                 funding_rate_ppb: market.funding.rate_ppb,
                 next_funding_rate_ppb: market.hourly_rate_ppb(),
-                halted: market.halted || market.delisted || self.check_open().is_err(),
-                stale: market.is_stale(self.now),
-                reopening: self.is_reopening(),
+                halted: market.halted || market.delisted || self.controls.check_open().is_err(),
+                stale: market.is_stale(self.clock.now()),
+                reopening: self.controls.is_reopening(self.clock.now()),
             }
         };
         let tickers = match only {
             Some(market) => vec![ticker(self.markets.get(market).map_err(|_| QueryError::NotFound)?)],
-            None => self.markets.table.iter().map(ticker).collect(),
+            None => self.markets.iter().map(ticker).collect(),
         };
-        Ok(MarketAnswer::Tickers { height: self.header.height, time: self.header.time, tickers })
+        Ok(MarketAnswer::Tickers {
+            height: self.block.parent().height,
+            time: self.block.parent().time,
+            tickers,
+        })
     }
 
     /// What all long positions are worth at their mark prices.
     pub fn open_interest(&self) -> Money {
-        let markets = self.markets.table.iter();
-        Money(markets.map(|it| i128::from(self.ledger.risk_index.open_interest(it.id)) * it.worth()).sum())
+        let markets = self.markets.iter();
+        Money(markets.map(|it| i128::from(self.accounts.open_interest(it.id)) * it.worth()).sum())
     }
 
     /// The turns in which an account lost some of a position by force, since this engine was loaded.
     pub fn liquidations(&self) -> u64 {
-        self.ledger.liquidations
+        self.risk.liquidations()
     }
 
-    pub(crate) fn market_risks(&self) -> Vec<MarketRisk> {
-        let risks = self.markets.table.iter().map(|market| MarketRisk {
+    /// Every pledge, with its amount.
+    pub fn pledges(&self) -> impl Iterator<Item = (Pledge, i128)> {
+        self.risk.pledges()
+    }
+
+    /// What a lot is worth at the market's settled value, in billionths.
+    pub fn settled_value(&self, market: MarketId) -> i128 {
+        self.markets[market].settled_value()
+    }
+
+    /// How many rows the engine keeps for combinations of account, sender and market, and for positions.
+    pub fn derived_rows(&self) -> [usize; 2] {
+        [self.books.order_lists(), self.accounts.positions().len()]
+    }
+
+    pub fn resting_orders(&self) -> usize {
+        self.books.len()
+    }
+
+    pub(super) fn market_risks(&self) -> Vec<MarketRisk> {
+        let risks = self.markets.iter().map(|market| MarketRisk {
             market: market.id,
             funding_rate_ppb: market.funding.rate_ppb,
             funded_at: market.funding.at,
@@ -79,7 +103,7 @@ impl Engine {
             initial_margin: Money(market.initial.into()),
             maintenance_margin: Money(market.maintenance.into()),
             max_open_interest: Money(market.max_open_interest),
-            cover: Money(self.cover(market.id)),
+            cover: Money(self.accounts.treasury().cover(market.id)),
             delisted: market.delisted,
         });
         risks.collect()

@@ -1,8 +1,8 @@
 //! Finds the accounts that are below maintenance margin, with bounded work in each block.
 //!
-//! No price makes the engine scan accounts. Each position has a trigger, set so that its account is safe
+//! No price makes the engine scan accounts. Each position has a liquidation price, set so that its account is safe
 //! while no market has passed one. Markets take turns, at least one in eight blocks, and each turn reviews
-//! the trigger that the mark has passed furthest. That finds a bankrupt account before sound ones whose risk
+//! the liquidation price that the mark has passed furthest. That finds a bankrupt account before sound ones whose risk
 //! lies in that market alone. Accounts that are sound only through their other positions can come before it.
 //!
 //! A block has 8,192 steps, less one for every four messages, and at least 1,024. A review is one step and
@@ -15,11 +15,9 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Side};
 
-use crate::Engine;
-use crate::limits::*;
-
-/// An account's equity in millionths of its maintenance margin, and the account. The worst sort first.
-pub type Rank = (i32, AccountId);
+use super::RiskPass;
+use crate::accounts::Rank;
+use crate::limits::{BLOCKS_PER_TURN, MAX_LIQUIDATION_STEPS, MESSAGES_PER_STEP, MIN_LIQUIDATION_STEPS};
 
 pub const BANKRUPT: Range<Rank> = (i32::MIN, AccountId(0))..(0, AccountId(0));
 const SOLVENT: Range<Rank> = BANKRUPT.end..(i32::MAX, AccountId(0));
@@ -34,27 +32,16 @@ pub struct Turns {
     retries: [Option<Rank>; 2],
 }
 
-impl Engine {
-    /// Halves a block's budgets for liquidation and funding this many times, so that a search can use them up with a
-    /// few accounts. Engines that differ in this diverge, so no node calls it.
-    pub fn halve_budgets(&mut self, times: u32) {
-        self.ledger.budget_halvings = times;
-    }
-
-    pub(crate) fn budget(&self, steps: usize) -> usize {
-        (steps >> self.ledger.budget_halvings).max(1)
-    }
-
+impl RiskPass<'_> {
     /// Liquidation gets the work that the block's messages leave.
-    pub(crate) fn liquidation_budget(&self) -> usize {
-        let messages = self.block.executed as usize + self.block.queues.iter().map(Vec::len).sum::<usize>();
+    pub(super) fn liquidation_budget(&self, messages: usize) -> usize {
         self.budget(
             MAX_LIQUIDATION_STEPS.saturating_sub(messages / MESSAGES_PER_STEP).max(MIN_LIQUIDATION_STEPS),
         )
     }
 
     /// As many as `budget` allows to close. Each source has a part of it that the others can't use up.
-    pub(crate) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
+    pub(super) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
         let mut found = BTreeSet::new();
         let steps = self.review_markets((budget * 3 / 4).max(1), &mut found)
             + self.review_again(0, BANKRUPT, self.budget(MIN_LIQUIDATION_STEPS / 8), &mut found);
@@ -64,20 +51,22 @@ impl Engine {
 
     /// Returns the steps that it took, and that closing the account will take.
     fn review_into(&mut self, account: AccountId, found: &mut BTreeSet<Rank>) -> usize {
-        let positions = self.ledger.review(&self.markets, account);
-        let distress = self.ledger.accounts[account.0].distress;
+        let positions = self.accounts.review(self.markets, account);
+        let distress = self.accounts[account].distress;
         let is_new = distress.is_some_and(|ratio| found.insert((ratio, account)));
         positions * if is_new { 1 + CLOSING_STEPS } else { 1 }
     }
 
     /// The sides of markets take turns. A turn reviews the worst of the holders that are known to be bankrupt and
-    /// can be closed, or else the one whose trigger the mark has passed furthest.
+    /// can be closed, or else the one whose liquidation price the mark has passed furthest.
     fn review_markets(&mut self, budget: usize, found: &mut BTreeSet<Rank>) -> usize {
         let mut turns = VecDeque::new();
         for market in self.markets.ids() {
             let has_bankrupt = self.markets[market].is_unsettled && self.liquidates_in(market);
             for side in [Side::Buy, Side::Sell] {
-                if has_bankrupt || self.ledger.risk_index.triggered(&self.markets[market], side).is_some() {
+                if has_bankrupt
+                    || self.accounts.index_mut().most_exposed(&self.markets[market], side).is_some()
+                {
                     turns.push_back((market, side, Vec::new()));
                 }
             }
@@ -86,23 +75,23 @@ impl Engine {
         for (market, side, bankrupt) in
             turns.iter_mut().filter(|turn| self.liquidates_in(turn.0)).collect::<Vec<_>>()
         {
-            *bankrupt = self.ledger.risk_index.bankrupt(*market, *side, each);
+            *bankrupt = self.accounts.index_mut().bankrupt(*market, *side, each);
             bankrupt.reverse();
         }
-        turns.rotate_left(turns.partition_point(|turn| turn.0 < self.totals.turns.market));
+        turns.rotate_left(turns.partition_point(|turn| turn.0 < self.risk.turns.market));
 
         let (mut owed, mut steps) = (turns.len().div_ceil(BLOCKS_PER_TURN), 0);
         while (owed > 0 || steps < budget)
             && let Some((market, side, mut bankrupt)) = turns.pop_front()
         {
             owed = owed.saturating_sub(1);
-            let triggered = || self.ledger.risk_index.triggered(&self.markets[market], side);
-            if let Some(account) = bankrupt.pop().or_else(triggered) {
+            let most_exposed = || self.accounts.index_mut().most_exposed(&self.markets[market], side);
+            if let Some(account) = bankrupt.pop().or_else(most_exposed) {
                 steps += self.review_into(account, found);
                 turns.push_back((market, side, bankrupt));
             }
         }
-        self.totals.turns.market = turns.front().map_or(MarketId(0), |turn| turn.0);
+        self.risk.turns.market = turns.front().map_or(MarketId(0), |turn| turn.0);
         steps
     }
 
@@ -115,15 +104,15 @@ impl Engine {
         budget: usize,
         found: &mut BTreeSet<Rank>,
     ) -> usize {
-        let from = self.totals.turns.retries[turn].take().unwrap_or(ranks.start);
-        let distressed = &self.ledger.distressed;
+        let from = self.risk.turns.retries[turn].take().unwrap_or(ranks.start);
+        let distressed = self.accounts.distressed();
         let round = distressed.range(from..ranks.end).chain(distressed.range(ranks.start..from));
         let waiting: Vec<Rank> =
             round.filter(|rank| !found.contains(rank)).take(budget + 1).copied().collect();
         let mut steps = 0;
         for rank in waiting {
             if steps >= budget {
-                self.totals.turns.retries[turn] = self.is_liquidating().then_some(rank);
+                self.risk.turns.retries[turn] = self.is_liquidating().then_some(rank);
                 break;
             }
             steps += self.review_into(rank.1, found);

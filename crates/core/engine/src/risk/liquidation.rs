@@ -9,11 +9,11 @@ use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
 
 pub use self::deleveraging::part_of;
-use crate::Engine;
-use crate::account::Standing;
-use crate::fences::Scope;
+use super::RiskPass;
+use crate::accounts::Standing;
+use crate::books::Taker;
 use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
-use crate::matching::Taker;
+use crate::scope::Scope;
 use crate::store::Slot;
 
 /// One account's turn. It has its own limits, so that neither the book nor the account's orders can keep
@@ -58,9 +58,10 @@ impl Part {
     }
 }
 
-impl Engine {
-    pub(crate) fn liquidate(&mut self) {
-        let budget = self.liquidation_budget();
+impl RiskPass<'_> {
+    /// `messages` is how many the block has, whose work comes first.
+    pub fn liquidate(&mut self, messages: usize) {
+        let budget = self.liquidation_budget(messages);
         self.liquidate_and_settle(budget);
         self.settle_delisted();
     }
@@ -94,7 +95,7 @@ impl Engine {
         while self.is_liquidating() && !accounts.is_empty() {
             for account in accounts {
                 // Past the budget, each market that has had no turn still gets a short one.
-                let markets = self.ledger.open_positions(account).map(|(_, position)| position.market);
+                let markets = self.accounts.open_positions(account).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
                     steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut sequel);
@@ -108,38 +109,38 @@ impl Engine {
     }
 
     fn standing(&mut self, account: AccountId) -> Standing {
-        self.ledger.standing(&self.markets, account)
+        self.accounts.standing(self.markets, account)
     }
 
     /// See [`Swing::at_worst`](crate::frozen::Swing::at_worst).
     fn worst_standing(&mut self, account: AccountId) -> Standing {
-        self.ledger.swing(&self.markets, account).at_worst(self.standing(account))
+        self.accounts.swing(self.markets, account).at_worst(self.standing(account))
     }
 
     /// That, without any other profit that is in doubt.
     fn firm_standing(&mut self, account: AccountId) -> Standing {
         let standing = self.worst_standing(account);
-        self.ledger.without_doubt(&self.markets, account, standing, |it| !self.markets[it].is_frozen())
+        self.accounts.without_doubt(self.markets, account, standing, |it| !self.markets[it].is_frozen())
     }
 
     fn lots_in(&self, part: Part) -> u64 {
-        self.ledger.positions[part.slot].lots.unsigned_abs() - part.kept
+        self.accounts.positions()[part.slot].lots.unsigned_abs() - part.kept
     }
 
     /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
     fn liquidate_account(&mut self, account: AccountId, most: usize, sequel: &mut Sequel) -> usize {
-        self.pay_all_funding(account);
-        let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
+        self.ledger().pay_all_funding(account);
+        let open: Vec<Slot> = self.accounts.open_positions(account).map(|(slot, _)| slot).collect();
         let closable: Vec<Slot> = open
             .iter()
             .copied()
-            .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
+            .filter(|&slot| self.liquidates_in(self.accounts.positions()[slot].market))
             .collect();
-        let lots_before = self.ledger.lots_held(account);
+        let lots_before = self.accounts.lots_held(account);
         let mut turn = Turn::new(account, most, sequel);
         let (standing, mut swept) = (self.worst_standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
-            swept = self.sweep_all(
+            swept = self.trading().sweep_all(
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
@@ -147,35 +148,35 @@ impl Engine {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             } else {
                 self.close_bankrupt(&mut turn, closable);
-                if self.ledger.lots_held(account) == 0 {
+                if self.accounts.lots_held(account) == 0 {
                     let deficit = -self.standing(account).equity;
-                    self.draw_reserve(account, deficit.max(0));
+                    self.ledger().draw_reserve(account, deficit.max(0));
                 }
             }
         }
-        self.ledger.liquidations += u64::from(self.ledger.lots_held(account) < lots_before);
-        let positions = self.ledger.review(&self.markets, account);
+        self.risk.liquidations += u64::from(self.accounts.lots_held(account) < lots_before);
+        let positions = self.accounts.review(self.markets, account);
         positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + turn.steps()
     }
 
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
     /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
-        let (before, market) = (self.worst_standing(turn.account), self.ledger.positions[slot].market);
+        let (before, market) = (self.worst_standing(turn.account), self.accounts.positions()[slot].market);
         let firm = self.firm_standing(turn.account);
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
         if before.slack() < 0 && firm.equity >= 0 && !self.is_in_doubt(slot) {
             let maintenance = i128::from(self.markets[market].maintenance);
-            let share = self.ledger.without_debts(turn.account, firm).share_of_equity(maintenance);
+            let share = self.accounts.without_debts(turn.account, firm).share_of_equity(maintenance);
             let closed = self.close_on_book(turn, Part::all(slot), share);
             let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
-            self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
+            self.ledger().charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
         }
     }
 
     /// Offers lots to the book, for at most `loss` a lot against the mark. Returns the lots closed.
     fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128) -> i128 {
-        let position = &self.ledger.positions[part.slot];
+        let position = &self.accounts.positions()[part.slot];
         let (market, side) = (&self.markets[position.market], position.closing_side());
         if market.delisted {
             return 0;
@@ -190,9 +191,10 @@ impl Engine {
             lots: self.lots_in(part),
             self_trade: SelfTrade::CancelResting,
         };
-        let reach = self.plan(&taker, turn.orders_left);
-        self.carry_out(&taker);
-        self.follow_trades();
+        let mut trading = self.trading();
+        let reach = trading.plan(&taker, turn.orders_left);
+        trading.carry_out(&taker);
+        trading.follow_trades();
         turn.orders_left -= reach.orders_met;
         reach.lots.into()
     }

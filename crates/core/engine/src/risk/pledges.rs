@@ -11,12 +11,14 @@ mod release;
 mod rings;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId};
 
-use crate::Engine;
-use crate::store::Sum;
+use super::RiskPass;
+use crate::store::{FrozenSection, Reader, Section, Sum};
 
 /// For whose loss, where, and whose money.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -48,9 +50,23 @@ pub struct Pledges {
     next: AccountId,
 }
 
-impl Pledges {
-    pub fn sum(&self) -> Sum {
+impl Section for Pledges {
+    fn sum(&mut self) -> Sum {
         Sum::of(&(self.sum, self.next))
+    }
+
+    fn freeze(&mut self) -> Arc<dyn FrozenSection> {
+        Arc::new(self.clone())
+    }
+
+    fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
+        Self::deserialize_reader(reader).map(|pledges| *self = pledges)
+    }
+}
+
+impl Pledges {
+    pub fn iter(&self) -> impl Iterator<Item = (Pledge, i128)> {
+        self.each.iter().map(|(&pledge, &amount)| (pledge, amount))
     }
 
     /// Works out what a snapshot leaves out.
@@ -87,30 +103,20 @@ impl Pledges {
     }
 }
 
-impl Engine {
-    /// Every pledge, with its amount.
-    pub fn pledges(&self) -> impl Iterator<Item = (Pledge, i128)> {
-        self.pledges.each.iter().map(|(&pledge, &amount)| (pledge, amount))
-    }
-
-    pub(crate) fn restore_pledges(&mut self, saved: Pledges) {
-        saved.each.iter().for_each(|(it, &amount)| self.ledger.owe(&self.markets, it.debtor, amount));
-        self.pledges = saved;
-    }
-
+impl RiskPass<'_> {
     /// Takes away if `amount` is negative.
     fn pledge(&mut self, pledge: Pledge, amount: i128) {
-        self.pledges.add(pledge, amount);
-        self.ledger.owe(&self.markets, pledge.debtor, amount);
+        self.risk.pledges.add(pledge, amount);
+        self.accounts.owe(self.markets, pledge.debtor, amount);
     }
 
     /// Whether the account may yet get money from a frozen market, itself or through those whom it backs.
     fn may_recover(&self, account: AccountId) -> bool {
-        self.pledges.is_backer(account) || self.holds_frozen(account)
+        self.risk.pledges.is_backer(account) || self.holds_frozen(account)
     }
 
     /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
-    pub(crate) fn note_paid(
+    pub(super) fn note_paid(
         &mut self,
         debtor: AccountId,
         market: MarketId,

@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::Engine;
+use super::RiskPass;
 use crate::limits::{QUICK_SETTLING_STEPS, SETTLING_STEPS};
 
 /// What a search has left. A step reads a position.
@@ -27,18 +27,18 @@ pub struct SettlingBudget {
     is_resting: bool,
 }
 
-impl Engine {
-    pub(crate) fn renew_settling_budget(&mut self) {
-        let overdrawn = self.settling.overdrawn.saturating_sub(self.budget(QUICK_SETTLING_STEPS) as u64);
-        self.settling = SettlingBudget { overdrawn, is_resting: overdrawn > 0 };
+impl RiskPass<'_> {
+    pub(super) fn renew_settling_budget(&mut self) {
+        let overdrawn = self.risk.settling.overdrawn.saturating_sub(self.budget(QUICK_SETTLING_STEPS) as u64);
+        self.risk.settling = SettlingBudget { overdrawn, is_resting: overdrawn > 0 };
     }
 
-    pub(crate) fn with_settling_steps<R>(&mut self, search: impl FnOnce(&mut Self, &mut Steps) -> R) -> R {
+    pub(super) fn with_settling_steps<R>(&mut self, search: impl FnOnce(&mut Self, &mut Steps) -> R) -> R {
         let quick = self.budget(QUICK_SETTLING_STEPS);
-        let most = if self.settling.is_resting { quick } else { self.budget(SETTLING_STEPS) };
+        let most = if self.risk.settling.is_resting { quick } else { self.budget(SETTLING_STEPS) };
         let mut steps = Steps(most);
         let result = search(self, &mut steps);
-        self.settling.overdrawn += (most - steps.0).saturating_sub(quick) as u64;
+        self.risk.settling.overdrawn += (most - steps.0).saturating_sub(quick) as u64;
         result
     }
 }

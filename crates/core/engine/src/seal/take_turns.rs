@@ -11,7 +11,7 @@ use tidewater_types::{Class, Entry, HolderId, SenderId};
 
 use crate::Engine;
 use crate::limits::sized;
-use crate::open_block::Claim;
+use crate::messages::Claim;
 
 /// An idle venue takes half of its capacity for this long at once, and a quiet holder its share for this long.
 const BURST_MS: u64 = 100;
@@ -34,9 +34,9 @@ pub struct TakeTurns {
 
 impl TakeTurns {
     pub fn new(engine: &Engine, seal: &Seal) -> Self {
-        let per_s = u64::from(engine.policy.capacity.min(seal.capacity.unwrap_or(u32::MAX)));
-        let span_ms = engine.now.saturating_sub(engine.header.time).min(LONGEST_BLOCK_MS);
-        let percent = u64::from(engine.policy.budgets.0[Class::Take as usize]);
+        let per_s = u64::from(engine.policy().capacity.min(seal.capacity.unwrap_or(u32::MAX)));
+        let span_ms = engine.clock.now().saturating_sub(engine.block.parent().time).min(LONGEST_BLOCK_MS);
+        let percent = u64::from(engine.policy().budgets.0[Class::Take as usize]);
         Self {
             span_ms: span_ms as u16,
             left: (per_s * span_ms.max((span_ms + BURST_MS) / 2) / 1_000).max(LEAST_COST),
@@ -49,7 +49,7 @@ impl TakeTurns {
     #[inline]
     pub fn spend(&mut self, engine: &Engine, sender: SenderId, extra: u64) {
         if extra > 0
-            && let Some(holder) = engine.senders.holder(sender)
+            && let Some(holder) = engine.access.senders().holder(sender)
         {
             self.left = self.left.saturating_sub(extra);
             *self.spent.entry(holder).or_default() += extra;
@@ -63,16 +63,16 @@ impl TakeTurns {
             return false;
         }
         let Some((&holder, &spent)) =
-            engine.senders.holder(sender).and_then(|it| self.spent.get_key_value(&it))
+            engine.access.senders().holder(sender).and_then(|it| self.spent.get_key_value(&it))
         else {
             return false;
         };
         let weights = *self.weights.get_or_insert_with(|| {
             let holders: BTreeSet<_> =
-                takes.iter().filter_map(|(entry, _)| engine.senders.holder(entry.sender)).collect();
-            holders.into_iter().map(|holder| u64::from(engine.policy.weight(holder))).sum()
+                takes.iter().filter_map(|(entry, _)| engine.access.senders().holder(entry.sender)).collect();
+            holders.into_iter().map(|holder| u64::from(engine.policy().weight(holder))).sum()
         });
         u128::from(spent) * u128::from(weights)
-            > u128::from(self.guaranteed) * u128::from(engine.policy.weight(holder))
+            > u128::from(self.guaranteed) * u128::from(engine.policy().weight(holder))
     }
 }

@@ -5,6 +5,7 @@ mod heap;
 mod index;
 mod pages;
 mod reads;
+mod section;
 mod slab;
 mod slot;
 mod table;
@@ -15,6 +16,7 @@ pub use pages::{Frozen, Pages};
 #[cfg(test)]
 pub use reads::READS;
 pub use reads::note_reads;
+pub use section::{FrozenSection, Reader, Section, Visit, Whole};
 pub use slab::{Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot, some};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};

@@ -79,7 +79,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "0e71663b8e115a5af201ace9fa75b75bfb88419fc53d5196f5c76613425db0d0"
+        "6d4e09cbe63acaba662f98095b0b7e11d6066755ae9673ff74f8492e33d007e1"
     );
 }
 

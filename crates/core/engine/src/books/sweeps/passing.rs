@@ -9,11 +9,11 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{MarketId, Price, Side};
 
-use crate::Engine;
-use crate::book::rank;
-use crate::order::Resting;
+use crate::books::Trading;
+use crate::books::levels::rank;
+use crate::books::order::Resting;
+use crate::books::ticks::Priority;
 use crate::store::{Keyed, Slot};
-use crate::ticks::Priority;
 
 type Book = (MarketId, Side);
 /// Where an order is in its book. The least is at the front.
@@ -40,12 +40,13 @@ impl Passed {
     }
 }
 
-impl Engine {
+impl Trading<'_> {
     /// Passes the orders that have ended at the front of one side of a book, as far as `limit`.
-    pub(crate) fn pass_front(&mut self, book: Book, limit: Price) {
-        while let Some((_, level)) = self.books.next_level(&mut self.orders, book, None, limit) {
-            let orders = self.books.in_turn(&self.orders, level, true);
-            let ended: Vec<Slot> = orders.take_while(|&slot| self.is_ended(&self.orders[slot])).collect();
+    pub(in crate::books) fn pass_front(&mut self, book: Book, limit: Price) {
+        while let Some((_, level)) = self.books.levels.next_level(&mut self.books.orders, book, None, limit) {
+            let orders = self.books.levels.in_turn(&self.books.orders, level, true);
+            let ended: Vec<Slot> =
+                orders.take_while(|&slot| self.is_ended(&self.books.orders[slot])).collect();
             if ended.is_empty() {
                 return;
             }
@@ -54,12 +55,12 @@ impl Engine {
     }
 
     /// `ended` are all the orders that have ended from the front of one book to the last of them, in turn.
-    pub(crate) fn pass(&mut self, ended: Vec<Slot>) {
-        let Some(last) = ended.last().map(|&slot| self.orders[slot]) else { return };
+    pub(in crate::books) fn pass(&mut self, ended: Vec<Slot>) {
+        let Some(last) = ended.last().map(|&slot| self.books.orders[slot]) else { return };
         let mut overdue = Vec::new();
         for slot in ended {
-            if self.any_overdue() && !self.sweeps.is_dead(&self.orders[slot]) {
-                overdue.push(self.orders[slot].id());
+            if self.access.any_overdue() && !self.books.sweeps.is_dead(&self.books.orders[slot]) {
+                overdue.push(self.books.orders[slot].id());
             } else {
                 self.take_off_book(slot);
             }
@@ -67,25 +68,26 @@ impl Engine {
         for id in overdue {
             // That removes it, unless its sweep is large.
             self.fire_overdue_of(id);
-            self.orders.find(id).into_iter().for_each(|slot| self.take_off_book(slot));
+            self.books.orders.find(id).into_iter().for_each(|slot| self.take_off_book(slot));
         }
-        if let Some(number) = self.sweeps.newest_number() {
-            let reached = self.sweeps.passed.reached.entry((number, (last.market, last.side))).or_default();
+        if let Some(number) = self.books.sweeps.newest_number() {
+            let reached =
+                self.books.sweeps.passed.reached.entry((number, (last.market, last.side))).or_default();
             *reached = place(&last).max(*reached);
         }
     }
 
     #[inline]
     fn take_off_book(&mut self, slot: Slot) {
-        self.books.remove(&self.orders[slot]);
-        self.orders.derived_mut(slot).leave_book();
+        self.books.levels.remove(&self.books.orders[slot]);
+        self.books.orders.derived_mut(slot).leave_book();
     }
 
     /// For a restore, which puts every order on its book.
-    pub(crate) fn pass_again(&mut self) {
+    pub(in crate::books) fn pass_again(&mut self) {
         // For each book, the newest sweeps first, and only those that reached further than any newer one.
         let mut books = BTreeMap::<Book, Vec<(u64, Place)>>::new();
-        for (&(number, book), &reached) in self.sweeps.passed.reached.iter().rev() {
+        for (&(number, book), &reached) in self.books.sweeps.passed.reached.iter().rev() {
             let steps = books.entry(book).or_default();
             if steps.last().is_none_or(|&(_, newer)| newer < reached) {
                 steps.push((number, reached));
@@ -93,14 +95,17 @@ impl Engine {
         }
         for ((market, side), steps) in books {
             let furthest = steps[steps.len() - 1].1.0;
-            let levels = self.books.levels(market, side).take_while(|it| rank(side, it.0.0) <= furthest);
+            let levels =
+                self.books.levels.levels(market, side).take_while(|it| rank(side, it.0.0) <= furthest);
             let was_passed = |&slot: &Slot| {
-                let order = &self.orders[slot];
+                let order = &self.books.orders[slot];
                 let newest = steps.get(steps.partition_point(|&(_, reached)| reached < place(order)));
-                newest.zip(self.sweeps.killer(order)).is_some_and(|(step, killer)| killer.number <= step.0)
+                newest
+                    .zip(self.books.sweeps.killer(order))
+                    .is_some_and(|(step, killer)| killer.number <= step.0)
             };
             let passed: Vec<Slot> =
-                levels.flat_map(|(_, level)| self.books.orders_at(level)).filter(was_passed).collect();
+                levels.flat_map(|(_, level)| self.books.levels.orders_at(level)).filter(was_passed).collect();
             passed.into_iter().for_each(|slot| self.take_off_book(slot));
         }
     }

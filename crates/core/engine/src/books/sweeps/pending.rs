@@ -1,6 +1,9 @@
 //! The large sweeps that have not ended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::Hash;
+use std::io;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::{HashMap, HashSet};
@@ -8,12 +11,12 @@ use tidewater_types::block::{Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::{AccountId, SenderId, orders};
 
-use super::Passed;
-use crate::fences::Scope;
-use crate::order::{OrderId, Resting};
-use crate::order_index::ListId;
-use crate::store::{Keyed, Slot};
-use crate::ticks::Cut;
+use super::passing::Passed;
+use crate::books::order::{OrderId, Resting};
+use crate::books::order_index::ListId;
+use crate::books::ticks::Cut;
+use crate::scope::Scope;
+use crate::store::{FrozenSection, Keyed, Reader, Section, Slot, Sum};
 
 /// Sorts by age.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -52,7 +55,7 @@ impl Sweep {
 pub struct Sweeps {
     /// Oldest first, and never empty.
     pub(super) by_scope: HashMap<Scope, Vec<Sweep>>,
-    pub passed: Passed,
+    pub(super) passed: Passed,
     len: u64,
     /// Their scopes, under those of the sender and the account that each names.
     naming: HashMap<Scope, Vec<Scope>>,
@@ -77,12 +80,6 @@ fn list_id(order: &Resting) -> ListId {
 }
 
 impl Sweeps {
-    /// Takes a [`list`](Self::list) in place of its own sweeps.
-    pub fn restore(&mut self, list: Vec<Sweep>) {
-        *self = Self { passed: std::mem::take(&mut self.passed), ..Self::default() };
-        list.into_iter().for_each(|sweep| _ = self.insert(sweep));
-    }
-
     /// The most urgent first, which is the oldest.
     pub fn list(&self) -> Vec<Sweep> {
         let mut sweeps: Vec<_> = self.by_scope.values().flatten().cloned().collect();
@@ -114,7 +111,7 @@ impl Sweeps {
     }
 
     /// The sweeps of each scope that holds the list.
-    pub(super) fn covering(&self, (account, sender, market): ListId) -> impl Iterator<Item = &[Sweep]> {
+    pub fn covering(&self, (account, sender, market): ListId) -> impl Iterator<Item = &[Sweep]> {
         Scope::around(sender, account, market).filter_map(|scope| Some(&self.by_scope.get(&scope)?[..]))
     }
 
@@ -198,5 +195,22 @@ impl Sweeps {
 
     pub fn forget_clear(&mut self) {
         (self.clear_accounts, self.clear_labels) = Default::default();
+    }
+}
+
+impl Section for Sweeps {
+    fn sum(&mut self) -> Sum {
+        Sum::of(&(self.list(), &self.passed))
+    }
+
+    fn freeze(&mut self) -> Arc<dyn FrozenSection> {
+        Arc::new((self.list(), self.passed.clone()))
+    }
+
+    fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
+        let (list, passed) = <(Vec<Sweep>, Passed)>::deserialize_reader(reader)?;
+        *self = Self { passed, ..Self::default() };
+        list.into_iter().for_each(|sweep| _ = self.insert(sweep));
+        Ok(())
     }
 }

@@ -1,214 +1,99 @@
-//! An order from its commit until it is placed: the order that it takes over from, and all that may stop it.
+//! An order from its commit until it is placed.
+//!
+//! Every kind of order comes in as an [`Incoming`], must pass [`Engine::check_standing`], and ends in
+//! [`Trading::place`](crate::books::Trading::place).
 
-use tidewater_types::block::{OrderRef, Removal};
+mod labels;
+mod quotes;
+mod replace;
+
+use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
-use tidewater_types::{
-    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
-};
+use tidewater_types::{Effect, Order, Rejection, Size};
 
+use super::claim::{Claim, Phase};
 use crate::Engine;
-use crate::fences::Moment;
-use crate::kept_places::may_rest;
-use crate::limits::MAX_AGENTS_SEARCHED;
-use crate::notes::Note;
-use crate::open_block::Claim;
-use crate::order::{Resting, order_id};
-use crate::prefetch::Guesses;
+use crate::block::name_of;
+use crate::books::Guesses;
+use crate::fences::{Barrier, Candidate};
+use crate::incoming::Incoming;
 use crate::store::{Sighting, Slot};
 
-pub fn name_of(entry: &Entry) -> OrderRef {
-    OrderRef { sender: entry.sender, key: entry.key }
-}
-
-/// Whether `order` asks for nothing that `old` did not have, and so may have its place in the queue.
-#[inline(always)]
-fn is_smaller(order: &Order, size: u32, old: &Resting) -> bool {
-    size < old.remaining.0
-        && (order.price, order.side, order.market, order.account)
-            == (old.price, old.side, old.market, old.account)
-        && may_rest(order)
-}
-
 impl Engine {
-    /// The cancel half of a replace or an amendment. It runs even if the new order is itself cancelled.
-    ///
-    /// The new order may run only if the old one was seen to end, after all before it. So at most one order of a
-    /// chain is ever live, whichever links are lost or late.
+    /// What an order does at its commit, whenever it then runs: it ends the one that it replaces, and takes its label.
     #[inline(always)]
-    pub(crate) fn succeed(
-        &mut self,
-        entry: &Entry,
-        order: &Order,
-        old: Predecessor,
-        sighting: Sighting,
-        claim: &mut Claim,
-    ) {
-        let (name, cause) = (name_of(entry), Removal::Replaced { by: entry.key });
-        if let Predecessor::Amend(key) = old {
-            claim.filled = self.filled_by(name.sender, key);
+    pub(super) fn receive_order(&mut self, order: &Incoming, replaced: Sighting, claim: &mut Claim) {
+        let label = self.label_for(order);
+        if let Some(old) = order.after {
+            self.succeed(order, old, replaced, claim);
         }
-        let ended = match self.take_alive(order_id(name.sender, old.key()), sighting) {
-            Some(old) => {
-                self.block.removed(&old, cause);
-                Ok(Some(old))
-            }
-            None => {
-                let is_queued = self.is_queued(name.sender, old.key());
-                match self.cancel_absent(name, old.key(), cause) {
-                    Ok(None) if !is_queued => Err(Rejection::UnknownOrder),
-                    Ok(None) if self.was_stopped(OrderRef { key: old.key(), ..name }) => {
-                        Err(Rejection::OrderGone)
-                    }
-                    ended => ended,
-                }
-            }
-        };
-        match ended {
-            Ok(Some(old)) if is_smaller(order, order.size.0.saturating_sub(claim.filled.0), &old) => {
-                self.keep_place(entry, order, claim, old.priority);
-            }
-            Ok(None) if self.senders.check(name.sender).is_ok() => {
-                self.keep_queued_place(entry, order, claim, OrderRef { key: old.key(), ..name });
-            }
-            Ok(_) => {}
-            Err(rejection) => {
-                (claim.veto, claim.is_doomed) = (Some(rejection), true);
-                // While it is queued, the next link must find it gone.
-                _ = self.cancel_early(name.sender, name.key);
-            }
+        if let Some(label) = label {
+            self.attach_label(*order, label, claim);
         }
     }
 
-    /// Whether a queued order has been stopped by something that leaves no mark on its key, such as its owner's cancel.
-    fn was_stopped(&mut self, name: OrderRef) -> bool {
-        self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
-            self.senders.check(name.sender).is_ok()
-                && self.ledger.owner(account).is_ok()
-                && self.is_barred(name, claim.committed, (account, market))
-        })
-    }
-
-    /// What has filled of the order that the sender names by this key.
-    fn filled_by(&self, sender: SenderId, key: Key) -> Size {
-        self.order_meant(sender, key)
-            .and_then(|name| self.notes.by_id(name))
-            .map_or(Size(0), |note| note.filled)
-    }
-
-    /// The order that the sender names by this key: its own, or else one on an account that it owns.
-    pub(crate) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
-        let is_senders = |name: &OrderRef| {
-            let order = self.orders.by_id(order_id(name.sender, key));
-            let order = order.filter(|order| !self.is_ended(order));
-            order.is_some_and(|order| name.sender == sender || self.ledger.owner(order.account) == Ok(sender))
-        };
-        let agents = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED);
-        let mut names = std::iter::once(sender).chain(agents).map(|sender| OrderRef { sender, key });
-        names.find(|name| is_senders(name) || name.sender == sender && self.is_queued(sender, key))
-    }
-
-    /// Keeps what an amendment has inherited while it is queued, where the next one can find it.
+    /// Has the order wait for the seal.
     #[inline(always)]
-    pub(crate) fn note_queued(&mut self, entry: &Entry, claim: Claim) {
+    pub(super) fn queue_order(&mut self, routed: &Routed, phase: Phase, claim: Claim) {
+        self.charge(&routed.entry, claim.gateway);
         if claim.filled.0 > 0 {
-            self.notes.insert(Note { filled: claim.filled, ..Note::blank(name_of(entry)) });
+            self.books.keep_inherited(name_of(&routed.entry), claim.filled);
         }
+        self.access.note_expiry(routed);
+        self.queues.push(phase, &routed.entry, claim);
     }
 
     /// Runs an order that was queued.
     #[inline]
-    pub(crate) fn run_queued(
-        &mut self,
-        entry: &Entry,
-        order: &Order,
-        mut claim: Claim,
-    ) -> Result<Effect, Rejection> {
-        if let Some(Predecessor::Amend(_)) = entry.action.predecessor() {
-            claim.filled = self.notes.take(name_of(entry)).map_or(Size(0), |note| note.filled);
+    pub(super) fn run_queued(&mut self, order: &Incoming, mut claim: Claim) -> Result<Effect, Rejection> {
+        if let Some(Predecessor::Amend(_)) = order.after {
+            claim.filled = self.books.take_inherited(order.name);
         }
-        if entry.action.predecessor().is_some()
-            && let Some(kept) = self.kept_places.take(name_of(entry))
+        if order.after.is_some()
+            && let Some(kept) = self.queues.take_kept_place(order.name)
         {
-            claim.priority = kept.priority;
+            claim.priority = kept;
         }
-        let result = self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket));
-        if entry.key.is_of_link_order() {
-            self.links.forget_expiry(name_of(entry));
+        let result = self.run_order(order, claim);
+        if order.name.key.is_of_link_order() {
+            self.access.forget_expiry(order.name);
         }
         if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
-            self.explain(entry, claim.gateway, Detail::Traded(self.block.traded));
+            let traded = *self.block.traded();
+            self.block.explain(order.name, claim.gateway, Detail::Traded(traded));
         }
         result
     }
 
     #[inline(always)]
-    pub(crate) fn run_order(
-        &mut self,
-        entry: &Entry,
-        order: &Order,
-        claim: Claim,
-        is_cancelled: bool,
-    ) -> Result<Effect, Rejection> {
-        let list = self.check_standing(entry, order, claim, is_cancelled)?;
-        self.place(name_of(entry), order, Guesses { list, ..claim.guesses }, claim.priority, claim.filled)
+    pub(super) fn run_order(&mut self, order: &Incoming, claim: Claim) -> Result<Effect, Rejection> {
+        let list = self.check_standing(order, claim)?;
+        self.trading().place(order, Guesses { list, ..claim.guesses }, claim.priority, claim.filled)
     }
 
     /// The order's order list, if its sender may trade there and nothing has stopped it.
     #[inline(always)]
-    pub(crate) fn check_standing(
-        &mut self,
-        entry: &Entry,
-        order: &Order,
-        claim: Claim,
-        is_cancelled: bool,
-    ) -> Result<Slot, Rejection> {
-        let list = self.authorise(entry.sender, order.account, order.market, claim.guesses.list)?;
+    pub(crate) fn check_standing(&mut self, order: &Incoming, claim: Claim) -> Result<Slot, Rejection> {
+        let (name, &Order { account, market, .. }, now) = (order.name, order.terms, self.clock.now());
+        let list = self.trading().authorise(name.sender, account, market, claim.guesses.list)?;
         claim.veto.map_or(Ok(()), Err)?;
-        self.check_uncancelled(entry, claim.committed, (order.account, order.market), is_cancelled)?;
-        if order.time_in_force == TimeInForce::PostOnly {
-            self.check_unprotected(entry.sender)?;
+        self.check_uncancelled(claim.candidate(name, account, market))?;
+        if order.is_post_only() {
+            self.access.check_unprotected(name.sender)?;
         }
-        match entry.action.placement() {
-            Some(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => Err(Rejection::Late),
-            _ if entry.key.is_of_link_order() && self.links.has_expired(name_of(entry), self.now) => {
-                Err(Rejection::Late)
-            }
-            _ => Ok(list),
-        }
-    }
-
-    /// Fails if a cancel, a cancel-all or a dead-man switch came first. The account must exist.
-    #[inline(always)]
-    pub(crate) fn check_uncancelled(
-        &self,
-        entry: &Entry,
-        committed: Moment,
-        place: (AccountId, MarketId),
-        is_cancelled: bool,
-    ) -> Result<(), Rejection> {
-        if is_cancelled || self.is_barred(name_of(entry), committed, place) {
-            Err(Rejection::CancelledFirst)
-        } else {
-            Ok(())
-        }
+        let is_late = order.deadline.is_some_and(|deadline| deadline < now)
+            || name.key.is_of_link_order() && self.access.links().has_expired(name, now);
+        if is_late { Err(Rejection::Late) } else { Ok(list) }
     }
 
     #[inline(always)]
-    fn is_barred(
-        &self,
-        OrderRef { sender, key }: OrderRef,
-        committed: Moment,
-        (account, market): (AccountId, MarketId),
-    ) -> bool {
-        self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
-            || self.fences.stops(sender, account, market, key)
-            || self.block.cancel_alls.stops(sender, account, market, committed)
-            || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner)
+    pub(crate) fn check_uncancelled(&self, order: Candidate) -> Result<(), Rejection> {
+        self.barrier(order).map_or(Ok(()), |_| Err(Rejection::CancelledFirst))
     }
 
     #[inline(always)]
-    pub(crate) fn check_unprotected(&self, sender: SenderId) -> Result<(), Rejection> {
-        if self.guards.has_tripped(sender) { Err(Rejection::Protected) } else { Ok(()) }
+    fn barrier(&self, order: Candidate) -> Option<Barrier> {
+        self.fences.barrier(order, &self.keys, &self.access, &self.accounts)
     }
 }

@@ -1,43 +1,105 @@
-//! The places in the queue that good-till-cancelled replacements keep while they wait for a seal.
+//! Replaces and amendments: the order that a new one takes over from, and the place in its level that it may keep.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::OrderRef;
-use tidewater_types::{Entry, Order, Size, TimeInForce};
+use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::orders::Predecessor;
+use tidewater_types::{Key, Order, Rejection, SenderId, Size};
 
 use crate::Engine;
-use crate::open_block::Claim;
-use crate::placement::name_of;
-use crate::store::{Keyed, Row};
-use crate::ticks::Priority;
+use crate::books::{Priority, Resting, order_id};
+use crate::incoming::{Incoming, may_rest};
+use crate::limits::MAX_AGENTS_SEARCHED;
+use crate::messages::claim::Claim;
+use crate::store::Sighting;
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct KeptPlace {
-    order: OrderRef,
-    /// It rests with this. It also takes its turn by it, if its claim has the same.
-    pub priority: Priority,
-}
-
-impl Keyed for KeptPlace {
-    type Id = OrderRef;
-
-    fn id(&self) -> OrderRef {
-        self.order
-    }
-}
-
-impl Row for KeptPlace {}
-
-pub fn may_rest(order: &Order) -> bool {
-    matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
+/// Whether `order` asks for nothing that `old` did not have, and so may have its place in the queue.
+#[inline(always)]
+fn is_smaller(order: &Order, size: u32, old: &Resting) -> bool {
+    size < old.remaining.0
+        && (order.price, order.side, order.market, order.account)
+            == (old.price, old.side, old.market, old.account)
+        && may_rest(order)
 }
 
 impl Engine {
+    /// The cancel half of a replace or an amendment. It runs even if the new order is itself cancelled.
+    ///
+    /// The new order may run only if the old one was seen to end, after all before it. So at most one order of a
+    /// chain is ever live, whichever links are lost or late.
+    #[inline(always)]
+    pub(super) fn succeed(
+        &mut self,
+        order: &Incoming,
+        old: Predecessor,
+        sighting: Sighting,
+        claim: &mut Claim,
+    ) {
+        let (name, cause) = (order.name, Removal::Replaced { by: order.name.key });
+        let own = OrderRef { key: old.key(), ..name };
+        if let Predecessor::Amend(key) = old {
+            claim.filled = self.order_meant(name.sender, key).map_or(Size(0), |old| self.books.filled(old));
+        }
+        let ended = match self.trading().take_alive(order_id(name.sender, old.key()), sighting) {
+            Some(old) => {
+                old.record_removal(&mut self.block, cause);
+                Ok(Some(old))
+            }
+            None => {
+                let is_queued = self.is_queued(name.sender, old.key());
+                let was_stopped = is_queued && self.was_stopped(own);
+                match self.cancel_absent(name, old.key(), cause) {
+                    Ok(None) if !is_queued => Err(Rejection::UnknownOrder),
+                    Ok(None) if was_stopped => Err(Rejection::OrderGone),
+                    ended => ended,
+                }
+            }
+        };
+        match ended {
+            Ok(Some(old))
+                if is_smaller(order.terms, order.terms.size.0.saturating_sub(claim.filled.0), &old) =>
+            {
+                self.keep_place(order, claim, old.priority);
+            }
+            Ok(None) if self.access.senders().check(name.sender).is_ok() => {
+                self.keep_queued_place(order, claim, own);
+            }
+            Ok(_) => {}
+            Err(rejection) => {
+                (claim.veto, claim.is_doomed) = (Some(rejection), true);
+                // While it is queued, the next link must find it gone.
+                _ = self.cancel_early(name.sender, name.key);
+            }
+        }
+    }
+
+    /// Whether something had stopped this queued order already.
+    fn was_stopped(&mut self, name: OrderRef) -> bool {
+        self.queues.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
+            self.access.senders().check(name.sender).is_ok()
+                && self.accounts.owner(account).is_ok()
+                && self.barrier(claim.candidate(name, account, market)).is_some()
+        })
+    }
+
+    /// The order that the sender names by this key: its own, or else one on an account that it owns.
+    pub(super) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
+        let is_senders = |name: &OrderRef| {
+            let order = self.books.order(order_id(name.sender, key));
+            let order = order.filter(|order| !self.books.is_ended(&self.access, order));
+            order.is_some_and(|order| {
+                name.sender == sender || self.accounts.owner(order.account) == Ok(sender)
+            })
+        };
+        let agents = self.access.grants().agents(sender).take(MAX_AGENTS_SEARCHED);
+        let mut names = std::iter::once(sender).chain(agents).map(|sender| OrderRef { sender, key });
+        names.find(|name| is_senders(name) || name.sender == sender && self.is_queued(sender, key))
+    }
+
     /// Gives a replacement the place of an order that rested.
     #[inline(always)]
-    pub(crate) fn keep_place(&mut self, entry: &Entry, order: &Order, claim: &mut Claim, priority: Priority) {
+    fn keep_place(&mut self, order: &Incoming, claim: &mut Claim, priority: Priority) {
         claim.priority = priority;
-        if order.time_in_force != TimeInForce::PostOnly {
-            self.kept_places.insert(KeptPlace { order: name_of(entry), priority });
+        if !order.is_post_only() {
+            self.queues.keep_place(order.name, priority);
         }
     }
 
@@ -45,26 +107,25 @@ impl Engine {
     ///
     /// It takes at the time of its own arrival, unless its chain goes back to an order that rested. An order that is bound
     /// to fail could otherwise hold a turn to take, ahead of cancels that came later.
-    pub(crate) fn keep_queued_place(
+    fn keep_queued_place(
         &mut self,
-        entry: &Entry,
-        order: &Order,
+        incoming @ &Incoming { terms: order, .. }: &Incoming,
         claim: &mut Claim,
         old: OrderRef,
     ) {
-        let Some((before, queued)) = self.block.queued_order(old) else { return };
-        let filled = self.notes.by_id(old).map_or(Size(0), |note| note.filled);
+        let Some((before, queued)) = self.queues.queued_order(old) else { return };
+        let filled = self.books.filled(old);
         let is_smaller = order.size.0.saturating_sub(claim.filled.0) < before.size.0.saturating_sub(filled.0);
         let terms = |it: &Order| (it.price, it.side, it.market, it.account, may_rest(it));
         if !is_smaller || !may_rest(order) || terms(order) != terms(&before) {
             return;
         }
-        let kept = self.kept_places.by_id(old).map(|kept| kept.priority);
+        let kept = self.queues.kept_place(old);
         let priority = kept.unwrap_or(queued.priority);
-        if order.time_in_force == TimeInForce::PostOnly || kept == Some(queued.priority) {
-            self.keep_place(entry, order, claim, priority);
+        if incoming.is_post_only() || kept == Some(queued.priority) {
+            self.keep_place(incoming, claim, priority);
         } else {
-            self.kept_places.insert(KeptPlace { order: name_of(entry), priority });
+            self.queues.keep_place(incoming.name, priority);
         }
     }
 }

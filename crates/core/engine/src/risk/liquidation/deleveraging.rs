@@ -8,15 +8,14 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_types::balance::FillKind;
-use tidewater_types::{AccountId, Side};
+use tidewater_types::{AccountId, MarketId, Side};
 
 use super::{Part, Sequel, Turn};
-use crate::Engine;
-use crate::doubt::Basis;
-use crate::fills::ForcedPrice;
-use crate::ledger::Ledger;
+use crate::accounts::Accounts;
 use crate::limits::{MAX_MATCHES, MAX_OWN_ACCOUNTS};
-use crate::market::{BILLION, MILLION, Market, div_up};
+use crate::markets::{BILLION, Basis, MILLION, Market, div_up};
+use crate::risk::RiskPass;
+use crate::risk::forced::ForcedPrice;
 use crate::store::Slot;
 
 /// `own / all` of `amount`, rounded up.
@@ -41,7 +40,7 @@ impl Market {
     }
 }
 
-impl Engine {
+impl RiskPass<'_> {
     /// Makes up the deficit from each position by what it has lost. The share of a market that has only just reopened
     /// waits with its position.
     pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
@@ -51,7 +50,7 @@ impl Engine {
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
             closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
-        let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
+        let mut all: i128 = self.accounts.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
         for slot in closable {
             let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(account));
             let is_done = match own {
@@ -68,7 +67,7 @@ impl Engine {
     /// Makes up `deficit` with as many lots as the account can pay for at the settled values. With no profit in doubt,
     /// that is all of them. Says whether the turn allowed it.
     fn close_loss(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) -> bool {
-        let (position, equity) = (self.ledger.positions[slot], self.standing(turn.account).equity);
+        let (position, equity) = (self.accounts.positions()[slot], self.standing(turn.account).equity);
         let (market, held) = (&self.markets[position.market], position.lots.unsigned_abs());
         let (own, moved) = (self.loss_of(slot), market.unsettled_move().abs());
         let means = deficit + self.settled_equity(turn.account, |_| true).max(0);
@@ -91,12 +90,12 @@ impl Engine {
         let (mut steps, mut sequel) = (0, Sequel::default());
         for account in accounts {
             let is_free = |market| self.liquidates_in(market) && !self.markets[market].is_unsettled;
-            let positions = self.ledger.open_positions(account).filter(|(_, it)| is_free(it.market));
+            let positions = self.accounts.open_positions(account).filter(|(_, it)| is_free(it.market));
             let mut turn = Turn::new(account, self.budget(MAX_MATCHES), &mut sequel);
             for slot in Vec::from_iter(positions.map(|(slot, _)| slot)) {
                 self.make_up(&mut turn, Part::all(slot), 0);
             }
-            steps += turn.steps() + self.ledger.review(&self.markets, account);
+            steps += turn.steps() + self.accounts.review(self.markets, account);
             if steps >= budget {
                 break;
             }
@@ -104,17 +103,17 @@ impl Engine {
     }
 
     fn loss_of(&self, slot: Slot) -> i128 {
-        let position = &self.ledger.positions[slot];
+        let position = &self.accounts.positions()[slot];
         position.unsettled_loss(&self.markets[position.market])
     }
 
     pub(super) fn has_doubt(&self, account: AccountId) -> bool {
-        self.ledger.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot))
+        self.accounts.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot))
     }
 
     /// The position must be open, and the markets just settled.
     pub(super) fn is_in_doubt(&self, slot: Slot) -> bool {
-        let position = &self.ledger.positions[slot];
+        let position = &self.accounts.positions()[slot];
         self.markets[position.market].winners() == position.side()
     }
 
@@ -129,12 +128,19 @@ impl Engine {
         if lots == 0 {
             return true;
         }
-        let (market, equity) = (self.ledger.positions[part.slot].market, self.standing(account).equity);
-        let uncovered = (deficit - self.cover(market)).max(0);
+        let (market, equity) = (self.accounts.positions()[part.slot].market, self.standing(account).equity);
+        let uncovered = (deficit - self.accounts.treasury().cover(market)).max(0);
         self.close_on_book(turn, part, -div_up(uncovered, lots.into()));
         let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
         deficit -= self.draw_cover(account, market, deficit);
         self.lots_in(part) == 0 || self.close_by_force(turn, part, self.price_to_gain(part, deficit))
+    }
+
+    /// Pays what the market's cover allows of `deficit`, and returns that.
+    fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
+        let paid = self.ledger().draw_cover(account, market, deficit);
+        self.note_paid(account, market, None, paid);
+        paid
     }
 
     /// Says whether all the lots are closed.
@@ -149,15 +155,15 @@ impl Engine {
     /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
     /// own opposite positions take their part of the deficit first. Returns what is left of that.
     fn net_with_owner(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> i128 {
-        let (position, price) = (self.ledger.positions[part.slot], self.price_to_gain(part, deficit));
-        let owner = self.ledger.owner(turn.account).expect("it has a position");
-        let holds = |ledger: &Ledger, account, sign| {
-            ledger.positions.by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
+        let (position, price) = (self.accounts.positions()[part.slot], self.price_to_gain(part, deficit));
+        let owner = self.accounts.owner(turn.account).expect("it has a position");
+        let holds = |accounts: &Accounts, account, sign| {
+            accounts.positions().by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
         };
         let (sign, equity) = (position.lots.signum(), self.standing(turn.account).equity);
-        let accounts = self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS);
-        for other in accounts.filter(|&other| holds(&self.ledger, other, -sign)).collect::<Vec<_>>() {
-            while turn.closings_left > 0 && self.lots_in(part) > 0 && holds(&self.ledger, other, -sign) {
+        let accounts = self.accounts.owned_by(owner).take(MAX_OWN_ACCOUNTS);
+        for other in accounts.filter(|&other| holds(self.accounts, other, -sign)).collect::<Vec<_>>() {
+            while turn.closings_left > 0 && self.lots_in(part) > 0 && holds(self.accounts, other, -sign) {
                 self.deleverage(turn, part, other, price);
             }
         }
@@ -166,7 +172,7 @@ impl Engine {
 
     fn deleverage(&mut self, turn: &mut Turn, part: Part, other: AccountId, price: ForcedPrice) {
         turn.closings_left -= 1;
-        let (account, market) = (turn.account, self.ledger.positions[part.slot].market);
+        let (account, market) = (turn.account, self.accounts.positions()[part.slot].market);
         let before = self.standing(account).equity;
         self.close_against(part.slot, self.lots_in(part), other, price, FillKind::Liquidation);
         let paid = self.standing(account).equity - before;
@@ -178,7 +184,7 @@ impl Engine {
 
     /// The price at which closing the lots gains `amount` over the mark.
     fn price_to_gain(&self, part: Part, amount: i128) -> ForcedPrice {
-        let position = &self.ledger.positions[part.slot];
+        let position = &self.accounts.positions()[part.slot];
         let relief = div_up(amount, self.lots_in(part).into());
         self.markets[position.market].price_to_gain(position.closing_side(), relief)
     }

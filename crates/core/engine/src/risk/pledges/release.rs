@@ -5,23 +5,23 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_types::AccountId;
 
 use super::Pledge;
-use crate::Engine;
 use crate::limits::{QUICK_SETTLING_STEPS, RING_DUST};
-use crate::liquidation::part_of;
+use crate::risk::RiskPass;
+use crate::risk::liquidation::part_of;
 
 /// How much of each pledge goes back.
 pub(super) type Shares = BTreeMap<Pledge, i128>;
 
-impl Engine {
+impl RiskPass<'_> {
     /// How up to `amount` is given back, after what is `planned`. It is the reverse of the order in which pledges are
     /// taken: other winners, the covers, and the owner's accounts. Equals share in proportion.
     pub(super) fn shares_back(&self, debtor: AccountId, amount: i128, planned: &Shares) -> Shares {
         if amount <= 0 {
             return Shares::new();
         }
-        let is_own = |backer| self.ledger.owner(backer) == self.ledger.owner(debtor);
+        let is_own = |backer| self.accounts.owner(backer) == self.accounts.owner(debtor);
         let rank = |(it, _): &(Pledge, i128)| (it.backer.is_some_and(is_own), it.backer.is_none());
-        let owed = self.pledges.to(debtor).map(|(it, all)| (it, all - planned.get(&it).unwrap_or(&0)));
+        let owed = self.risk.pledges.to(debtor).map(|(it, all)| (it, all - planned.get(&it).unwrap_or(&0)));
         let (mut shares, mut left) = (Vec::from_iter(owed.filter(|it| it.1 > 0)), amount);
         shares.sort_by_key(rank);
         for equals in shares.chunk_by_mut(|a, b| rank(a) == rank(b)) {
@@ -40,12 +40,17 @@ impl Engine {
     }
 
     /// Debtors take turns to give back what they can spare.
-    pub(crate) fn tend_pledges(&mut self) {
+    pub(in crate::risk) fn tend_pledges(&mut self) {
         let (mut steps, mut ring_steps) = (0, 0);
         while self.is_matching() {
-            let next =
-                self.pledges.each.range(Pledge::first(self.pledges.next)..).next().map(|it| it.0.debtor);
-            self.pledges.next = next.unwrap_or(AccountId(0));
+            let next = self
+                .risk
+                .pledges
+                .each
+                .range(Pledge::first(self.risk.pledges.next)..)
+                .next()
+                .map(|it| it.0.debtor);
+            self.risk.pledges.next = next.unwrap_or(AccountId(0));
             let Some(debtor) = next.filter(|_| steps < self.budget(QUICK_SETTLING_STEPS / 4)) else { break };
             let round = self.plan_round(debtor, self.spare(debtor), &mut ring_steps);
             steps += self.give_back(&round);
@@ -53,7 +58,7 @@ impl Engine {
             for debtor in self.past_recovery(debtor, &mut steps).unwrap_or_default() {
                 steps += self.finalise(debtor);
             }
-            self.pledges.next = AccountId(debtor.0 + 1);
+            self.risk.pledges.next = AccountId(debtor.0 + 1);
         }
     }
 
@@ -62,14 +67,14 @@ impl Engine {
         for (&pledge, &amount) in shares {
             self.pledge(pledge, -amount);
             match pledge.backer {
-                Some(backer) => self.pass_through_fund(pledge.debtor, backer, amount),
-                None => self.refund_cover(pledge.debtor, pledge.market, amount),
+                Some(backer) => self.ledger().pass_through_fund(pledge.debtor, backer, amount),
+                None => self.ledger().refund_cover(pledge.debtor, pledge.market, amount),
             }
         }
         // One account may be party to thousands, so each is reviewed once.
         let parties =
             BTreeSet::from_iter(shares.keys().flat_map(|it| it.backer.into_iter().chain([it.debtor])));
-        shares.len() + parties.into_iter().map(|it| self.ledger.review(&self.markets, it)).sum::<usize>()
+        shares.len() + parties.into_iter().map(|it| self.accounts.review(self.markets, it)).sum::<usize>()
     }
 
     /// `first` and all from whom money could reach it, if none of them has any or waits for a market.
@@ -78,12 +83,12 @@ impl Engine {
         let (mut reached, mut debtors) = (BTreeSet::from([first]), vec![first]);
         let (mut spare, mut is_ring) = (0, false);
         while let Some(debtor) = debtors.pop() {
-            *steps += self.ledger.open_positions(debtor).count().max(1);
-            if self.ledger.open_positions(debtor).any(|(_, it)| waits(it.market)) {
+            *steps += self.accounts.open_positions(debtor).count().max(1);
+            if self.accounts.open_positions(debtor).any(|(_, it)| waits(it.market)) {
                 return None;
             }
             spare += self.spare(debtor).max(0);
-            for pledge in self.pledges.by(debtor) {
+            for pledge in self.risk.pledges.by(debtor) {
                 *steps += 1;
                 is_ring |= pledge.debtor == first;
                 debtors.extend(reached.insert(pledge.debtor).then_some(pledge.debtor));
@@ -93,7 +98,7 @@ impl Engine {
     }
 
     fn finalise(&mut self, debtor: AccountId) -> usize {
-        let pledges = Vec::from_iter(self.pledges.to(debtor));
+        let pledges = Vec::from_iter(self.risk.pledges.to(debtor));
         pledges.iter().for_each(|&(pledge, amount)| self.pledge(pledge, -amount));
         pledges.len()
     }

@@ -9,15 +9,15 @@ use std::collections::BTreeMap;
 use tidewater_types::AccountId;
 
 use super::release::Shares;
-use crate::Engine;
 use crate::limits::{RING_PASSES, RING_STEPS};
+use crate::risk::RiskPass;
 
-impl Engine {
+impl RiskPass<'_> {
     /// Costs `first` at most `spare`, and nobody else anything. It is empty unless it gives back more than that.
     pub(super) fn plan_round(&self, first: AccountId, spare: i128, steps: &mut usize) -> Shares {
         let mut best = Shares::new();
-        if spare > 0 && self.pledges.is_backer(first) {
-            let (mut affordable, mut most) = (spare, self.pledges.to(first).map(|it| it.1).sum());
+        if spare > 0 && self.risk.pledges.is_backer(first) {
+            let (mut affordable, mut most) = (spare, self.risk.pledges.to(first).map(|it| it.1).sum());
             let mut amount = most;
             while affordable < most && *steps < RING_STEPS {
                 let (shares, returned) = self.pass_on(first, amount, steps);
@@ -42,7 +42,7 @@ impl Engine {
                 if *passes.entry(debtor).and_modify(|it| *it += 1).or_insert(1) > RING_PASSES {
                     continue;
                 }
-                *steps += self.pledges.to(debtor).count();
+                *steps += self.risk.pledges.to(debtor).count();
                 for (pledge, share) in self.shares_back(debtor, amount, &shares) {
                     *shares.entry(pledge).or_default() += share;
                     match pledge.backer {

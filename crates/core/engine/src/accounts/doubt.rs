@@ -1,0 +1,59 @@
+//! An account's profit that is in doubt, or in a frozen market. `risk::doubt` and `risk::frozen` have the rules.
+
+use tidewater_types::{AccountId, MarketId};
+
+use super::Accounts;
+use super::account::{Position, Standing};
+use crate::markets::{Market, Markets};
+
+impl Position {
+    /// What it has lost since its market was settled, or 0. A frozen market bears no loss yet.
+    pub fn unsettled_loss(&self, market: &Market) -> i128 {
+        if market.is_frozen() { 0 } else { (-market.unsettled_gain(self.lots)).max(0) }
+    }
+}
+
+/// What an account has gained and lost by the marks of frozen markets. Neither is negative.
+#[derive(Clone, Copy, Default)]
+pub struct Swing {
+    pub gains: i128,
+    pub losses: i128,
+}
+
+impl Swing {
+    /// The `standing` by which its account is liquidated. Its equity is the lesser of two: that at the marks, and that with
+    /// frozen markets at their settled values.
+    pub fn at_worst(self, standing: Standing) -> Standing {
+        Standing { equity: standing.equity - (self.gains - self.losses).max(0), ..standing }
+    }
+}
+
+impl Accounts {
+    /// `standing` without the account's profit that is in doubt, in the markets that `counts` picks.
+    pub fn without_doubt(
+        &self,
+        markets: &Markets,
+        account: AccountId,
+        standing: Standing,
+        counts: impl Fn(MarketId) -> bool,
+    ) -> Standing {
+        let positions = self.open_positions(account).map(|(_, position)| position);
+        let in_doubt: i128 = positions
+            .filter(|position| counts(position.market))
+            .map(|it| markets[it.market].doubt(it.lots))
+            .sum();
+        Standing { equity: standing.equity - in_doubt, ..standing }
+    }
+
+    pub fn swing(&self, markets: &Markets, account: AccountId) -> Swing {
+        let mut swing = Swing::default();
+        if markets.any_frozen() {
+            for (_, position) in self.open_positions(account) {
+                let side = position.closing_side().opposite();
+                let gain = i128::from(position.lots.abs()) * markets[position.market].frozen_gain(side);
+                (swing.gains, swing.losses) = (swing.gains + gain.max(0), swing.losses - gain.min(0));
+            }
+        }
+        swing
+    }
+}

@@ -1,0 +1,79 @@
+//! The books in a snapshot, which holds the orders but not their places.
+
+use std::sync::Arc;
+use std::{io, mem};
+
+use borsh::BorshDeserialize;
+
+use super::labels::Labels;
+use super::order::{Location, Resting};
+use super::prefetch::Guesses;
+use super::{Books, Trading};
+use crate::limits::sized;
+use crate::pipeline::pipeline;
+use crate::store::{FrozenSection, Reader, Row, Section, Sum, Table, Visit, Whole};
+
+/// Orders are gathered in runs that fit the cache, so that their misses overlap.
+const RESTORED_AT_ONCE: usize = sized(1024, 4);
+
+/// Orders are read without an index, which they get as they go back on the books. A row that is repeated changes the hash.
+struct Orders<'a> {
+    placed: &'a mut Table<Resting>,
+    unplaced: &'a mut Vec<Resting>,
+}
+
+impl Section for Orders<'_> {
+    fn sum(&mut self) -> Sum {
+        let mut sum = Table::sum(self.placed);
+        self.unplaced.iter().for_each(|order| sum.add(order.sum()));
+        sum
+    }
+
+    fn freeze(&mut self) -> Arc<dyn FrozenSection> {
+        Section::freeze(self.placed)
+    }
+
+    fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
+        Vec::deserialize_reader(reader).map(|orders| *self.unplaced = orders)
+    }
+}
+
+impl Books {
+    pub fn sections(&mut self, visit: &mut Visit) {
+        visit("orders", &mut Orders { placed: &mut self.orders, unplaced: &mut self.unplaced });
+        visit("notes", &mut self.notes);
+        visit("labels", &mut self.labels.table);
+        visit("ticks", &mut Whole(&mut self.ticks));
+        visit("sweeps", &mut self.sweeps);
+    }
+}
+
+impl Trading<'_> {
+    /// Puts the orders that were read back on the books.
+    pub fn derive(&mut self) {
+        self.books.fit(self.access, self.accounts);
+        self.markets.ids().for_each(|_| self.books.add_market());
+        let saved = mem::take(&mut self.books.unplaced);
+        let mut by_priority: Vec<_> =
+            saved.iter().enumerate().map(|(place, order)| (order.priority, place)).collect();
+        by_priority.sort_unstable();
+        for run in by_priority.chunks(RESTORED_AT_ONCE) {
+            let orders: Vec<Resting> = run.iter().map(|&(_, place)| saved[place]).collect();
+            pipeline(self, &orders, |trading, _, &order, notes| {
+                let list = trading.order_list(order.account, order.sender, order.market);
+                trading
+                    .rest(Resting { location: Location::in_list(list), ..order }, Guesses::of(notes).level);
+            });
+        }
+        let books = &mut *self.books;
+        books.labels = Labels::restore(mem::take(&mut books.labels.table));
+        let noted = books
+            .notes
+            .sorted()
+            .map(|note| note.order)
+            .chain(books.labels.table.sorted().map(|tag| tag.order));
+        Vec::from_iter(noted).into_iter().for_each(|name| _ = books.mark_noted(name));
+        self.pass_again();
+        self.books.levels.take_changes().for_each(drop);
+    }
+}

@@ -1,0 +1,125 @@
+//! The keys that were created in one short span of time.
+
+use std::hash::BuildHasher;
+use std::io::{self, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::quality::RandomState;
+use tidewater_types::{Fate, Height, Key, SenderId};
+
+use super::index::{KeyIndex, Vacancy};
+use super::row::{KeyRow, Name};
+use crate::store::{Frozen, FrozenSection, Pages, Reader, Section, Sum};
+
+/// A power of two.
+pub const BUCKET_MS: u64 = 32;
+
+#[inline(always)]
+pub fn bucket_number(key: Key) -> u64 {
+    key.created() / BUCKET_MS
+}
+
+pub struct Bucket {
+    pub number: u64,
+    /// The block that was open when the bucket was made.
+    pub first_height: Height,
+    pub rows: Pages<KeyRow>,
+    pub index: KeyIndex,
+    /// Its seed is secret, so clients cannot choose keys that collide.
+    pub hasher: RandomState,
+    pub sum: Sum,
+}
+
+impl Bucket {
+    pub fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
+        let index = KeyIndex::with_capacity(expected_keys);
+        Self {
+            number,
+            first_height,
+            rows: Pages::default(),
+            index,
+            hasher: RandomState::default(),
+            sum: Sum::default(),
+        }
+    }
+
+    #[inline(always)]
+    pub fn find(&self, name: Name) -> Result<u32, Vacancy> {
+        self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
+    }
+
+    pub fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
+        self.rows[self.find(Name::new(sender, key)).ok()?].fate(self.first_height)
+    }
+
+    #[inline(always)]
+    pub fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> u32 {
+        self.sum.add(row.sum());
+        let slot = self.rows.push(row);
+        self.index.insert(vacancy, slot);
+        slot
+    }
+
+    #[inline(always)]
+    pub fn update(&mut self, slot: u32, change: impl FnOnce(KeyRow) -> KeyRow) {
+        let row = &mut self.rows[slot];
+        self.sum.subtract(row.sum());
+        *row = change(*row);
+        self.sum.add(row.sum());
+    }
+}
+
+#[derive(Clone)]
+struct FrozenBucket {
+    number: u64,
+    first_height: Height,
+    rows: Frozen<KeyRow>,
+}
+
+impl BorshSerialize for FrozenBucket {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.number, self.first_height, self.rows.len() as u32).serialize(writer)?;
+        self.rows.iter().try_for_each(|row| row.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Bucket {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (number, first_height, rows) = <(u64, Height, u32)>::deserialize_reader(reader)?;
+        let mut bucket = Self::new(number, first_height, rows as usize);
+        for _ in 0..rows {
+            let row = KeyRow::deserialize_reader(reader)?;
+            let Err(vacancy) = bucket.find(row.name()) else {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
+            };
+            bucket.push(vacancy, row);
+        }
+        Ok(bucket)
+    }
+}
+
+impl Section for Vec<Bucket> {
+    fn sum(&mut self) -> Sum {
+        let mut sum = Sum::default();
+        self.iter().for_each(|bucket| sum.add(Sum::of(&(bucket.number, bucket.first_height, bucket.sum))));
+        sum
+    }
+
+    fn freeze(&mut self) -> Arc<dyn FrozenSection> {
+        let freeze = |&mut Bucket { number, first_height, ref mut rows, .. }| FrozenBucket {
+            number,
+            first_height,
+            rows: rows.freeze(),
+        };
+        Arc::new(self.iter_mut().map(freeze).collect::<Vec<_>>())
+    }
+
+    fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
+        *self = Self::deserialize_reader(reader)?;
+        if !self.is_sorted_by(|one, next| one.number < next.number) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot's keys are out of order"));
+        }
+        Ok(())
+    }
+}

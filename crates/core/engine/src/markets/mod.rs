@@ -1,0 +1,170 @@
+//! Markets: their terms, their marks, and what a lot is worth and needs as margin. They are the same for every holder.
+
+mod basis;
+mod bounds;
+mod funding;
+mod market;
+mod old_leverages;
+mod oracle;
+
+use std::mem;
+use std::ops::Index;
+
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::{MarketId, Rejection, UnixMillis};
+
+pub use self::basis::Basis;
+pub use self::bounds::Bounds;
+pub use self::funding::Funding;
+pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
+use crate::clock::SetBack;
+use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
+use crate::store::{Table, Visit};
+
+pub struct Markets {
+    // State.
+    table: Table<Market>,
+
+    // Derived.
+    /// Rises whenever the worth or margin of some lot changes.
+    version: u64,
+    bounds: Vec<Bounds>,
+    /// The version at which a market last left its bounds, and got new ones.
+    bounded_since: u64,
+    frozen: usize,
+}
+
+impl Default for Markets {
+    fn default() -> Self {
+        Self::restore(Table::default())
+    }
+}
+
+impl Index<MarketId> for Markets {
+    type Output = Market;
+
+    #[inline(always)]
+    fn index(&self, market: MarketId) -> &Market {
+        &self.table[u32::from(market.0)]
+    }
+}
+
+impl Markets {
+    pub fn sections(&mut self, visit: &mut Visit) {
+        visit("markets", &mut self.table);
+    }
+
+    pub fn derive(&mut self) {
+        *self = Self::restore(mem::take(&mut self.table));
+    }
+
+    fn restore(table: Table<Market>) -> Self {
+        let bounds = table.iter().map(Bounds::around).collect();
+        let frozen = table.iter().filter(|market| market.is_frozen()).count();
+        Self { table, version: 1, bounds, bounded_since: 1, frozen }
+    }
+
+    #[inline]
+    pub fn any_frozen(&self) -> bool {
+        self.frozen > 0
+    }
+
+    #[inline]
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    #[inline]
+    pub fn bounded_since(&self) -> u64 {
+        self.bounded_since
+    }
+
+    #[inline(always)]
+    pub fn bounds(&self, market: MarketId) -> &Bounds {
+        &self.bounds[usize::from(market.0)]
+    }
+
+    #[inline]
+    pub fn get(&self, market: MarketId) -> Result<&Market, Rejection> {
+        self.table.get(u32::from(market.0)).ok_or(Rejection::UnknownMarket)
+    }
+
+    /// The market, unless it is unknown or delisted.
+    pub fn listed(&self, market: MarketId) -> Result<&Market, Rejection> {
+        self.get(market)
+            .and_then(|market| if market.delisted { Err(Rejection::Delisted) } else { Ok(market) })
+    }
+
+    pub fn len(&self) -> usize {
+        self.table.len()
+    }
+
+    /// In order of id.
+    pub fn iter(&self) -> impl Iterator<Item = &Market> {
+        self.table.iter()
+    }
+
+    pub fn ids(&self) -> impl Iterator<Item = MarketId> + use<> {
+        (0..self.table.len() as u16).map(MarketId)
+    }
+
+    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
+        if self.table.len() == MAX_MARKETS {
+            return Err(Rejection::OutOfRange);
+        }
+        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
+        // Clients may write a symbol in any case, so a twin would take another market's orders.
+        if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
+            return Err(Rejection::AlreadyExists);
+        }
+        self.bounds.push(Bounds::around(&market));
+        let id = market.id;
+        self.table.insert(market);
+        Ok(id)
+    }
+
+    /// What time and this block's prices change in each market.
+    pub fn tend(&mut self, now: UnixMillis) {
+        for id in self.ids() {
+            if self[id].prices.is_borne_out(now) {
+                self.change(id, |market| market.follow_pending(now));
+            }
+            if self[id].old_leverages.any_ends(now) {
+                self.change(id, |market| market.old_leverages.end(now));
+            }
+            let market = &self[id];
+            if market.was_closed && (market.delisted || market.check_trading(now).is_ok()) {
+                let from = now.saturating_add(LIQUIDATION_PAUSE_MS);
+                self.change(id, |market| (market.was_closed, market.liquidates_from) = (false, from));
+            }
+        }
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        for id in self.ids() {
+            self.change(id, |market| {
+                market.prices.set_back(back);
+                market.funding.at = market.funding.at.min(back.to);
+                market.liquidates_from = back.time(market.liquidates_from);
+                market.old_leverages.set_back(back);
+            });
+        }
+    }
+
+    /// The only way to change a market. Its margins follow.
+    pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
+        self.table.update(u32::from(market.0), |market| {
+            let before = (market.mark, market.initial, market.maintenance);
+            self.frozen -= usize::from(market.is_frozen());
+            let result = change(market);
+            self.frozen += usize::from(market.is_frozen());
+            market.set_margins();
+            self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
+            let bounds = &mut self.bounds[usize::from(market.id.0)];
+            if !bounds.hold(market) {
+                (*bounds, self.bounded_since) = (Bounds::around(market), self.version);
+            }
+            result
+        })
+    }
+}

@@ -1,0 +1,67 @@
+//! How an order gets its label, and when it may not.
+
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::label::Label;
+use tidewater_types::orders::{MAX_CANCELS, Predecessor};
+use tidewater_types::{AccountId, Entry, Rejection};
+
+use crate::Engine;
+use crate::fences::{Barrier, Candidate};
+use crate::incoming::Incoming;
+use crate::messages::claim::Claim;
+
+impl Engine {
+    /// The order's own label, or else that of the one it replaces. Call it before that one is removed.
+    #[inline(always)]
+    pub(super) fn label_for(&self, order: &Incoming) -> Option<Label> {
+        match order.label {
+            Some(&label) => Some(label),
+            None if self.books.labels().any() => {
+                self.books.labels().of(self.order_meant(order.name.sender, order.after?.key())?)
+            }
+            None => None,
+        }
+    }
+
+    /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
+    pub(super) fn attach_label(&mut self, order: Incoming, label: Label, claim: &mut Claim) {
+        let name @ OrderRef { sender, key } = order.name;
+        self.trading().clear_ended_labelled(sender, label);
+        let labelled = Candidate {
+            label: Some(label),
+            ..claim.candidate(name, order.terms.account, order.terms.market)
+        };
+        if self.barrier(labelled) == Some(Barrier::CancelByLabel) {
+            claim.veto = claim.veto.or(Some(Rejection::CancelledFirst));
+            // While it is queued, an order that replaces it must find it gone.
+            _ = self.cancel_early(sender, key);
+        } else if self.repeats_label(&order, label) {
+            claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
+        } else if self.books.labels().count(sender, label) >= MAX_CANCELS {
+            claim.veto = claim.veto.or(Some(Rejection::TooManyOrders));
+        } else {
+            self.books.attach_label(name, label);
+        }
+    }
+
+    /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label
+    /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
+    fn repeats_label(&self, order: &Incoming, label: Label) -> bool {
+        let (sender, old) = (order.name.sender, order.after.map(Predecessor::key));
+        let is_other = |key| Some(key) != old && !self.keys.is_queued_and_cancelled(sender, key);
+        self.access.is_link(sender)
+            && (self.books.labels().keys(sender, label).any(is_other)
+                || old.is_none() && self.access.links().held_until(sender, label) > self.clock.now())
+    }
+
+    /// The message has its outcome. Its label is recorded, and kept only if an order rests under it.
+    pub(in crate::messages) fn conclude_label(&mut self, entry: &Entry, account: Option<AccountId>) {
+        let labelled = Incoming::of(entry).filter(|order| order.label.is_some() || order.after.is_some());
+        let Some(Incoming { name: order, .. }) = labelled else { return };
+        let Some(label) = self.books.labels().of(order) else { return };
+        if let Some(account) = account {
+            self.block.record(&Record::Labelled { order, account, label });
+        }
+        self.books.conclude_label(order);
+    }
+}

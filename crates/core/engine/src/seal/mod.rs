@@ -1,0 +1,110 @@
+//! The life of a block: commits move the clock, and a seal runs all that waited for it, phase by phase.
+
+mod set_back;
+mod take_turns;
+mod takes;
+
+use std::mem;
+
+use tidewater_types::block::{Block, OrderRef};
+use tidewater_types::peer::Notice;
+use tidewater_types::seal::Seal;
+use tidewater_types::{Entry, Fate, GatewayId, Height, UnixMillis};
+
+use crate::Engine;
+use crate::limits::sized;
+use crate::messages::{Claim, Phase};
+use crate::pipeline::pipeline;
+
+/// About a twentieth of a millisecond's work.
+const CHANGES_PER_COMMIT: usize = sized(256, 1);
+
+impl Engine {
+    /// Moves the venue's clock on. It goes back only at the end of a block that begins an epoch.
+    pub fn advance(&mut self, time: UnixMillis) {
+        self.clock.advance(time);
+        self.books.advance(self.clock.now());
+        self.access.advance(self.clock.now());
+        self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT);
+    }
+
+    /// Moves the open block to the epoch of `height`. Call it before each seal.
+    pub fn enter_epoch_of(&mut self, height: Height) {
+        self.block.enter_epoch_of(height);
+    }
+
+    /// Runs all that waited, and ends the block.
+    pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        self.block.take_details().for_each(drop);
+        if self.block.begins_epoch() {
+            // After a restore or a forced start, what has run in this block was given a height that no block has.
+            self.keys.renumber(Height(self.block.parent().height.0 + 1), self.block.height());
+        }
+        let set_back = self.set_back_due();
+        // No take may wait for a time that will not come.
+        let terms = if set_back.is_some() { Seal { complete: UnixMillis::MAX, ..terms } } else { terms };
+        self.controls.follow_seal(&terms, self.clock.now(), &mut self.block);
+        self.run_phases(&terms, notify);
+        self.answer_echoes(notify);
+
+        self.trading().end_block(&terms);
+        self.keys.retire(self.clock.now());
+        self.fences.forget(self.clock.now());
+        self.access.forget(self.clock.now());
+        set_back.into_iter().for_each(|back| self.set_back(back));
+        self.trading().note_overdue();
+        self.accounts.assert_balanced();
+        assert_eq!(self.queues.len(), self.queues.of(Phase::Takes).len(), "only takes wait for a later seal");
+
+        let body = self.block.finish(self.clock.now());
+        let state = self.state_hash();
+        self.block.set_state_hash(state);
+        Block { header: self.header(), body: body.into() }
+    }
+
+    /// The order of a block, which `docs/trading.md` promises.
+    fn run_phases(&mut self, terms: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
+        self.trading().fire_timers();
+        self.run_phase(Phase::Prices, notify);
+        self.markets.tend(self.clock.now());
+        self.risk_pass().freeze_markets();
+        self.risk_pass().fund();
+        self.run_phase(Phase::Deposits, notify);
+        self.queues.of(Phase::Makes).sort_by_key(|(_, claim)| claim.priority);
+        self.run_phase(Phase::Makes, notify);
+        let messages = self.block.executed() as usize + self.queues.len();
+        self.risk_pass().liquidate(messages);
+        self.trading().follow_trades();
+        self.run_takes(terms, notify);
+        self.run_phase(Phase::Last, notify);
+    }
+
+    /// Tells the gateways of later copies what became of their keys.
+    fn answer_echoes(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) {
+        self.queues.echoes.retain(|&(gateway, OrderRef { sender, key })| {
+            let fate = self.keys.recent_fate(sender, key, self.clock.now());
+            let is_waiting = matches!(fate, Fate::Committed { .. });
+            if !is_waiting {
+                notify(gateway, Notice { sender, key, fate });
+            }
+            is_waiting
+        });
+    }
+
+    fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
+        let mut queue = mem::take(self.queues.of(phase));
+        pipeline(self, &queue, |engine, _, (entry, claim), _| engine.run_at_seal(entry, *claim, notify));
+        queue.clear();
+        *self.queues.of(phase) = queue;
+    }
+
+    #[inline]
+    fn run_at_seal(&mut self, entry: &Entry, claim: Claim, notify: &mut impl FnMut(GatewayId, Notice)) {
+        // What the venue does by itself is nobody's cost.
+        self.block.meter.steps = 0;
+        self.fire_overdue_before(entry);
+        let fate = self.run(entry, claim);
+        notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
+        self.block.catch_up();
+    }
+}
