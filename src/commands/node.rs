@@ -1,10 +1,11 @@
+use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use tidewater_config::{ClusterFile, Folder, NodeName, durable};
-use tidewater_node::Options;
+use tidewater_config::{ClusterFile, Folder, NodeName, durable, read_text};
+use tidewater_node::{LogQueue, Options};
 use tidewater_types::NodeId;
 use tidewater_types::disk::Files;
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -37,14 +38,31 @@ pub struct Args {
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     start_logging();
-    let cluster = match ClusterFile::load(&Folder::new(&args.dir).cluster_file()) {
-        Ok(cluster) => cluster,
-        Err(error) => {
-            tracing::error!("{error}");
-            return Ok(ExitCode::from(DO_NOT_RESTART));
+    let code = load_and_run(&args);
+    LogQueue::drain();
+    Ok(code)
+}
+
+fn load_and_run(args: &Args) -> ExitCode {
+    let path = Folder::new(&args.dir).cluster_file();
+    match read_text(&path).map(|text| ClusterFile::parse(&text, &path)) {
+        Ok(Ok(cluster)) => {
+            run_in(&cluster, args).map_or_else(|error| exit_code(&error), |()| ExitCode::SUCCESS)
         }
-    };
-    Ok(run_in(&cluster, &args).map_or_else(|error| exit_code(&error), |()| ExitCode::SUCCESS))
+        Ok(Err(error)) => {
+            tracing::error!("{error}");
+            ExitCode::from(DO_NOT_RESTART)
+        }
+        Err(error) => {
+            tracing::error!("{}: {error}", path.display());
+            // Its disk may yet be mounted, or its owner put right.
+            if error.kind() == io::ErrorKind::InvalidData {
+                ExitCode::from(DO_NOT_RESTART)
+            } else {
+                ExitCode::FAILURE
+            }
+        }
+    }
 }
 
 fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
@@ -109,11 +127,17 @@ fn start_logging() {
     }
     let filter = filter.with_target(module_path!(), LevelFilter::WARN);
     // The library would report a failed write with `eprintln!`, which then panics.
-    let logs = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let logs = tracing_subscriber::fmt::layer().with_writer(|| LogQueue).log_internal_errors(false);
     let logs = logs.with_target(false).with_thread_names(true);
     let logs =
         if io::stderr().is_terminal() { logs.boxed() } else { logs.json().flatten_event(true).boxed() };
     tracing_subscriber::registry().with(filter).with(logs).init();
+    // The usual hook would wait for standard error, and so leave the process half alive.
+    std::panic::set_hook(Box::new(|panic| {
+        let backtrace = Some(Backtrace::capture()).filter(|it| it.status() == BacktraceStatus::Captured);
+        tracing::error!(backtrace = backtrace.map(|it| it.to_string()), "{panic}");
+        LogQueue::drain();
+    }));
     for part in ignored {
         tracing::warn!(
             "ignoring {part:?} in TIDEWATER_LOG: the levels are off, error, warn, info, debug and trace"

@@ -60,3 +60,11 @@ fn init_numbers_a_list_and_gives_the_steps_that_shut_out_a_public_gateways_key()
         );
     }
 }
+
+#[test]
+fn a_node_whose_disk_is_not_mounted_yet_may_be_started_again() {
+    let dir = tempfile::tempdir().unwrap();
+    let output = crate::support::command(dir.path(), "node gateway-1").output().unwrap();
+    assert!(String::from_utf8_lossy(&output.stderr).contains("cluster.toml: No such file"));
+    assert_eq!(output.status.code(), Some(1));
+}

@@ -12,6 +12,7 @@ mod power;
 #[path = "../room/mod.rs"]
 mod room;
 mod shards;
+mod stalls;
 mod store;
 mod support;
 mod up;

@@ -5,6 +5,7 @@
 | A host that missed a change of the number of workers exited in a loop | [absent-host-after-resharding](absent-host-after-resharding.md) |
 | A change of region swapped an archive with a plain follower, which deleted the old blocks | [archive-swapped-by-a-region](archive-swapped-by-a-region.md) |
 | A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bad-file-restarts-for-ever.md) |
+| With the logs blocked, one replica's death froze the other six | [blocked-log-froze-the-venue](blocked-log-froze-the-venue.md) |
 | `enrol` credited 2 for a deposit typed as `2,500.50` | [enrol-cuts-a-deposit](enrol-cuts-a-deposit.md) |
 | `enrol` exited 0 although a holder's weight was not the file's | [enrol-ignores-weight](enrol-ignores-weight.md) |
 | `enrol` passed over an amount that began with its currency's code | [enrol-missed-a-currency-code](enrol-missed-a-currency-code.md) |
@@ -43,4 +44,5 @@
 | `status` exited 0 while the only archive lacked some blocks' input | [status-passed-records-without-input](status-passed-records-without-input.md) |
 | `trace` left out the take that filled an order, and said that a quote which traded never ran | [trace-leaves-out-takes](trace-leaves-out-takes.md) |
 | `trace` showed another sender's message that had the same key | [trace-mixed-senders](trace-mixed-senders.md) |
+| A cluster file that was unreadable at first was never read | [unreadable-file-never-read](unreadable-file-never-read.md) |
 | A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |

@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use tidewater_client::Sender;
+use tidewater_node::LogQueue;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::Transfer;
 use tidewater_types::query::MarketView;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
 
 use super::demo::{self, MAJORS, MAKERS_ACCOUNT};
-use crate::commands::table::remark;
 
 const ROUND: Duration = Duration::from_secs(1);
 /// The majors move in every round, and each other market in one of this many.
@@ -48,7 +48,7 @@ impl Life {
                 false => self.play(round).await,
             };
             if let Err(error) = played {
-                remark(format_args!("The demo missed a round: {error}"));
+                LogQueue::push(format!("The demo missed a round: {error}\n"));
             }
         }
     }

@@ -11,10 +11,11 @@ use tidewater_client::Client;
 use tidewater_cluster::{LocalCluster, Options};
 use tidewater_config::{ClusterFile, Folder, Topology, keys};
 use tidewater_monitor::Dashboard;
+use tidewater_node::LogQueue;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::DEFAULT_DIR;
-use super::table::{announce, remark};
+use super::table::announce;
 use super::trade::key_files;
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -69,14 +70,18 @@ async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let dashboard = Dashboard::bind(file.clone(), None).await?;
-    print_guide(file, dashboard.address()?);
-    tokio::select! {
+    // Prices must go on, whether or not anybody reads what this prints.
+    let (shown, page) = (file.clone(), dashboard.address()?);
+    std::thread::spawn(move || print_guide(&shown, page));
+    let end = tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         () = life::Life::new(oracle, maker).run(is_still) => Ok(()),
         error = dashboard.serve() => error,
         error = report_deaths(cluster) => error,
-    }
+    };
+    LogQueue::drain();
+    end
 }
 
 /// The venue outlives single nodes, and killing some is a way to see that. It ends with the last.
@@ -86,7 +91,7 @@ async fn report_deaths(cluster: &LocalCluster) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(500)).await;
         for (node, words) in cluster.exited() {
             if !reported.contains(&node) {
-                remark(format_args!("{node} ended with {words}"));
+                LogQueue::push(format!("{node} ended with {words}\n"));
                 reported.push(node);
             }
         }

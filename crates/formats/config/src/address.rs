@@ -1,6 +1,6 @@
 use std::fmt;
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs, UdpSocket};
 use std::str::FromStr;
 
 use rustls::pki_types::ServerName;
@@ -49,7 +49,10 @@ impl Address {
     /// Where to listen so that others reach this address. Debian gives a machine's own name the address
     /// 127.0.1.1, which no other machine can reach, so `instead` is asked for another.
     pub fn resolve_own(&self, instead: impl FnOnce() -> io::Result<IpAddr>) -> io::Result<SocketAddr> {
-        self.choose_own((self.host.as_str(), self.port).to_socket_addrs()?, instead)
+        let mut found = self.resolve()?;
+        // A name may also have addresses that this machine lacks, such as one of IPv6 where that is turned off.
+        found.sort_by_cached_key(|it| UdpSocket::bind((it.ip(), 0)).is_err());
+        self.choose_own(found, instead)
     }
 
     fn choose_own(
@@ -62,9 +65,8 @@ impl Address {
     }
 
     /// Blocks while a host name is looked up.
-    pub fn resolve(&self) -> io::Result<SocketAddr> {
-        let found = (self.host.as_str(), self.port).to_socket_addrs()?.next();
-        found.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
+    pub fn resolve(&self) -> io::Result<Vec<SocketAddr>> {
+        Ok((self.host.as_str(), self.port).to_socket_addrs()?.collect())
     }
 }
 

@@ -60,7 +60,7 @@ impl ClusterFile {
     /// Connecting a datagram socket picks a route, and sends nothing.
     fn inward_address(&self) -> io::Result<IpAddr> {
         let peers = self.replicas.iter().filter_map(|replica| replica.primary.resolve().ok());
-        let Some(peer) = peers.into_iter().find(|peer| peer.is_ipv4() && !peer.ip().is_loopback()) else {
+        let Some(peer) = peers.flatten().find(|peer| peer.is_ipv4() && !peer.ip().is_loopback()) else {
             // Every replica is on this machine.
             return Ok(Ipv4Addr::new(127, 0, 1, 1).into());
         };

@@ -1,7 +1,7 @@
 //! Turns sockets into links: the TLS handshake, the greeting, and pairing a link's two connections.
 
 use std::io::{self, ErrorKind};
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +10,7 @@ use mio::{Interest, Registry};
 use rustls::{ClientConfig, ServerConfig};
 use slab::Slab;
 use tidewater_config::{ClusterFile, Members, tls};
+use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::client::{append_frame, split_frame};
 use tidewater_types::{Digest, Micros, NodeId};
 
@@ -22,7 +23,10 @@ const PROTOCOL_VERSION: u16 = 8;
 const MAX_GREETING_BYTES: usize = 256;
 /// The answer to a follower's greeting is followed by the [`Members`], of about ten bytes a node.
 const MAX_ANSWER_BYTES: usize = 1 << 20;
-const MAX_GREETINGS: usize = 4096;
+/// Beyond this many callers without a link, the address with the most loses its oldest. So silent ones keep no peer out.
+const MAX_CALLERS: usize = 4096;
+const ACCEPTS_PER_TURN: usize = 64;
+const ACCEPT_AGAIN_US: Micros = 5_000;
 const PATIENCE_US: Micros = 3_000_000;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -41,6 +45,8 @@ struct Hello {
 struct Handshake {
     stream: TlsStream,
     deadline_us: Micros,
+    /// Where it came from, if it was accepted.
+    caller: Option<IpAddr>,
     /// The peer that was dialled, and what it was told. `None` if the connection was accepted.
     dialled: Option<(NodeId, Hello)>,
     /// Set once the other end has proved who it is: that peer, and the dialler's greeting.
@@ -63,7 +69,10 @@ pub(crate) struct Handshakes {
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     listener: Option<TcpListener>,
-    callers_wait: bool,
+    /// When to accept next, if callers may be waiting.
+    accept_at_us: Option<Micros>,
+    /// The deadline and the slot of each greeting that was accepted.
+    callers: Occupancy<IpAddr, (Micros, usize)>,
     greetings: Slab<Handshake>,
     /// Logged once, however often it repeats.
     last_refusal: String,
@@ -81,8 +90,18 @@ impl Handshakes {
             registry.register(listener, Owner::Listener.token(), Interest::READABLE)?;
         }
         let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.link_id());
-        let (greetings, last_refusal) = Default::default();
-        Ok(Self { admission, venue, client, server, listener, callers_wait: false, greetings, last_refusal })
+        let (callers, greetings, last_refusal) = Default::default();
+        Ok(Self {
+            admission,
+            venue,
+            client,
+            server,
+            listener,
+            accept_at_us: None,
+            callers,
+            greetings,
+            last_refusal,
+        })
     }
 
     fn hello(&self, now_us: Micros) -> Hello {
@@ -91,7 +110,7 @@ impl Handshakes {
     }
 
     pub(crate) fn notice_caller(&mut self) {
-        self.callers_wait = true;
+        self.accept_at_us = Some(0);
     }
 
     pub(crate) fn notice(&mut self, slot: usize, readiness: Readiness) {
@@ -112,7 +131,13 @@ impl Handshakes {
             let socket = TcpStream::connect(address)?;
             socket::detect_silence(&socket)?;
             let stream = TlsStream::connect(socket, self.client.clone(), tls::node_name(peer))?;
-            self.begin(stream, Some((peer, Hello { link, bulk, ..self.hello(now_us) })), registry, now_us)?;
+            self.begin(
+                stream,
+                None,
+                Some((peer, Hello { link, bulk, ..self.hello(now_us) })),
+                registry,
+                now_us,
+            )?;
         }
         Ok(())
     }
@@ -126,7 +151,12 @@ impl Handshakes {
         let due = |greeting: &Handshake| {
             if greeting.greeted.is_none() && greeting.stream.is_readable() { 0 } else { greeting.deadline_us }
         };
-        self.greetings.iter().map(|(_, greeting)| due(greeting)).min().unwrap_or(Micros::MAX)
+        self.greetings
+            .iter()
+            .map(|(_, greeting)| due(greeting))
+            .chain(self.accept_at_us)
+            .min()
+            .unwrap_or(Micros::MAX)
     }
 
     /// `incumbent` gives the process that holds a peer's link.
@@ -136,10 +166,11 @@ impl Handshakes {
         now_us: Micros,
         incumbent: impl Fn(NodeId) -> Option<Incumbent>,
     ) -> Vec<Finished> {
-        // After an error, such as too many open files, the callers are tried again next turn.
-        if self.callers_wait
+        if self.accept_at_us.is_some_and(|at_us| now_us >= at_us)
             && let Err(error) = self.accept(registry, now_us)
         {
+            // Such as too many open files.
+            self.accept_at_us = Some(now_us + ACCEPT_AGAIN_US);
             self.refuse(&error);
         }
         let mut results = Vec::new();
@@ -149,7 +180,7 @@ impl Handshakes {
             let Some(greeting) = self.greetings.get_mut(slot) else { continue };
             match greeting.advance(mine, &mut self.admission, &incumbent, now_us) {
                 Ok(()) => results.extend(self.pair(slot)),
-                Err(error) => match self.greetings.remove(slot).dialled {
+                Err(error) => match self.take(slot).dialled {
                     Some((peer, _)) => {
                         self.abandon(peer);
                         results.push(Finished::DialFailed(peer, error));
@@ -162,25 +193,37 @@ impl Handshakes {
     }
 
     fn accept(&mut self, registry: &Registry, now_us: Micros) -> io::Result<()> {
-        while let Some(listener) = &self.listener {
-            let socket = match listener.accept() {
-                Ok((socket, _)) => socket,
-                Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                Err(error) => return Err(error),
-            };
-            if self.greetings.len() >= MAX_GREETINGS {
-                return Err(io::Error::other("too many handshakes at once"));
+        for _ in 0..ACCEPTS_PER_TURN {
+            let (socket, address) =
+                match self.listener.as_ref().expect("only a listener has callers").accept() {
+                    Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                        self.accept_at_us = None;
+                        break;
+                    }
+                    accepted => accepted?,
+                };
+            if self.callers.total() >= MAX_CALLERS
+                && let Some(&(_, oldest)) = self.callers.of_largest_above(0).and_then(|slots| slots.first())
+            {
+                self.take(oldest);
             }
             socket::detect_silence(&socket)?;
-            self.begin(TlsStream::accept(socket, self.server.clone())?, None, registry, now_us)?;
+            let stream = TlsStream::accept(socket, self.server.clone())?;
+            self.begin(stream, Some(socket::network(address.ip())), None, registry, now_us)?;
         }
-        self.callers_wait = false;
         Ok(())
+    }
+
+    fn take(&mut self, slot: usize) -> Handshake {
+        let greeting = self.greetings.remove(slot);
+        greeting.caller.inspect(|&caller| _ = self.callers.remove(caller, (greeting.deadline_us, slot)));
+        greeting
     }
 
     fn begin(
         &mut self,
         mut stream: TlsStream,
+        caller: Option<IpAddr>,
         dialled: Option<(NodeId, Hello)>,
         registry: &Registry,
         now_us: Micros,
@@ -190,7 +233,9 @@ impl Handshakes {
         }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
-        entry.insert(Handshake { stream, deadline_us: now_us + PATIENCE_US, dialled, greeted: None });
+        let deadline_us = now_us + PATIENCE_US;
+        caller.inspect(|&caller| self.callers.insert(caller, (deadline_us, entry.key())));
+        entry.insert(Handshake { stream, deadline_us, caller, dialled, greeted: None });
         Ok(())
     }
 
@@ -203,11 +248,7 @@ impl Handshakes {
         let (twin, _) = self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_twin))?;
         let dialled = self.greetings[slot].dialled.is_some();
         let slots = if hello.bulk { [twin, slot] } else { [slot, twin] };
-        Some(Finished::Pair {
-            peer,
-            dialled,
-            streams: Box::new(slots.map(|slot| self.greetings.remove(slot).stream)),
-        })
+        Some(Finished::Pair { peer, dialled, streams: Box::new(slots.map(|slot| self.take(slot).stream)) })
     }
 
     fn refuse(&mut self, error: &io::Error) {

@@ -255,7 +255,7 @@ impl Net {
 
     /// Starts the dials that are due, and opens the links whose greetings are done.
     fn connect(&mut self, now_us: Micros) {
-        while let Some((peer, address)) = self.dialler.poll(now_us) {
+        for (peer, address) in self.dialler.poll(now_us) {
             let dialled = match self.emulation.path(peer).cut {
                 true => Err(io::ErrorKind::HostUnreachable.into()),
                 false => address

@@ -1,5 +1,5 @@
 use std::io;
-use std::net::SocketAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
@@ -20,6 +20,14 @@ pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = bind()
         .map_err(|error| io::Error::new(error.kind(), format!("cannot listen on {address}: {error}")))?;
     Ok(TcpListener::from_std(socket.into()))
+}
+
+/// Whom a listener counts a caller as. One IPv6 customer has a whole /64.
+pub fn network(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 /// Has the kernel notice a machine that vanished without closing its connections.

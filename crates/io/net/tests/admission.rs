@@ -133,3 +133,53 @@ fn a_follower_with_an_old_file_shuts_out_whom_its_upstream_does() {
     }
     assert_eq!(gateway.seen, []);
 }
+
+#[test]
+fn a_file_that_could_not_be_used_is_read_again_though_its_time_and_length_stay() {
+    let mut venue = Venue::new(false);
+    issue(&venue.file, GATEWAY);
+    let (mut a, mut gateway) = (venue.start(A), venue.start(GATEWAY));
+    link((&mut gateway, GATEWAY), (&mut a, A));
+    venue.file.gateways.remove(1);
+    let (path, elsewhere) = (venue.file.folder.cluster_file(), venue.file.folder.host("new"));
+    venue.file.save(&elsewhere).unwrap();
+    let text = std::fs::read(elsewhere.cluster_file()).unwrap();
+    let install = |bytes: &[u8]| {
+        std::fs::write(elsewhere.cluster_file(), bytes).unwrap();
+        std::fs::File::open(elsewhere.cluster_file()).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+        std::fs::rename(elsewhere.cluster_file(), &path).unwrap();
+    };
+    install(&vec![0; text.len()]);
+    (0..3).for_each(|_| expect_silence(&mut [&mut a, &mut gateway]));
+    install(&text);
+    assert_eq!(next_events(1, &mut [&mut a, &mut gateway]), [down(GATEWAY)]);
+}
+
+#[test]
+fn silent_callers_give_way_to_a_peer() {
+    use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+    let most = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: most, maximum: most }).unwrap();
+    let venue = Venue::new(false);
+    let (mut a, mut b) = (venue.start(A), venue.start(B));
+    let call = |number: usize| {
+        let socket = std::net::TcpStream::connect(venue.file.peer_address(A).unwrap().to_string()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        number.is_multiple_of(50).then(|| a.turn());
+        socket
+    };
+    let silent: Vec<_> = (0..4_200).map(call).collect();
+    (0..10).for_each(|_| a.turn());
+    let is_closed = |place: usize| silent[place].peek(&mut [0]).is_ok();
+    assert!(is_closed(100), "it keeps only the newest 4,096");
+    link((&mut b, B), (&mut a, A));
+}
+
+#[test]
+fn a_peer_is_found_by_its_name() {
+    let mut venue = Venue::new(false);
+    let port = std::net::TcpListener::bind("localhost:0").unwrap().local_addr().unwrap().port();
+    venue.file.replicas[0].primary = format!("localhost:{port}").parse().unwrap();
+    venue.file.save(&venue.file.folder).unwrap();
+    link((&mut venue.start(B), B), (&mut venue.start(A), A));
+}

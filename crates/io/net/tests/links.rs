@@ -133,7 +133,7 @@ fn only_a_node_of_this_venue_with_its_own_certificate_gets_a_link() {
         refuse(&venue.file);
     }
 
-    let address = venue.file.peer_address(A).unwrap().resolve().unwrap();
+    let address = venue.file.peer_address(A).unwrap().resolve().unwrap()[0];
     let (_mute, mut noisy) = (TcpStream::connect(address).unwrap(), TcpStream::connect(address).unwrap());
     noisy.write_all(b"GET / HTTP/1.1\r\n\r\n").unwrap();
     link((&mut venue.start(C), C), (&mut a, A));

@@ -26,7 +26,7 @@ pub struct LocalCluster {
     cores: Cores,
     state: Mutex<State>,
     _ports: Ports,
-    _folder_lock: File,
+    folder_lock: File,
 }
 
 struct State {
@@ -54,7 +54,7 @@ impl LocalCluster {
             processes: file.processes().map(Process::new).collect(),
             active_faults: ActiveFaults::default(),
         };
-        let cluster = Self { file, cores, state: Mutex::new(state), _ports: ports, _folder_lock: lock };
+        let cluster = Self { file, cores, state: Mutex::new(state), _ports: ports, folder_lock: lock };
         cluster.restart(Target::All, Disk::Kept)?;
         Ok(cluster)
     }
@@ -282,5 +282,7 @@ impl LocalCluster {
 impl Drop for LocalCluster {
     fn drop(&mut self) {
         Process::kill_all(self.state().processes.iter_mut().collect());
+        // Closing it is not enough while another thread's child has it, between its fork and its exec.
+        self.folder_lock.unlock().ok();
     }
 }

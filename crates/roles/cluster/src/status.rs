@@ -4,6 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Limited};
 use hyper::Request;
@@ -14,7 +15,7 @@ use tidewater_config::{Address, ClusterFile, tls};
 use tidewater_node::{Report, ThrottleQuery, Throttles};
 use tidewater_types::NodeId;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
 
 const AT_ONCE: usize = 512;
@@ -84,9 +85,12 @@ fn ask_all<T: DeserializeOwned + Send>(
     thread::scope(|scope| scope.spawn(run).join().expect("asking does not panic"))
 }
 
+/// Tries all of a name's addresses at once, since a dead one may be silent for longer than the caller waits.
 async fn dial(address: &Address) -> Result<TcpStream> {
-    let socket =
-        TcpStream::connect((address.host(), address.port())).await.with_context(|| address.to_string())?;
+    let found = lookup_host((address.host(), address.port())).await.with_context(|| address.to_string())?;
+    let dials: Vec<_> = found.map(|it| Box::pin(TcpStream::connect(it))).collect();
+    ensure!(!dials.is_empty(), "{} has no address", address.host());
+    let (socket, _) = select_ok(dials).await.with_context(|| address.to_string())?;
     socket.set_nodelay(true)?;
     Ok(socket)
 }

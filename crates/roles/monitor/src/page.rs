@@ -111,8 +111,8 @@ impl Dashboard {
         for (path, kind, text) in FILES {
             routes = routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)));
         }
-        Ok(axum::serve(self.listener, routes.layer(middleware::from_fn(guard)).with_state(self.venue))
-            .await?)
+        let routes = routes.layer(middleware::from_fn(guard)).with_state(self.venue);
+        tidewater_node::serve_http(self.listener, routes, |socket| async { Ok(socket) }).await
     }
 }
 
@@ -167,8 +167,11 @@ impl Venue {
     /// As they are now, or as they last were whole.
     async fn files(&self) -> Files {
         let mut files = self.files.lock().await;
-        if let Ok(cluster) = ClusterFile::load(&files.cluster.folder.cluster_file()) {
-            *files = Files::with(cluster);
+        let path = files.cluster.folder.cluster_file();
+        if let Ok(Ok(read)) =
+            tokio::task::spawn_blocking(move || ClusterFile::load(&path).map(Files::with)).await
+        {
+            *files = read;
         }
         files.clone()
     }

@@ -1,10 +1,10 @@
 //! The admin endpoints. They only read, and reach a machine by asking its own thread.
 
-use std::path::PathBuf;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
@@ -15,13 +15,15 @@ use tidewater_config::{Address, ClusterFile, NodeName, tls};
 use tidewater_net::now;
 use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
-use tokio::net::TcpListener;
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+use tokio_rustls::server::TlsStream;
 
-use crate::driver::Remote;
-use crate::throttles::{ThrottleFile, ThrottleLog, ThrottleQuery, Throttles};
-use crate::{Usage, metrics, remote_admin};
+use crate::driver::{Current, Remote};
+use crate::throttles::{ThrottleLog, ThrottleQuery, ThrottleWriter, Throttles};
+use crate::{LogQueue, Usage, metrics, serve_http};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const THROTTLES_EVERY: Duration = Duration::from_millis(700);
@@ -44,7 +46,7 @@ struct Admin {
     remotes: Vec<Remote>,
     /// Whether this is a gateway for customers: a public one, or any in a venue that has no public one.
     for_traders: bool,
-    throttles: Mutex<ThrottleLog>,
+    throttles: Arc<Mutex<ThrottleLog>>,
 }
 
 type Remotes = State<Arc<Admin>>;
@@ -63,15 +65,19 @@ pub(crate) fn open(
     for remote in &remotes {
         tokio::spawn(log_readiness(remote.clone()));
     }
-    let current = remotes[0].cluster.clone();
+    let (current, started_ms) = (remotes[0].cluster.clone(), now().wall_ms);
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
         for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(|it| it.private)),
-        throttles: Mutex::new(ThrottleLog::new(now().wall_ms)),
+        throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
     if let NodeId::Worker(..) = node {
-        tokio::spawn(watch_throttles(admin.clone(), cluster.folder.log(node).with_extension("throttles")));
+        let path = cluster.folder.log(node).with_extension("throttles");
+        tokio::spawn(watch_throttles(
+            admin.clone(),
+            ThrottleWriter::start(path, started_ms, admin.throttles.clone())?,
+        ));
     }
     let routes = Router::new()
         .route("/health", get(health))
@@ -81,30 +87,32 @@ pub(crate) fn open(
         .route("/throttles", get(throttles))
         .with_state(admin);
     if let Some(address) = cluster.remote_admin_address(node) {
-        let tls = tls::peer_server_config(&cluster.folder, node)?;
+        let tls = TlsAcceptor::from(tls::peer_server_config(&cluster.folder, node)?);
+        let open = move |socket| admit(socket, tls.clone(), current.clone());
         match listen(cluster, &address) {
-            Ok(listener) => drop(tokio::spawn(remote_admin::serve(listener, tls, current, routes.clone()))),
+            Ok(listener) => drop(tokio::spawn(serve_http(listener, routes.clone(), open))),
             Err(error) => {
                 tracing::warn!(%address, %error, "`tidewater status` cannot reach this node from elsewhere")
             }
         }
     }
-    Ok(async { axum::serve(listener, routes).await.context("the admin endpoint failed") })
+    Ok(serve_http(listener, routes, |socket| async { Ok(socket) }))
 }
 
-async fn watch_throttles(admin: Arc<Admin>, path: PathBuf) {
-    let warn = |error: std::io::Error| tracing::warn!(%error, "a restart will forget who was throttled");
-    let opened = tokio::task::spawn_blocking(|| ThrottleFile::open(path, now().wall_ms)).await;
-    let mut file = None;
-    if let Ok((opened, log)) = opened.expect("opening does not panic").map_err(warn) {
-        (file, *admin.throttles.lock().await) = (Some(opened), log);
-    }
+/// The host's own address serves only the monitor and the venue's nodes. So `tidewater status` reaches every node, and
+/// nobody else learns anything.
+async fn admit(socket: TcpStream, tls: TlsAcceptor, cluster: Current) -> io::Result<TlsStream<TcpStream>> {
+    let stream = tls.accept(socket).await?;
+    let caller = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let is_admitted = caller.is_some_and(|it| tls::may_monitor(it, &cluster.borrow()));
+    is_admitted.then_some(stream).ok_or_else(|| io::ErrorKind::PermissionDenied.into())
+}
+
+async fn watch_throttles(admin: Arc<Admin>, mut writer: ThrottleWriter) {
     loop {
         sleep(THROTTLES_EVERY).await;
-        let (responsive, status) = ask(&admin.remotes[0]).await;
-        let mut log = admin.throttles.lock().await;
-        let added = log.note(now().wall_ms, responsive.then_some(&status));
-        file = file.and_then(|file| file.append(&added, &log).map_err(warn).ok());
+        let ((responsive, status), at_ms) = (ask(&admin.remotes[0]).await, now().wall_ms);
+        writer.append(at_ms, admin.throttles.lock().await.note(at_ms, responsive.then_some(&status)));
     }
 }
 
@@ -128,6 +136,9 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         let (responsive, mut status) = ask(remote).await;
         if admin.for_traders {
             status.add("taking_traders", &[], f64::from(status.waiting_for.is_none()));
+        }
+        if reports.is_empty() {
+            status.add("log_dropped_lines_total", &[], LogQueue::dropped() as f64);
         }
         reports.push(Report {
             node: NodeName(remote.node),

@@ -1,5 +1,7 @@
 //! Runs one state machine against real links and a real clock.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
@@ -7,7 +9,7 @@ use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::epochs::{Epochs, is_outdated};
 use crate::guard::Guard;
@@ -31,11 +33,14 @@ pub(crate) struct Remote {
     pub cluster: Current,
     requests: Sender<Request>,
     wake: Wake,
+    /// Held while a status is awaited, so that a crowd of callers costs the machine one a turn.
+    asking: Arc<Mutex<()>>,
 }
 
 impl Remote {
-    /// `None` if too many are asking at once.
+    /// `None` if the thread has left too many unanswered.
     pub(crate) async fn status(&self) -> Option<Status> {
+        let _turn = self.asking.lock().await;
         let (answer, answered) = oneshot::channel();
         self.requests.try_send(Request::Status(answer)).ok()?;
         (self.wake)();
@@ -94,7 +99,8 @@ impl Driver {
         net.set_lineage(epochs.lineage);
         let (sender, requests) = bounded(MAX_REQUESTS);
         let (current, watched) = watch::channel(cluster.clone());
-        let remote = Remote { node, cluster: watched, requests: sender, wake: net.waker() };
+        let remote =
+            Remote { node, cluster: watched, requests: sender, wake: net.waker(), asking: Arc::default() };
         let guard = Guard::new(cluster);
         Ok((
             Self {

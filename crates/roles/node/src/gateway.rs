@@ -42,7 +42,7 @@ pub(crate) fn run(
     let local = (config.http.host() == "127.0.0.1").then_some("localhost");
     let names = config.names.iter().map(String::as_str).chain([config.http.host()]).chain(local);
     let own_hashes = [certificate].into_iter().chain(names.map(CertificateHash::of_host)).collect();
-    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes);
+    let (public, tls, _watch) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes)?;
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     if !config.private {

@@ -9,12 +9,13 @@ mod epochs;
 mod gateway;
 mod guard;
 mod launcher;
+mod log_queue;
 mod marks;
 mod metrics;
-mod remote_admin;
 mod roles;
 mod roll_call;
 mod shutdown;
+mod small_server;
 mod stop;
 mod throttles;
 mod usage;
@@ -35,7 +36,9 @@ pub use admin::Report;
 use driver::Driver;
 use epochs::Epochs;
 pub use launcher::Directives;
+pub use log_queue::LogQueue;
 use shutdown::Shutdown;
+pub use small_server::serve_http;
 use stop::Stop;
 pub use stop::needs_a_person;
 pub use throttles::{ThrottleQuery, Throttles};
@@ -62,6 +65,7 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
             return Ok(());
         }
         tracing::warn!("starting afresh: {restart}");
+        LogQueue::drain();
         return Err(stop::restart());
     }
     result

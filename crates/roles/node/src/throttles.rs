@@ -1,6 +1,7 @@
 //! A worker's memory of whom it throttled and when, for settling a customer's complaint.
 
 mod file;
+mod writer;
 
 use std::collections::VecDeque;
 
@@ -8,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::machine::Status;
 use tidewater_types::{Class, HolderId, UnixMillis};
 
-pub(crate) use self::file::ThrottleFile;
+pub(crate) use self::writer::ThrottleWriter;
 
 /// About 24 MB, which lasts for hours of unbroken overload.
 const MOST_ENTRIES: usize = 1 << 20;
@@ -58,6 +59,7 @@ impl Entry {
     }
 }
 
+#[derive(Clone)]
 pub(crate) struct ThrottleLog {
     /// The first stands for all that is not kept.
     entries: VecDeque<Entry>,
@@ -86,6 +88,12 @@ impl ThrottleLog {
         }
         added.iter().for_each(|&entry| self.push(entry));
         added
+    }
+
+    /// `earlier` ends where this one began.
+    fn continue_from(&mut self, earlier: Self) {
+        let later = std::mem::replace(self, earlier);
+        later.entries.into_iter().skip(1).for_each(|entry| self.push(entry));
     }
 
     fn push(&mut self, entry: Entry) {
@@ -121,6 +129,7 @@ impl ThrottleLog {
 mod tests {
     use tidewater_types::machine::HolderLoad;
 
+    use super::file::ThrottleFile;
     use super::*;
 
     #[test]
@@ -163,7 +172,7 @@ mod tests {
         };
         let (file, mut log) = ThrottleFile::open(path.clone(), ago(30)).unwrap();
         let added = log.note(ago(20), Some(&Status { holders: vec![load], ..Status::default() }));
-        file.append(&added, &log).unwrap();
+        file.append(now_ms, &added, || log).unwrap();
         let text = std::fs::read_to_string(&path).unwrap();
 
         let after_restart = || {

@@ -10,14 +10,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
-use std::net::{IpAddr, Ipv6Addr};
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::thread;
 
 use mio::net::TcpListener;
 use mio::{Interest, Token};
 use rustls::ServerConfig;
-use tidewater_net::{Poller, Readiness, TlsStream, give_way, mono_us};
+use tidewater_net::{Poller, Readiness, TlsStream, give_way, mono_us, network};
 use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::Micros;
 
@@ -65,14 +65,6 @@ pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, backend: impl Ba
         opened_us: mono_us(),
     };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| acceptor.run()).map(drop)
-}
-
-/// One IPv6 customer has a whole /64.
-fn network(address: IpAddr) -> IpAddr {
-    match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-        address => address,
-    }
 }
 
 struct Handshake {

@@ -1,13 +1,10 @@
 //! A certificate from a public authority, for clients that ask for a name that it carries.
 //! All others get the venue's own. The files are read again when they change, so a renewal needs no restart.
 
-use std::fs;
-use std::io::ErrorKind;
-use std::os::unix::fs::MetadataExt;
+use std::io::{self, ErrorKind};
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use rustls::ServerConfig;
@@ -17,13 +14,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::{ClientHello, ParsedCertificate, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use tidewater_config::{Folder, tls};
+use tidewater_net::{Reading, Watch};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
-
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-
-/// When a file's content, owner or mode last changed.
-type Changed = Result<(i64, i64), ErrorKind>;
 
 #[derive(Debug)]
 pub(super) struct PublicCertificate {
@@ -40,21 +33,19 @@ pub(super) struct PublicCertificate {
 
 #[derive(Debug, Default)]
 struct State {
-    looked: Option<Instant>,
-    changed: Option<[Changed; 2]>,
     current: Option<Arc<CertifiedKey>>,
     /// A client may log in on a connection that it opened before the renewal.
     previous: Option<Arc<CertifiedKey>>,
 }
 
 impl PublicCertificate {
-    /// Also returns `tls`, changed to show it.
+    /// Also returns `tls`, changed to show it, and what follows the files for as long as it is kept.
     pub(super) fn beside(
         tls: &ServerConfig,
         folder: &Folder,
         id: GatewayId,
         own_hashes: Vec<CertificateHash>,
-    ) -> (Arc<Self>, Arc<ServerConfig>) {
+    ) -> io::Result<(Arc<Self>, Arc<ServerConfig>, Watch)> {
         let paths =
             ["public.pem", "public.key"].map(|it| folder.certificate(NodeId::Gateway(id)).with_extension(it));
         let (provider, own) = (tls.crypto_provider().clone(), tls.cert_resolver.clone());
@@ -66,15 +57,17 @@ impl PublicCertificate {
             state: Mutex::default(),
             is_renewed: true.into(),
         });
-        drop(public.refreshed());
+        public.renew(&Watch::read(&public.paths));
+        let renewed = public.clone();
+        let watch = Watch::start(public.paths.clone(), move |files| renewed.renew(files))?;
         let mut tls = tls.clone();
         tls.cert_resolver = public.clone();
-        (public, Arc::new(tls))
+        Ok((public, Arc::new(tls), watch))
     }
 
     /// What a login may have signed.
     pub(super) fn hashes(&self) -> Vec<CertificateHash> {
-        let state = self.refreshed();
+        let state = self.state();
         let public = state.current.iter().chain(&state.previous);
         public.map(|it| CertificateHash::of(&it.cert[0])).chain(self.own_hashes.iter().copied()).collect()
     }
@@ -86,35 +79,31 @@ impl PublicCertificate {
             .then(|| self.hashes())
     }
 
-    fn refreshed(&self) -> MutexGuard<'_, State> {
-        let mut state = self.state.lock().unwrap_or_else(PoisonError::into_inner);
-        if state.looked.is_some_and(|looked| looked.elapsed() < LOOK_EVERY) {
-            return state;
-        }
-        state.looked = Some(Instant::now());
-        let changed = self.paths.each_ref().map(|path| {
-            fs::metadata(path).map(|it| (it.ctime(), it.ctime_nsec())).map_err(|error| error.kind())
-        });
-        if state.changed.replace(changed) != Some(changed) {
-            let is_removed = changed == [Err(ErrorKind::NotFound); 2];
-            match (!is_removed).then(|| self.load()).transpose() {
-                Ok(loaded) => {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn renew(&self, files: &[Reading; 2]) {
+        let is_removed = files.iter().all(|it| it.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound));
+        match (!is_removed).then(|| self.parse(files)).transpose() {
+            Ok(loaded) => {
+                let mut state = self.state();
+                if loaded.as_ref().map(|it| &it.cert) != state.current.as_ref().map(|it| &it.cert) {
                     state.previous = state.current.take().or(state.previous.take());
                     state.current = loaded.map(Arc::new);
                     self.is_renewed.store(true, Ordering::Release);
                 }
-                Err(error) => tracing::warn!("keeping the certificates that were read before: {error:#}"),
             }
+            Err(error) => tracing::warn!("keeping the certificates that were read before: {error:#}"),
         }
-        state
     }
 
-    fn load(&self) -> Result<CertifiedKey> {
-        let [chain, key] = &self.paths;
-        let certificates = CertificateDer::pem_file_iter(chain).and_then(Iterator::collect);
+    fn parse(&self, files: &[Reading; 2]) -> Result<CertifiedKey> {
+        let ([chain, key], [chain_text, key_text]) = (&self.paths, files.clone());
+        let certificates: Result<_, _> = CertificateDer::pem_slice_iter(chain_text?.as_bytes()).collect();
         let certificates = certificates.with_context(|| format!("cannot read {}", chain.display()))?;
-        let secret =
-            PrivateKeyDer::from_pem_file(key).with_context(|| format!("cannot read {}", key.display()))?;
+        let secret = PrivateKeyDer::from_pem_slice(key_text?.as_bytes())
+            .with_context(|| format!("cannot read {}", key.display()))?;
         CertifiedKey::from_der(certificates, secret, &self.provider)
             .with_context(|| format!("{} is not the key of {}", key.display(), chain.display()))
     }
@@ -130,7 +119,7 @@ impl ResolvesServerCert for PublicCertificate {
             let both = name.zip(ParsedCertificate::try_from(&public.cert[0]).ok());
             both.is_some_and(|(name, parsed)| rustls::client::verify_server_name(&parsed, &name).is_ok())
         };
-        let public = self.refreshed().current.clone().filter(is_asked_for);
+        let public = self.state().current.clone().filter(is_asked_for);
         public.or_else(|| self.own.resolve(hello))
     }
 }

@@ -77,6 +77,7 @@ links                        Peers with a link up
 liquidations                 Turns in which an account was liquidated, since this node loaded its state
 live_replicas                Replicas heard lately, this one included
 log_bytes                    The size of this node's log on disk
+log_dropped_lines            Lines of the log that standard error did not take in time
 loop_busy_seconds            Time for which the node's thread has worked
 loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
 loop_turns                   Turns of its event loop

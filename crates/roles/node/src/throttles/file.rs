@@ -4,7 +4,7 @@
 use std::fs::{self, File};
 use std::io::{self, BufRead, BufReader, Write};
 use std::path::PathBuf;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, UNIX_EPOCH};
 
 use tidewater_types::UnixMillis;
 
@@ -57,14 +57,20 @@ impl ThrottleFile {
         Ok(Self { path, file, lines: log.entries.len() })
     }
 
-    /// `added` have just joined `log`. The file's time says how long it has been kept up.
-    pub(crate) fn append(mut self, added: &[Entry], log: &ThrottleLog) -> io::Result<Self> {
+    /// `added` joined the log at `at_ms`. The file's time says how long it has been kept up.
+    pub(crate) fn append(
+        mut self,
+        at_ms: UnixMillis,
+        added: &[Entry],
+        log: impl FnOnce() -> ThrottleLog,
+    ) -> io::Result<Self> {
         self.lines += added.len();
         if self.lines > 2 * MOST_ENTRIES {
-            return Self::create(self.path, log);
+            self = Self::create(self.path, &log())?;
+        } else {
+            self.file.write_all(lines(added).as_bytes())?;
         }
-        self.file.write_all(lines(added).as_bytes())?;
-        self.file.set_modified(SystemTime::now())?;
+        self.file.set_modified(UNIX_EPOCH + Duration::from_millis(at_ms))?;
         Ok(self)
     }
 }
