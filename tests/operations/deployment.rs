@@ -17,9 +17,9 @@ pub struct Deployment {
     pub dir: TempDir,
 }
 
-/// No two test processes share an address.
+/// No two tests share an address.
 pub fn host(number: u8) -> String {
-    let [low, high, ..] = std::process::id().to_le_bytes();
+    let [low, high, ..] = nix::unistd::gettid().as_raw().to_le_bytes();
     format!("127.{}.{low}.{}", high.max(1), number + 1)
 }
 

@@ -44,8 +44,8 @@ pub(super) struct Route {
 }
 
 struct Gateway {
-    binary: SocketAddr,
-    websocket: SocketAddr,
+    binary: Vec<SocketAddr>,
+    websocket: Vec<SocketAddr>,
     dials: Semaphore,
     /// The newest sealed height that this process has received from it.
     seen: AtomicU64,
@@ -170,8 +170,9 @@ impl Gateways {
             }
         };
         timeout(SILENCE, heard).await.context("it is silent")?;
-        let address = if route.api == Api::Binary { gateway.binary } else { gateway.websocket };
-        let socket = timeout(SILENCE, TcpStream::connect(address)).await.context("it is silent")??;
+        let addresses = if route.api == Api::Binary { &gateway.binary } else { &gateway.websocket };
+        let socket = timeout(SILENCE, TcpStream::connect(&addresses[..])).await.context("it is silent")??;
+        let address = socket.peer_addr()?;
         // The link outlives this task, so it gets a handle of its own. `socket` only reports readiness.
         let own = mio::net::TcpStream::from(socket.as_fd().try_clone_to_owned()?);
         let stream = TlsStream::connect(own, self.site.tls.clone(), tls::GATEWAY_NAME.try_into()?)?;
