@@ -2,11 +2,14 @@
 
 import json
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import pytest
+from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
-from venue import ALO, IOC, Link, bid, status, statuses
+from hyperliquid.utils.types import Cloid
+from venue import ALO, GTC, IOC, Link, bid, status, statuses
 
 
 def rest_many(link: Link, count: int, price: int) -> None:
@@ -75,6 +78,36 @@ def test_an_old_order_that_has_just_been_cancelled_is_in_the_history(link: Link)
     rest_many(link, 3_001, 48_000)
     link.exchange.cancel("BTC", oid)
     assert oid in [it["order"]["oid"] for it in link.info.historical_orders(link.address)]
+
+
+@pytest.mark.parametrize("others", [0, 1_050])
+def test_an_order_that_is_modified_in_a_loop_is_open_once_in_every_list(link: Link, others: int) -> None:
+    rest_many(link, others, 48_000)
+    made = json.loads(link.as_owner("link", "--account", link.account, "--json"))
+    cloid, second = Cloid.from_int(1), Info(made["url"], skip_ws=True)
+
+    def modify(oid: int) -> None:
+        for turn in range(150):
+            said = link.exchange.modify_order(oid, "BTC", True, 0.001, 49_000 + turn, GTC, cloid=cloid)
+            oid = status(said)["resting"]["oid"]
+
+    with ThreadPoolExecutor() as pool:
+        modifying = pool.submit(modify, link.rest(True, 0.001, 49_000, cloid=cloid))
+        while not modifying.done():
+            history = [it["order"] for it in second.historical_orders(made["address"]) if it["status"] == "open"]
+            for orders in (second.open_orders(made["address"]), history):
+                assert (len(orders), sum(it["cloid"] == cloid.to_raw() for it in orders)) == (others + 1, 1)
+        modifying.result()
+    link.as_owner("retire-key", made["sender"])
+
+
+def test_5000_open_orders_are_listed_and_more_are_refused(link: Link) -> None:
+    rest_many(link, 5_000, 48_000)
+    assert len(link.open_prices()) == len(link.info.historical_orders(link.address)) == 5_000
+    link.rest(True, 0.001, 48_000, cloid=Cloid.from_int(1))
+    with pytest.raises(ClientError, match="over 5000 open orders"):
+        link.open_prices()
+    assert link.info.query_order_by_cloid(link.address, Cloid.from_int(1))["order"]["status"] == "open"
 
 
 def test_an_option_that_is_not_offered_is_refused(link: Link) -> None:

@@ -136,6 +136,15 @@ def test_an_account_is_shown_at_one_mark(link: Link, other: Link) -> None:
         moving.result()
 
 
+def test_a_gain_in_a_halt_does_not_move_the_liquidation_price(link: Link, other: Link) -> None:
+    tidewater("operator", "deposit", other.account, 1_000_000, "--reference", other.owner)
+    _, symbol = holding(link, other, 1_900)
+    tidewater("operator", "halt", symbol)
+    while (held := link.info.user_state(link.address)["assetPositions"][0]["position"])["positionValue"] != "1919000":
+        tidewater("operator", "price", symbol, 1_010)
+    assert held["liquidationPx"] == "973"
+
+
 def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) -> None:
     tidewater("operator", "deposit", other.account, 1_000_000, "--reference", other.owner)
     coin, symbol = holding(link, other, 1_900)

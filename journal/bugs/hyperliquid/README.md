@@ -49,5 +49,6 @@
 | One `tid` named different trades in different places | [trade-ids-differed](trade-ids-differed.md) |
 | Two overlapping modifies by cloid cancelled their order | [two-modifies-cancelled-their-order](two-modifies-cancelled-their-order.md) |
 | Two Hyperliquid requests shared one order, and both were told that it filled | [two-requests-shared-an-order](two-requests-shared-an-order.md) |
+| Typed clients dropped fills, trades and errors | [typed-clients-dropped-answers](typed-clients-dropped-answers.md) |
 | One signed order ran twice if a resend differed in an unsigned field | [unsigned-field-ran-an-order-twice](unsigned-field-ran-an-order-twice.md) |
 | After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](upgrade-changed-a-coins-unit.md) |

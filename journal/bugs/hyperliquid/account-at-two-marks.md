@@ -11,3 +11,7 @@
 **Cost.** Two more queries when a mark has just moved.
 
 **Test.** `test_an_account_is_shown_at_one_mark`, in `tests/hyperliquid/test_markets.py`.
+
+**Since 0.4.0** the engine gives both in one answer, `MarkedAccount`, with the liquidation price. The gateway had worked that out
+without knowing which markets are frozen, and so took a halted position's own gain for lost:
+`test_a_gain_in_a_halt_does_not_move_the_liquidation_price`.

@@ -18,3 +18,5 @@ an address that has no account here. Fills show the fee that was really paid.
 **Test.** `test_a_builders_fee_is_refused_since_none_is_charged` and
 `test_ccxt_is_told_that_its_own_fee_is_not_offered_and_trades_without_it`, in `tests/hyperliquid/test_outcomes.py`.
 `test_known_issue_ccxts_builder_fee_is_charged_or_refused` shows what is left.
+
+**Since 0.4.0** ccxt's own fee is refused too: `test_ccxts_builder_fee_is_refused_like_any_other`.

@@ -11,3 +11,6 @@
   is cancelled. A third client that leaves out `vaultAddress` is read as ccxt, and the error tells it what to send.
 - **Test:** `test_an_edit_of_ccxts_keeps_its_limit_at_a_fine_tick` and
   `test_the_first_copy_of_a_request_decides_how_its_price_is_read`, in `tests/hyperliquid/test_markets.py`.
+
+**Since 0.4.0** that fix is gone: such a market is shown in [a larger unit](../../coin-units.md). The tests are those of a fine
+tick in `tests/hyperliquid/test_markets.py`, and `a_link_of_0_3_0_keeps_every_name_and_unit`.

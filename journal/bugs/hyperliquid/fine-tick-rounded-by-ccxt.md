@@ -25,3 +25,6 @@ market, or a size step of 10^16 or more, and would then round every size to that
 `test_ccxt_takes_in_a_market_with_a_fine_tick_and_never_beyond_its_limit`, in `tests/hyperliquid/test_markets.py`.
 `test_known_issue_ccxt_rests_an_order_at_a_fine_tick` and
 `test_known_issue_a_market_order_of_ccxts_fills_within_its_slippage_at_a_fine_tick` show what is left.
+
+**Since 0.4.0** that fix is gone: such a market is shown in [a larger unit](../../coin-units.md). The tests are those of a fine
+tick in `tests/hyperliquid/test_markets.py`, and `a_link_of_0_3_0_keeps_every_name_and_unit`.

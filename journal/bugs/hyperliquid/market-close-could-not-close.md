@@ -14,3 +14,6 @@
   fill the second. With `szDecimals` of -3 it would keep the ninth decimal, and then raise an error instead of sending it.
 - **Test:** `test_the_sdk_closes_and_takes_at_a_round_limit_with_a_fine_tick`, in `tests/hyperliquid/test_markets.py`.
   `test_known_issue_the_sdk_takes_at_its_limit_where_it_cannot_reach_the_tick` shows what is left.
+
+**Since 0.4.0** that fix is gone: such a market is shown in [a larger unit](../../coin-units.md). The tests are those of a fine
+tick in `tests/hyperliquid/test_markets.py`, and `a_link_of_0_3_0_keeps_every_name_and_unit`.

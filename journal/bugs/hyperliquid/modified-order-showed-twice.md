@@ -9,3 +9,5 @@
 - **Cost:** With over 1,000 open orders, the answer waits for one block and needs the index.
 - **Test:** `an_order_with_no_cloid_that_is_modified_between_pages_shows_once`, in `crates/roles/hyperliquid`, which
   fails without the fix.
+
+**Since 0.4.0** there are no pages to join: [the list is of one instant](modified-order-was-gone-to-other-links.md).

@@ -9,11 +9,10 @@
   them](agent-saw-the-owners-take.md). Where the history has an order that was
   replaced and lacks its successor, `historicalOrders` adds that from the open orders.
 - **Cost:** `historicalOrders` then reads the open orders too. The limit of 4,000 queued modifies is now the account's.
-- **Still open:** With over 1,000 open orders, another key's queued modify is left out. A link cannot ask when that has run,
-  so it could not keep the old order from showing beside it. And `historicalOrders` lacks a successor that ends between its
-  two reads, as when it is modified again. No fix of either was tried.
-- **Test:** `the_history_shows_a_queued_modify_as_open` and `another_keys_modify_is_open_and_is_not_waited_for`, in
-  `crates/roles/hyperliquid/src/tests/open_orders.rs`, and the engine's
-  `an_agents_replace_is_a_working_order_of_the_account_and_a_strangers_is_not`. What is still open is shown by
-  `known_issue_another_keys_modify_is_open_among_many_orders` and
-  `known_issue_an_order_that_is_modified_again_is_open_in_the_history`.
+- **That was not enough:** With 1,051 orders, 85 of 303 lists on a second link still lacked the order, and 36 of 227 histories had
+  none open. Each answer was stitched from reads at several heights, and each patch covered one seam.
+- **Second fix:** The engine gives up to 5,000 orders in one answer, and beyond that the list is refused. `historicalOrders` takes
+  the open orders from that answer, and from the history only those placed up to its height. If one of these had ended in the block
+  that was open, it waits for that block. The paging, its wait and the search for replaced orders are gone.
+- **Test:** `test_an_order_that_is_modified_in_a_loop_is_open_once_in_every_list`, in `tests/hyperliquid/test_history.py`, and
+  `an_order_that_is_modified_again_is_open_once_in_the_history`.

@@ -7,3 +7,5 @@
 - **Cost:** See there.
 - **Test:** `no_open_order_is_left_out_for_its_label_or_its_key`, in `crates/roles/hyperliquid`, which fails without the
   fix.
+
+**Since 0.4.0** there are no pages to join: [the list is of one instant](modified-order-was-gone-to-other-links.md).

@@ -32,3 +32,6 @@ for one block.
 **Test.** `an_order_in_doubt_is_not_unknown_by_its_cloid` and
 `an_order_with_a_cloid_is_called_in_doubt_only_once_it_can_no_longer_run`, in `crates/roles/hyperliquid/src/tests.rs`.
 `known_issue_an_unanswered_order_is_not_unknown_at_another_gateway` shows what is left.
+
+**A limit:** with no reply at all, another gateway cannot know of an order that is still in the network. A cancel by cloid
+stops it: `test_an_unanswered_order_is_unknown_elsewhere_and_a_cancel_stops_it`.

@@ -8,3 +8,6 @@
   answer.
 - **Cost:** Such a refusal takes a query.
 - **Test:** `a_request_that_an_earlier_release_ran_keeps_its_outcome`, in `crates/roles/hyperliquid`.
+
+**Since 0.4.0** no old form is tried. [The answer is 410](../../coin-units.md#resends-across-the-upgrade) if the key is taken. The test is
+`an_order_that_is_no_longer_offered_is_not_called_refused_if_it_may_have_run`.

@@ -10,3 +10,6 @@
 - **Cost:** A resend that differs in that field takes one more round trip.
 - **Test:** `test_a_request_runs_once_whatever_is_sent_unsigned_beside_it`, in `tests/hyperliquid/test_markets.py`,
   which fails without the fix.
+
+**Since 0.4.0** that fix is gone: such a market is shown in [a larger unit](../../coin-units.md). The tests are those of a fine
+tick in `tests/hyperliquid/test_markets.py`, and `a_link_of_0_3_0_keeps_every_name_and_unit`.

@@ -13,3 +13,6 @@ larger unit. Orders name a market by number, and clients read its unit once.
 **Cost.** ccxt cannot rest orders in such a market.
 
 **Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded`, in `tests/hyperliquid/test_markets.py`.
+
+**Since 0.4.0** that fix is gone: such a market is shown in [a larger unit](../../coin-units.md). The tests are those of a fine
+tick in `tests/hyperliquid/test_markets.py`, and `a_link_of_0_3_0_keeps_every_name_and_unit`.

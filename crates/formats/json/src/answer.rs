@@ -284,7 +284,8 @@ impl Answer {
             A::Past(PastAnswer::LabelledOrders(page)) => {
                 Self::OrderHistory { order_history: Page::describe(page, catalog, OrderRow::describe)? }
             }
-            A::Past(
+            A::MarkedAccount { .. }
+            | A::Past(
                 PastAnswer::OrderStates(_)
                 | PastAnswer::OrderNames(_)
                 | PastAnswer::LabelledFills(_)

@@ -322,6 +322,9 @@ impl Query {
             Q::Markets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
+            Q::MarkedAccount { .. } => {
+                return Err(crate::Invalid::Shape("only the binary protocol has this query"));
+            }
             Q::OpenOrders { account, after }
             | Q::LabelledOrders { account, after }
             | Q::WorkingOrders { account, after } => {

@@ -132,6 +132,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Market(_)
         | Answer::LabelledOrders { .. }
         | Answer::WorkingOrders { .. }
+        | Answer::MarkedAccount { .. }
         | Answer::Accounts { .. }
         | Answer::Signers(_)
         | Answer::Details(_)

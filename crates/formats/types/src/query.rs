@@ -15,6 +15,9 @@ use crate::risk::{MarketRisk, Status};
 use crate::venue::{MarketSpec, Policy};
 use crate::{AccountId, Fate, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis};
 
+/// A replace can move an order from one page to another, so all but the largest accounts get theirs in one.
+pub const MOST_WORKING_ORDERS: usize = 5_000;
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Query {
     /// The fate of one of the asker's own keys.
@@ -77,10 +80,14 @@ pub enum Query {
     /// The asker's cost and share in each class, and the capacity in force.
     Usage,
     /// As `LabelledOrders`, with the account's replaces that have ended their old orders, and wait for a seal. An
-    /// agent gets only those of its own holder.
+    /// agent gets only those of its own holder. A page holds [`MOST_WORKING_ORDERS`] that rest.
     WorkingOrders {
         account: AccountId,
         after: Option<OrderRef>,
+    },
+    /// As `Account`, with the prices that its positions stand at.
+    MarkedAccount {
+        account: AccountId,
     },
 }
 
@@ -146,6 +153,11 @@ pub enum Answer {
         orders: Vec<LabelledOrder>,
         more: bool,
         queued: Vec<LabelledOrder>,
+    },
+    /// There is one of `marks` for each of the view's positions.
+    MarkedAccount {
+        view: AccountView,
+        marks: Vec<PositionMark>,
     },
 }
 
@@ -220,6 +232,13 @@ pub struct PositionView {
     pub size: i64,
     /// What the open position cost; negative is short.
     pub cost: Money,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PositionMark {
+    pub mark: Price,
+    /// The last mark at which the account has its maintenance margin, if its other marks stand still.
+    pub liquidation_price: Option<Price>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

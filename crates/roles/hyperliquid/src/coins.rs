@@ -32,6 +32,7 @@ pub struct Coin {
     pub name: String,
     /// In the coin's unit. A tick and a lot are the same in any.
     pub spec: MarketSpec,
+    pub takes_orders: bool,
 }
 
 fn decimals(number: &str) -> usize {
@@ -67,13 +68,9 @@ impl Coin {
         format!("{whole}.{fraction:0<width$}")
     }
 
-    pub fn takes_orders(&self) -> bool {
-        fits(&self.spec)
-    }
-
     /// This is no fault of the order's terms, so a modify that fails here leaves its old order.
     pub fn check_takes_orders(&self) -> Result<()> {
-        if self.takes_orders() {
+        if self.takes_orders {
             return Ok(());
         }
         let remedy = match fitted(&self.spec) {
@@ -118,7 +115,7 @@ impl Coins {
                 name = format!("{name}-{id}");
             }
             coins.by_name.insert(name.to_lowercase(), coins.list.len());
-            coins.list.push(Coin { id, name, spec });
+            coins.list.push(Coin { id, name, takes_orders: fits(&spec), spec });
         }
         coins
     }
@@ -165,7 +162,7 @@ mod tests {
             (["ODD", "0.00000025", "4"], ["ODD", "0.00000025", "4"], false),
         ] {
             let coin = coins(&[listed], Units::Fitted).remove(0);
-            assert_eq!((shown(&coin), coin.takes_orders()), (fitted.map(String::from), takes_orders));
+            assert_eq!((shown(&coin), coin.takes_orders), (fitted.map(String::from), takes_orders));
             assert_eq!(coin.spec.tick_value(), crate::tests::spec("", listed[1], listed[2]).tick_value());
         }
     }
@@ -176,7 +173,7 @@ mod tests {
         let listed = coins(&markets, Units::Listed);
         assert_eq!(Vec::from_iter(listed.iter().map(shown)), markets);
         assert!(listed[0].check_takes_orders().unwrap_err().message.contains("new `tidewater link`"));
-        assert!(listed[1].takes_orders());
+        assert!(listed[1].takes_orders);
         assert_eq!(
             Vec::from_iter(coins(&markets, Units::Fitted).into_iter().map(|it| it.name)),
             ["kPEPE", "kPEPE-1"]

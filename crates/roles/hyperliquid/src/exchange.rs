@@ -53,7 +53,7 @@ async fn authenticate<'a>(
     }
     let request: Request = serde_json::from_str(action.get())?;
     let (keys, signer, expires_after) = match &request {
-        _ if request.asks_for_builder_fee() => {
+        Request::ApproveBuilderFee(_) if request.asks_for_builder_fee() => {
             return Err(Failure::invalid(NO_BUILDER_FEE));
         }
         Request::ApproveBuilderFee(_) => return Ok(None),
@@ -98,6 +98,10 @@ impl Caller {
         let Some((request, signed)) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
         match request {
+            Request::Order { ref orders, .. } if request.asks_for_builder_fee() => {
+                Box::pin(signed.check_none_ran((0..orders.len()).collect())).await?;
+                Err(Failure::invalid(NO_BUILDER_FEE))
+            }
             // Its sender does not want the entry without its stops.
             Request::Order {
                 orders, grouping: Some(Grouping::NormalTpsl | Grouping::PositionTpsl), ..

@@ -1,6 +1,6 @@
 //! Answers about the past orders of a link's account.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use axum::http::StatusCode;
 use futures_util::{StreamExt, TryStreamExt, stream};
@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
-use tidewater_types::orders::{Predecessor, QuoteSlot};
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
 use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
@@ -16,6 +16,7 @@ use crate::accounts::Account;
 use crate::channel::QUERIES_AT_ONCE;
 use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName, key_of, oid};
+use crate::open_orders::Working;
 use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages};
 use crate::shapes::{Standing, text};
 
@@ -141,30 +142,6 @@ impl Account {
         channel.catch_up(Height(0)).await
     }
 
-    /// Those of `orders` that another of them has replaced or amended since block `height`, directly or through others.
-    pub async fn replaced_among(&self, orders: &[Standing], height: Height) -> Result<HashSet<OrderRef>> {
-        let is_older = |row: &Row<OrderState>| row.cursor.height <= height;
-        let read = |span| self.orders(Which::All, span);
-        let since = pages(newest_first(), read, |rows| rows.last().is_some_and(is_older)).await?;
-        if since.more && !since.rows.last().is_some_and(is_older) {
-            return Err(Failure::unavailable());
-        }
-        let mut predecessors: HashMap<_, Vec<_>> = HashMap::new();
-        for Row { item, .. } in since.rows.iter().filter(|row| !is_older(row)) {
-            predecessors.entry(item.order.name.key).or_default().extend(item.after.map(Predecessor::key));
-        }
-        let (mut to_follow, mut keys) = (Vec::from_iter(orders.iter().map(|it| it.name.key)), HashSet::new());
-        while let Some(key) = to_follow.pop() {
-            let olds = predecessors.remove(&key).unwrap_or_default();
-            keys.extend(olds.iter().copied());
-            to_follow.extend(olds);
-        }
-        // An owner may replace its agent's order, so a key alone names the old one. Another sender may have the same.
-        let names: Vec<_> = orders.iter().map(|it| it.name).filter(|name| keys.contains(&name.key)).collect();
-        let states = self.orders_at(&names, height).await?.into_iter();
-        Ok(states.filter(|it| it.order.status != OrderStatus::Open).map(|it| it.order.name).collect())
-    }
-
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
     async fn foreign_order(&self, wanted: u64) -> Result<Option<OrderState>> {
         let is_wanted = |name: OrderRef| oid(name, self.sender()) == wanted;
@@ -230,8 +207,7 @@ impl Account {
     }
 
     async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
-        let order = self.open_as_read().await?.into_iter().rfind(is_named);
-        Ok(order.map(shown_open))
+        Ok(self.find_open(is_named).await?.map(shown_open))
     }
 
     /// An order that a modify has ended says nothing of its cloid until the history has that modify too.
@@ -279,8 +255,8 @@ impl Account {
         Ok(json!({ "status": "order", "order": self.update(&coins, &found)? }))
     }
 
-    /// The orders that were placed before all of `newest`, and have changed since the first of those.
-    async fn changed_since(&self, newest: &[Row<OrderState>]) -> Result<Vec<OrderState>> {
+    /// The orders that were placed before all of `newest`, and have changed since the first of those, up to this block.
+    async fn changed_since(&self, newest: &[Row<OrderState>], height: Height) -> Result<Vec<OrderState>> {
         let Some(first) = newest.last() else { return Ok(Vec::new()) };
         let mut known: BTreeSet<_> = newest.iter().map(|row| row.item.order.name).collect();
         let page_of = |answer| if let PastAnswer::OrderNames(page) = answer { Some(page) } else { None };
@@ -294,7 +270,7 @@ impl Account {
             rows.clear();
             names.len() >= MOST_SHOWN
         };
-        if pages(Span { since: Some(first.time), ..newest_first() }, read, enough).await?.incomplete {
+        if pages(Span { since: Some(first.time), ..back_from(height) }, read, enough).await?.incomplete {
             return Err(not_kept());
         }
         names.truncate(MOST_SHOWN);
@@ -302,30 +278,40 @@ impl Account {
         Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
 
-    /// The modifies that have ended some of `orders`, are not among them, and are open. One runs a seal after its order ends.
-    async fn open_successors(&self, orders: &[OrderState]) -> Result<Vec<Shown>> {
-        let known: HashSet<_> = orders.iter().map(|it| it.order.name.key).collect();
-        let successor = |state: &OrderState| match state.order.status {
-            OrderStatus::Removed(Removal::Replaced { by }) if !is_quote(state.order.name) => Some(by),
-            _ => None,
-        };
-        let missing: HashSet<_> =
-            orders.iter().filter_map(successor).filter(|by| !known.contains(by)).collect();
-        let open = if missing.is_empty() { Vec::new() } else { self.open_as_read().await? };
-        Ok(open.into_iter().filter(|it| missing.contains(&it.name.key)).map(shown_open).collect())
-    }
-
-    /// The newest change comes first.
-    pub async fn past_orders(&self) -> Result<String> {
-        self.link.channel.sealed().await?;
-        let page = newest(MOST_SHOWN, newest_first(), |span| self.orders(Which::All, span)).await?;
+    /// The newest orders that were placed up to this block, newest first, and older ones that have changed since.
+    async fn placed_by(&self, height: Height) -> Result<Vec<OrderState>> {
+        self.link.channel.catch_up(height).await?;
+        let page = newest(MOST_SHOWN, back_from(height), |span| self.orders(Which::All, span)).await?;
         if page.incomplete {
             return Err(not_kept());
         }
-        let mut orders = if page.more { self.changed_since(&page.rows).await? } else { Vec::new() };
-        orders.splice(..0, page.rows.into_iter().map(|row| row.item));
-        let mut orders: Vec<_> =
-            self.open_successors(&orders).await?.into_iter().chain(orders.into_iter().map(shown)).collect();
+        let older = if page.more { self.changed_since(&page.rows, height).await? } else { Vec::new() };
+        Ok(page.rows.into_iter().map(|row| row.item).chain(older).collect())
+    }
+
+    /// As they were at one instant, with the newest change first. The engine says which were open then. The history says
+    /// how the others had ended, which cannot change.
+    pub async fn past_orders(&self) -> Result<String> {
+        let channel = &self.link.channel;
+        channel.sealed().await?;
+        let Working { height, orders: open, .. } = self.working().await?;
+        let mut open: BTreeMap<_, _> = open.into_iter().map(|it| (it.name, it)).collect();
+        let mut past = self.placed_by(height).await?;
+        let lacks_its_end =
+            |it: &OrderState| it.order.status == OrderStatus::Open && !open.contains_key(&it.order.name);
+        if past.iter().any(lacks_its_end) {
+            channel.wait_for_block(|header| header.height > height).await?;
+            past = self.placed_by(height).await?;
+        }
+        let show = |state: OrderState| match (open.remove(&state.order.name), shown(state)) {
+            (None, ended) => ended,
+            (Some(order), (Standing { time_in_force, .. }, status, changed)) => {
+                let since = if status == OrderStatus::Open { changed } else { order.name.key.created() };
+                (Standing { time_in_force, ..order }, OrderStatus::Open, since)
+            }
+        };
+        let mut orders: Vec<_> = past.into_iter().map(show).collect();
+        orders.splice(..0, open.into_values().rev().map(shown_open));
         orders.sort_by_key(|&(.., changed)| std::cmp::Reverse(changed));
         let coins = self.coins(orders.iter().map(|it| it.0.market)).await?;
         // Another key's order may have been rejected for naming no market.

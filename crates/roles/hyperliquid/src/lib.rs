@@ -24,6 +24,7 @@ mod market_data;
 mod market_feeds;
 mod markets;
 mod names;
+mod open_orders;
 mod pages;
 mod positions;
 mod shapes;

@@ -47,7 +47,7 @@ fn meta(coins: &[Coin], risks: &[MarketRisk]) -> Value {
             "lotSize": coin.spec.format_lots(1),
         });
         // A coin cannot be left out, since its place is its number.
-        if !coin.takes_orders() || risks.get(usize::from(coin.id.0)).is_some_and(|risk| risk.delisted) {
+        if !coin.takes_orders || risks.get(usize::from(coin.id.0)).is_some_and(|risk| risk.delisted) {
             listing["isDelisted"] = true.into();
         }
         listing

@@ -106,17 +106,13 @@ impl Markets {
 
     /// By market.
     pub async fn tickers(&self, channel: &Channel) -> Result<Arc<Vec<Ticker>>> {
-        self.tickers_within(TICKERS_FRESH_FOR, channel).await
-    }
-
-    pub async fn tickers_within(&self, age: Duration, channel: &Channel) -> Result<Arc<Vec<Ticker>>> {
         let fetch = async {
             Ok(unpack!(
                 channel.query(Query::Market(MarketQuery::Tickers { market: None })).await?,
                 Answer::Market(MarketAnswer::Tickers { tickers, .. }) => tickers
             ))
         };
-        self.tickers.get(age, fetch).await
+        self.tickers.get(TICKERS_FRESH_FOR, fetch).await
     }
 
     /// `None` if some of the last day's blocks were not kept.

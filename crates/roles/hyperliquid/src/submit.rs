@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use axum::http::StatusCode;
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::detail::Traded;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
@@ -18,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use crate::Address;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
-use crate::names::{Keys, Void};
+use crate::names::{Keys, Void, oid};
 
 /// The pause between copies of an order that is in doubt.
 const RESEND_AFTER: Duration = Duration::from_millis(250);
@@ -147,6 +148,22 @@ impl Signed<'_> {
             }
         }
         Err(nonce_is_taken())
+    }
+
+    /// For orders that are about to be refused as not offered. They may have been offered when an earlier copy came, and a
+    /// client that is told of no order places it again. An order that has run has left its first key taken.
+    pub async fn check_none_ran(&self, items: Vec<usize>) -> Result<()> {
+        let sender = self.channel.identity.sender;
+        for key in items.into_iter().map(|item| self.keys.of_order(item, 0)) {
+            if !matches!(self.channel.fate(key).await?, Fate::Unseen | Fate::NeverRan) {
+                let oid = oid(OrderRef { sender, key }, sender);
+                let why = format!(
+                    "this is no longer offered, but an earlier copy may have run: ask orderStatus for {oid}"
+                );
+                return Err(Failure::new(StatusCode::GONE, why));
+            }
+        }
+        Ok(())
     }
 
     /// Sends a message that places nothing.

@@ -40,6 +40,7 @@ use crate::market_feeds::{Public, follow};
 use crate::markets::Markets;
 use crate::names::{Cloid, Keys, OrderName, oid};
 use crate::submit::Signed;
+use crate::trading::Trader;
 use crate::{Address, Service, Token};
 
 const LINK: SenderId = SenderId(3);
@@ -336,7 +337,12 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
             let open = open.map(|order| OpenOrder { order, market, side, price, remaining, reduce_only });
             let orders =
                 Vec::from_iter(open.map(|open| LabelledOrder { open, label: None, filled: Size(0) }));
-            Answer::LabelledOrders { height: Height(1), orders, more: false }
+            match query {
+                Query::LabelledOrders { .. } => {
+                    Answer::LabelledOrders { height: Height(1), orders, more: false }
+                }
+                _ => Answer::WorkingOrders { height: Height(1), orders, more: false, queued: Vec::new() },
+            }
         }
         Query::Fate { .. } => Answer::Fate(tidewater_types::Fate::TooOld),
         Query::Header { .. } => {
@@ -434,6 +440,27 @@ async fn an_order_in_doubt_is_not_unknown_by_its_cloid() {
     assert!(is_unknown(&account, cloid(1)).await);
     // At another gateway, which has yet to see the block in which it may have run.
     assert!(!is_unknown(&doubting(START - 1, Vec::new()).await, cloid(1)).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_is_no_longer_offered_is_not_called_refused_if_it_may_have_run() {
+    let outcome = Outcome { height: Height(1), effect: Effect::Done };
+    for (fate, told) in [
+        (tidewater_types::Fate::Unseen, "takes no orders"),
+        (tidewater_types::Fate::Ran { content: Action::AddAccount.fingerprint(), outcome }, "may have run"),
+    ] {
+        let account = account(answering(Arc::new(START.into()), move |query| {
+            let is_of_fate = matches!(query, Query::Fate { .. });
+            let Answer::Markets(mut markets) = market_answer(&[], query) else { unreachable!() };
+            markets[0].spec = spec("ODD", "0.00000025", "4");
+            if is_of_fate { Answer::Fate(fate) } else { Answer::Markets(markets) }
+        }))
+        .await;
+        let order = r#"{"a":0,"b":true,"p":"1","s":"4","r":false,"t":{"limit":{"tif":"Gtc"}}}"#;
+        let (order, signed) = (serde_json::from_str(order).unwrap(), signed(&account.link.channel, None));
+        let placing = async { Trader::to_place(&signed, &account, [&order]).await?.place(0, &order).await };
+        assert!(placing.await.is_err_and(|failure| failure.message.contains(told)));
+    }
 }
 
 #[tokio::test(start_paused = true)]

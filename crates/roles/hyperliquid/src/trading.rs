@@ -78,8 +78,11 @@ impl<'a> Trader<'a> {
         account: &'a Account,
         orders: impl IntoIterator<Item = &actions::Order>,
     ) -> Result<Self> {
-        let last = orders.into_iter().map(|it| it.asset).max().unwrap_or_default();
+        let assets: Vec<_> = orders.into_iter().map(|it| it.asset).collect();
+        let last = assets.iter().copied().max().unwrap_or_default();
         let coins = account.markets().coins_with(signed.channel, |it| it.asset(last).is_ok()).await?;
+        let is_shut = |&item: &usize| coins.asset(assets[item]).is_ok_and(|coin| !coin.takes_orders);
+        Box::pin(signed.check_none_ran((0..assets.len()).filter(is_shut).collect())).await?;
         let (open, open_after) = Default::default();
         Ok(Self { signed, account, coins, open, open_after, queries: Semaphore::new(QUERIES_AT_ONCE) })
     }

@@ -3,14 +3,15 @@
 mod admin;
 mod audit;
 mod logins;
+mod marks;
 mod status;
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
-    AccountSummary, AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query,
-    QueryError,
+    AccountSummary, AccountView, Answer, Audit, BookView, MOST_WORKING_ORDERS, MarketView, OpenOrder,
+    PositionView, Query, QueryError,
 };
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, MarketId, Money, Order, SenderId, Side, Size};
@@ -31,6 +32,12 @@ impl Engine {
             Query::Account { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
+            Query::MarkedAccount { account } => {
+                self.check_reader(asker, account).map(|()| Answer::MarkedAccount {
+                    view: self.account_view(asker, account),
+                    marks: self.position_marks(account),
+                })
+            }
             Query::OpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
                 let (orders, more) = self.books.open_orders(&self.access, account, after);
                 Answer::OpenOrders { orders, more }
@@ -41,7 +48,12 @@ impl Engine {
             }),
             Query::WorkingOrders { account, after } => self.check_reader(asker, account).and_then(|()| {
                 let queued = self.queued_replaces(asker, account)?;
-                let (orders, more) = self.labelled_orders(account, after);
+                let (mut orders, mut more) = self.labelled_orders(account, after);
+                while more && orders.len() < MOST_WORKING_ORDERS {
+                    let page = self.labelled_orders(account, orders.last().map(|it| it.open.order));
+                    orders.extend(page.0);
+                    more = page.1;
+                }
                 Ok(Answer::WorkingOrders { height: self.block.parent().height, orders, more, queued })
             }),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),

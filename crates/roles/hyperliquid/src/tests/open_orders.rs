@@ -15,74 +15,6 @@ fn resting(number: u8, label: Option<Label>) -> LabelledOrder {
     LabelledOrder { open, label, filled: Size(4) }
 }
 
-/// The open orders, if 1 and 2 are on the first page and 5 is on the second. All have this label. `modifies` ran between
-/// the pages, each with the order that it ended, whose sender is `ended`.
-async fn listed(label: Option<Label>, modifies: &'static [(u8, u8)], ended: SenderId) -> Vec<u8> {
-    listed_while(false, label, modifies, ended).await
-}
-
-/// Likewise. If 5 `is_queued` as it is read, it runs in block 4, a second later.
-async fn listed_while(
-    is_queued: bool,
-    label: Option<Label>,
-    modifies: &'static [(u8, u8)],
-    ended: SenderId,
-) -> Vec<u8> {
-    let (key, began) = (|number| Key([number; 16]), Instant::now());
-    let has_run = move || !is_queued || began.elapsed() >= Duration::from_secs(1);
-    let account = account(answering(Arc::new(START.into()), move |query| match query {
-        Query::WorkingOrders { after: None, .. } => {
-            let orders = vec![resting(1, label), resting(2, label)];
-            Answer::LabelledOrders { height: Height(1), orders, more: true }
-        }
-        Query::WorkingOrders { .. } => {
-            let (queued, orders) = [resting(5, label)].into_iter().partition(|_| is_queued);
-            Answer::WorkingOrders { height: Height(2), orders, more: false, queued }
-        }
-        Query::Fate { .. } if has_run() => {
-            let outcome = Outcome { height: Height(4), effect: Effect::Done };
-            Answer::Fate(Fate::Ran { content: Action::AddAccount.fingerprint(), outcome })
-        }
-        Query::Fate { .. } => Answer::Fate(Fate::Unseen),
-        Query::Header { .. } => {
-            let height = Height(3 + u64::from(is_queued && has_run()));
-            Answer::Header(BlockHeader { height, ..BlockHeader::default() })
-        }
-        Query::Past(PastQuery::OrderStates { which: Which::Named(name), .. }) => {
-            let replaced = OrderStatus::Removed(Removal::Replaced { by: key(5) });
-            let status = if name.sender == ended { replaced } else { OrderStatus::Open };
-            Answer::Past(PastAnswer::OrderStates(page(Some(state(name, status, None)), false)))
-        }
-        Query::Past(_) => {
-            let rows = modifies.iter().filter(|_| has_run()).map(|&(new, old)| {
-                let name = OrderRef { sender: LINK, key: key(new) };
-                let item = state(name, OrderStatus::Open, Some(Predecessor::Replace(key(old))));
-                Row { cursor: Cursor { height: Height(3), place: new.into() }, time: START, item }
-            });
-            Answer::Past(PastAnswer::OrderStates(Page { rows: rows.collect(), ..page(None, false) }))
-        }
-        query => without_past(None, false, query),
-    }))
-    .await;
-    account.open().await.unwrap().iter().map(|it| it.name.key.0[0]).collect()
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_order_that_is_modified_between_pages_shows_once() {
-    assert_eq!(listed(Some(cloid(1).0), &[(5, 2)], LINK).await, [1, 5]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn an_order_with_no_cloid_that_is_modified_between_pages_shows_once() {
-    assert_eq!(listed(None, &[(5, 2)], LINK).await, [1, 5]);
-    assert_eq!(listed(None, &[(5, 4), (4, 3), (3, 2)], LINK).await, [1, 5]);
-}
-
-#[tokio::test(start_paused = true)]
-async fn a_modify_that_is_queued_as_the_last_page_is_read_shows_once() {
-    assert_eq!(listed_while(true, None, &[(5, 2)], LINK).await, [1, 5]);
-}
-
 /// The status of cloid 1 and the number of open orders, for an order that a modify has ended. That `is_queued`, or else
 /// has filled in a block that the history gets only once the modify's fate has been asked for.
 async fn while_modified(is_queued: bool) -> (Value, usize) {
@@ -110,7 +42,7 @@ async fn while_modified(is_queued: bool) -> (Value, usize) {
     }))
     .await;
     let status = account.order_status(OrderName::Cloid(cloid(1))).await.unwrap()["order"]["status"].take();
-    (status, account.open().await.unwrap().len())
+    (status, account.working().await.unwrap().orders.len())
 }
 
 #[tokio::test(start_paused = true)]
@@ -119,72 +51,72 @@ async fn an_order_is_not_called_cancelled_while_it_is_modified() {
     assert_eq!(while_modified(false).await, ("filled".into(), 0));
 }
 
-/// The statuses in `historicalOrders`, if the history has only order 2, which 5 has ended. Order 1 rests, and this one is
-/// queued.
-async fn history_while_queued(number: u8) -> Vec<Value> {
-    let account = account(answering(Arc::new(START.into()), move |query| match query {
-        Query::WorkingOrders { .. } => {
-            let (orders, queued) = (vec![resting(1, None)], vec![resting(number, None)]);
-            Answer::WorkingOrders { height: Height(1), orders, more: false, queued }
+/// Each order's number and status in `historicalOrders`. After block 1, order 1 rests, and `queued` is a modify. The
+/// history has orders 1 to 3 of block 1, and 9 of block 2. Order 3 ends in block 2, which is sealed a second later.
+async fn history(queued: u8, is_sealed: bool) -> Vec<(u8, String)> {
+    let began = Instant::now();
+    let account = account(answering(Arc::new(START.into()), move |query| {
+        let is_sealed = is_sealed || began.elapsed() >= Duration::from_secs(1);
+        match query {
+            Query::WorkingOrders { .. } => {
+                let (orders, queued) = (vec![resting(1, None)], vec![resting(queued, None)]);
+                Answer::WorkingOrders { height: Height(1), orders, more: false, queued }
+            }
+            Query::Header { .. } => Answer::Header(BlockHeader {
+                height: Height(1 + u64::from(is_sealed)),
+                ..BlockHeader::default()
+            }),
+            Query::Past(PastQuery::OrderStates { span, .. }) => {
+                let replaced = |by| OrderStatus::Removed(Removal::Replaced { by: Key([by; 16]) });
+                let once_sealed = |status| if is_sealed { status } else { OrderStatus::Open };
+                let orders = [
+                    (2, 9, OrderStatus::Open),
+                    (1, 3, once_sealed(replaced(queued))),
+                    (1, 2, replaced(3)),
+                    (1, 1, once_sealed(replaced(9))),
+                ];
+                let rows = orders.map(|(height, number, status)| {
+                    let item = state(resting(number, None).open.order, status, None);
+                    Row { cursor: Cursor { height: Height(height), place: number.into() }, time: START, item }
+                });
+                let rows = rows.into_iter().filter(|row| span.after.is_none_or(|after| row.cursor < after));
+                Answer::Past(PastAnswer::OrderStates(Page { rows: rows.collect(), ..page(None, false) }))
+            }
+            query => without_past(None, false, query),
         }
-        Query::Past(_) => {
-            let replaced = OrderStatus::Removed(Removal::Replaced { by: Key([5; 16]) });
-            let old = state(resting(2, None).open.order, replaced, None);
-            Answer::Past(PastAnswer::OrderStates(page(Some(old), false)))
-        }
-        query => without_past(None, false, query),
     }))
     .await;
     let orders: Vec<Value> = serde_json::from_str(&account.past_orders().await.unwrap()).unwrap();
-    orders.iter().map(|it| it["status"].clone()).collect()
+    let number =
+        |it: &Value| (0..10).find(|&at| it["order"]["oid"] == oid(resting(at, None).open.order, LINK));
+    let mut orders: Vec<_> =
+        orders.iter().map(|it| (number(it).unwrap(), it["status"].as_str().unwrap().into())).collect();
+    orders.sort();
+    orders
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_history_shows_a_queued_modify_as_open() {
-    assert_eq!(history_while_queued(5).await, ["open", "canceled"]);
+async fn an_order_that_is_modified_again_is_open_once_in_the_history() {
+    for is_sealed in [false, true] {
+        let wanted = [(1, "open"), (2, "canceled"), (3, "canceled"), (5, "open")];
+        assert_eq!(history(5, is_sealed).await, wanted.map(|(number, status)| (number, status.into())));
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: the history has no open order")]
-async fn known_issue_an_order_that_is_modified_again_is_open_in_the_history() {
-    let statuses = history_while_queued(6).await;
-    assert!(statuses.contains(&"open".into()), "known issue: the history has no open order");
-}
-
-/// The open orders, if each of these pages has one that rests, and another key's modify 5 is queued.
-async fn listed_beside_another_key(pages: u8) -> Vec<u8> {
+async fn orders_that_fill_more_than_a_page_are_found_and_not_listed() {
     let account = account(answering(Arc::new(START.into()), move |query| match query {
         Query::WorkingOrders { after, .. } => {
-            let (number, mut modify) = (after.map_or(1, |it| it.key.0[0] + 1), resting(5, None));
-            modify.open.order.sender = SenderId(LINK.0 + 1);
-            let (orders, queued) = (vec![resting(number, None)], vec![modify]);
-            Answer::WorkingOrders { height: Height(1), orders, more: number < pages, queued }
+            let orders = vec![after.map_or(resting(1, None), |_| resting(2, Some(cloid(1).0)))];
+            Answer::WorkingOrders { height: Height(1), orders, more: after.is_none(), queued: Vec::new() }
         }
-        Query::Header { .. } => Answer::Header(BlockHeader { height: Height(2), ..BlockHeader::default() }),
         query => without_past(None, false, query),
     }))
     .await;
-    account.open().await.unwrap().iter().map(|it| it.name.key.0[0]).collect()
-}
-
-#[tokio::test(start_paused = true)]
-async fn another_keys_modify_is_open_and_is_not_waited_for() {
-    assert_eq!(listed_beside_another_key(1).await, [1, 5]);
-    assert!(listed_beside_another_key(2).await.starts_with(&[1, 2]));
-}
-
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "known issue: another key's modify is left out")]
-async fn known_issue_another_keys_modify_is_open_among_many_orders() {
-    assert!(listed_beside_another_key(2).await.contains(&5), "known issue: another key's modify is left out");
-}
-
-#[tokio::test(start_paused = true)]
-async fn no_open_order_is_left_out_for_its_label_or_its_key() {
-    assert_eq!(listed(Some(cloid(1).0), &[], LINK).await, [1, 2, 5]);
-    assert_eq!(listed(None, &[(5, 2)], SenderId(9)).await, [1, 2, 5]);
-    // The order that took its place is not among those that were read.
-    assert_eq!(listed(None, &[(6, 2)], LINK).await, [1, 2, 5]);
+    for listed in [account.open_orders().await, account.past_orders().await] {
+        assert!(listed.unwrap_err().message.contains("over 5000 open orders"));
+    }
+    assert_eq!(account.order_status(OrderName::Cloid(cloid(1))).await.unwrap()["order"]["status"], "open");
 }
 
 /// The size of an amendment to 10 that has inherited 4, among the open orders and in history.
