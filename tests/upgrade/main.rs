@@ -1,4 +1,5 @@
-//! Today's binary is started on folders that release 0.1.0 wrote, and must keep every word that it gave.
+//! Today's binary is started on folders that earlier releases wrote, and must keep every word that they gave.
+//! The tests in this file are of release 0.1.0's.
 
 #[path = "../../crates/upgrade/upgrade/tests/folders/mod.rs"]
 mod folders;
@@ -8,6 +9,7 @@ mod restored;
 #[path = "../room/mod.rs"]
 mod room;
 mod rules_2;
+mod rules_3;
 mod venue;
 
 use std::fs;
@@ -28,14 +30,39 @@ const ALICE: SenderId = SenderId(2);
 const BOB: SenderId = SenderId(3);
 const AGENT: SenderId = SenderId(5);
 
-/// Removes the files in `data/` whose folder and name begin so.
+macro_rules! folder {
+    ($name:literal) => {
+        crate::folders::unpack(include_bytes!(concat!("../../crates/upgrade/upgrade/tests/folders/", $name)))
+    };
+}
+use folder;
+
+/// Every block from the first is run again, under the rules that made it, and so is every anchor.
+fn verify_from_genesis(folder: &Path, node: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output =
+        command.args(["verify", "--from", "1"]).arg(folder.join("data").join(node)).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && said.contains("blocks 1 to"), "{node}: {said}");
+    assert!(!said.contains("could not be run again") && !said.contains("\n0 anchors"), "{node}: {said}");
+}
+
+fn succeed(folder: &Path, words: &str) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output =
+        command.current_dir(folder).env("TIDEWATER_DIR", ".").args(words.split(' ')).output().unwrap();
+    assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
+/// Removes the files and folders in `data/` whose folder and name begin so.
 fn remove(folder: &Path, nodes: &[&str], name: &str) {
     let starts = |path: &Path, start: &str| path.file_name().unwrap().to_str().unwrap().starts_with(start);
     let entries = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     let of_nodes = entries(&folder.join("data")).filter(|path| nodes.iter().any(|node| starts(path, node)));
     let files: Vec<_> = of_nodes.flat_map(|node| entries(&node)).filter(|path| starts(path, name)).collect();
     assert!(!files.is_empty());
-    files.into_iter().for_each(|file| fs::remove_file(file).unwrap());
+    files.into_iter().for_each(|file| fs::remove_file(&file).or_else(|_| fs::remove_dir_all(&file)).unwrap());
 }
 
 fn verify(folder: &Path, node: &str) {

@@ -2,20 +2,11 @@
 
 use std::fs;
 use std::path::Path;
-use std::process::Command;
 
 use tidewater_types::Epoch;
 
 use crate::venue::Venue;
-use crate::{folders, remove, trade_on, verify};
-
-fn succeed(folder: &Path, words: &str) -> String {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    let output =
-        command.current_dir(folder).env("TIDEWATER_DIR", ".").args(words.split(' ')).output().unwrap();
-    assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
-    String::from_utf8(output.stdout).unwrap()
-}
+use crate::{folders, remove, succeed, trade_on, verify};
 
 fn names(folder: &Path, prefix: &str) -> Vec<String> {
     let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());

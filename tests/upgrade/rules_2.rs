@@ -1,30 +1,11 @@
-//! Folders that commit 4d97630 wrote, under rules 2.
-
-use std::path::Path;
-use std::process::Command;
+//! Folders that release 0.2.0 wrote, under rules 2.
 
 use tidewater_types::query::QueryError;
-use tidewater_types::{Effect, Fate, Height, Rejection, SenderId};
+use tidewater_types::{Effect, Epoch, Fate, Height, Rejection, SenderId};
 
 use crate::given::Given;
 use crate::venue::{Venue, eventually};
-use crate::{folders, remove, trade_on};
-
-macro_rules! folder {
-    ($name:literal) => {
-        folders::unpack(include_bytes!(concat!("../../crates/upgrade/upgrade/tests/folders/", $name)))
-    };
-}
-
-/// Every block from the first is run again, under the rules that made it, and so is every anchor.
-fn verify_from_genesis(folder: &Path, node: &str) {
-    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
-    let output =
-        command.args(["verify", "--from", "1"]).arg(folder.join("data").join(node)).output().unwrap();
-    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
-    assert!(output.status.success() && said.contains("blocks 1 to"), "{node}: {said}");
-    assert!(!said.contains("could not be run again") && !said.contains("\n0 anchors"), "{node}: {said}");
-}
+use crate::{folder, remove, succeed, trade_on, verify_from_genesis};
 
 /// Replica 5 is wiped, so it runs rules 2 from the genesis.
 #[tokio::test(flavor = "multi_thread")]
@@ -102,4 +83,26 @@ async fn fills_of_discarded_blocks_are_still_listed() {
             assert!(!index.exists() || std::fs::remove_dir_all(index).is_ok());
         }
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_block_whose_bill_no_node_stored_waits_for_a_restore_which_keeps_every_outcome() {
+    let folder = folder!("rules-2-narrowed.tar.xz");
+    Venue::await_cause(folder.path(), "no replica stored what block").await;
+    succeed(folder.path(), "backup backup --node primary-0");
+    succeed(folder.path(), "restore backup");
+
+    let venue = Venue::start(folder.path()).await;
+    let verdicts = Given::verdicts(folder.path());
+    assert!(verdicts.len() > 800);
+    for (entry, given) in verdicts {
+        let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+        let Fate::Ran { outcome, .. } = fate else { panic!("{entry:?} is now {fate:?}") };
+        assert_eq!(outcome, given.unwrap_or(outcome), "{entry:?}");
+    }
+    assert_eq!(venue.sender(SenderId::OPERATOR).header(None).await.unwrap().height.epoch(), Epoch(10));
+    venue.await_agreement().await;
+    venue.await_archived(&["executor-0"]).await;
+    drop(venue);
+    verify_from_genesis(folder.path(), "executor-0");
 }

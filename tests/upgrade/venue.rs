@@ -56,6 +56,16 @@ impl Venue {
         Self::connect(cluster.file().clone(), Box::new((cluster, turn))).await
     }
 
+    /// Starts a venue that cannot get ready, and stops it once every replica names this cause.
+    pub async fn await_cause(folder: &Path, cause: &str) {
+        let (_turn, executable) = (room_for_a_venue(), Some(BINARY.into()));
+        let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
+        let cluster = LocalCluster::start(folder, &options).unwrap();
+        let names_it = |it: &Report| it.status.waiting_for.as_ref().is_some_and(|it| it.contains(cause));
+        let naming = || reports(cluster.file()).into_iter().filter(names_it).count();
+        eventually(cause, async || (naming() == REPLICAS).then_some(())).await;
+    }
+
     /// As on real hosts, with the cluster file and the certificates of the release.
     pub async fn start_nodes(folder: &Path) -> Self {
         let (turn, path) = (room_for_a_venue(), folder.join("cluster.toml"));

@@ -23,7 +23,7 @@ use tidewater_types::peer::{Replay, Stored, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
-use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+use tidewater_types::{Epoch, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::Retention;
 use crate::doubt::Doubt;
@@ -65,6 +65,7 @@ pub struct Executor {
     /// `None` on a follower, whose blocks come with their headers and so leave no doubt.
     replica: Option<ReplicaId>,
     doubt: Option<Doubt>,
+    restored_into: Epoch,
     reclaim: Reclaim,
     repairs: Repairs,
     kept: KeptSnapshots,
@@ -133,6 +134,7 @@ impl Executor {
             given: GivenHashes::open(&*disk),
             replica,
             doubt: None,
+            restored_into: Epoch(0),
             reclaim: Reclaim::default(),
             repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
@@ -177,6 +179,12 @@ impl Executor {
     /// Takes back from `folder` whatever the archive lacks and no epoch has undone.
     pub fn with_set_aside(mut self, folder: Box<dyn SetAside>) -> Self {
         self.reclaim.add(folder);
+        self
+    }
+
+    /// The epoch of the operator's last restore. Only a block before it may be made without its header: see `doubt`.
+    pub fn restored_into(mut self, epoch: Epoch) -> Self {
+        self.restored_into = epoch;
         self
     }
 

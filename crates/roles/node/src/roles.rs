@@ -118,6 +118,7 @@ fn executor(
     let discards = history.discard_beyond_mb.is_some();
     let index = tidewater_index::OnDisk::new(folder.join("index")).discarding(discards);
     let executor = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
+        .restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default())
         .with_index(Box::new(index), rank);
     Ok(Discarded::all_in(node, &folder)?.fold(executor, |executor, it| executor.with_set_aside(Box::new(it))))
 }

@@ -122,14 +122,9 @@ impl AnyEngine {
         }
     }
 
-    /// `None` if the input decides the newest block. See [`Self::conform`].
-    pub fn likely_costs(&self) -> Option<Vec<u64>> {
-        if let Kind::V3(engine) = &self.kind { engine.likely_costs() } else { None }
-    }
-
-    pub fn with_costs(&self, block: &Block, added: &[u64]) -> Block {
-        let Kind::V3(engine) = &self.kind else { return block.clone() };
-        live_block(engine.with_costs(&old_block(block), added))
+    /// Whether the newest block is one that its input does not decide. See [`Self::conform`].
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(&self.kind, Kind::V3(engine) if engine.likely_costs().is_some())
     }
 
     /// The newest sealed block's. Before block 1 its height is 0.

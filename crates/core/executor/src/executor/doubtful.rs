@@ -6,7 +6,7 @@ use tidewater_types::peer::HeaderOffer;
 use tidewater_types::{Height, Micros};
 
 use super::Executor;
-use crate::doubt::{Doubt, Verdict};
+use crate::doubt::Doubt;
 use crate::given_hashes::archived;
 
 impl Executor {
@@ -21,27 +21,23 @@ impl Executor {
         let height = draft.block.header.height;
         if self.doubt.is_none()
             && let Some(me) = self.replica
-            && let Some(likely) = engine.likely_costs()
+            && engine.is_in_doubt()
             && archived(height, &self.history).is_none()
         {
-            self.doubt = Some(Doubt::new(me, height, likely));
+            self.doubt = Some(Doubt::new(me, height));
         }
         let Some(doubt) = &mut self.doubt else { return self.seal(now_us).map(Some) };
-        let Some(verdict) = doubt.poll(&mut Context { now_us, links: &self.links, out }) else {
-            return Ok(None);
-        };
-        let guessed = engine.with_costs(&draft.block, &doubt.guess.added);
-        let mut fits = |header: BlockHeader| {
-            engine.conform(&mut draft.block, &header, (header == guessed.header).then_some(&guessed.body));
-            draft.block.header == header
-        };
-        let is_settled = match verdict {
-            Verdict::Known(header) => fits(header),
-            Verdict::Guess if doubt.guess.followed.is_some_and(&mut fits) => true,
-            Verdict::Guess => {
-                tracing::warn!(height = height.0, "no node stored this block: guessing what a grant cost");
-                fits(guessed.header)
+        let is_settled = match doubt.poll(&mut Context { now_us, links: &self.links, out }) {
+            Some(known) => {
+                engine.conform(&mut draft.block, &known, None);
+                draft.block.header == known
             }
+            // Every replay bills the same, for no tombstones.
+            None if doubt.all_lack_it() && height.epoch() < self.restored_into => {
+                tracing::warn!(height = height.0, "no node stored this block, so its hash may have changed");
+                true
+            }
+            None => false,
         };
         if !is_settled {
             return Ok(None);
@@ -65,7 +61,7 @@ impl Executor {
         match (own, &self.doubt) {
             (Some(header), _) => HeaderOffer::Sealed(header),
             _ if self.runner.anchor.height >= height => HeaderOffer::Passed,
-            (_, Some(doubt)) if doubt.height == height => doubt.offer(&self.links),
+            (_, Some(doubt)) if doubt.height == height => HeaderOffer::Lacking,
             _ => HeaderOffer::Behind,
         }
     }

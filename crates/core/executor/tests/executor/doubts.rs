@@ -20,10 +20,10 @@ use crate::world::{World, executor};
 /// A chain of rules 2 that ends with such a grant's block, and no node that runs.
 struct Narrowed {
     world: World,
-    /// That block's input, with the header of a cost that no replay would guess.
+    /// That block's input, with the header of a cost that no replay would bill.
     replay: Replay,
-    /// Its header if it billed for tombstones in all 39 markets.
-    billed: BlockHeader,
+    /// Its header if it billed for no tombstones.
+    unbilled: BlockHeader,
     /// A disk with a snapshot from between the cancels and the grant.
     after_cancels: FakeDisk,
 }
@@ -64,17 +64,19 @@ fn narrowed() -> Narrowed {
     let key = world.submit(0, ALICE, grant(vec![market]));
     world.run_ms(10);
 
-    (1..7).for_each(|replica| world.start_replica(replica, frequent(), FakeDisk::default()));
+    world.kill(executor(0));
+    world.restored_into = Epoch(10);
+    (0..7).for_each(|replica| world.start_replica(replica, frequent(), FakeDisk::default()));
     world.wait_ms(1_000);
+    world.restored_into = Epoch(0);
     let archive = Archive::open(Arc::new(world.kill(executor(0)))).unwrap();
     (1..7).for_each(|replica| drop(world.kill(executor(replica))));
     let mut replay = archive.replay(world.next.height).unwrap();
     let block = archive.block(world.next.height).unwrap();
     let message = OrderRef { sender: ALICE, key };
     let cost = |cost| codec::encode(&Record::Detail { message, detail: Detail::Cost(cost) });
-    let rest = block.body.strip_prefix(&cost(8)[..]).expect("the guess bills for the tombstones");
-    replay.header.body = Digest::of(&[&cost(5), rest].concat());
-    Narrowed { world, replay, billed: block.header, after_cancels }
+    replay.header.body = Digest::of(&[&cost(5), &block.body[..]].concat());
+    Narrowed { world, replay, unbilled: block.header, after_cancels }
 }
 
 impl Narrowed {
@@ -118,7 +120,7 @@ fn one_replica_that_holds_the_block_gives_it_to_all_though_it_starts_last() {
     it.start_empty(0..6);
     it.world.wait_ms(30_000);
     for &id in it.world.nodes.keys() {
-        assert!(it.world.header(id).height < it.billed.height);
+        assert!(it.world.header(id).height < it.unbilled.height);
         assert!(it.world.status(id).waiting_for.unwrap().starts_with("replica 6 to say"));
     }
     let known = it.start_holder(6);
@@ -143,9 +145,25 @@ fn a_peer_that_is_past_the_block_and_lacks_its_header_gives_a_snapshot() {
 }
 
 #[test]
-fn replicas_that_replay_from_different_snapshots_make_one_guess_whichever_pauses() {
+fn no_replica_makes_the_block_if_none_has_its_header() {
+    let mut it = narrowed();
+    it.world.start_replica(0, frequent(), std::mem::take(&mut it.after_cancels));
+    it.start_empty(1..7);
+    it.world.wait_ms(30_000);
+    for &id in it.world.nodes.keys() {
+        assert!(it.world.header(id).height < it.unbilled.height);
+        let cause = it.world.status(id).waiting_for.unwrap();
+        assert!(
+            cause.starts_with(&format!("the operator: no replica stored what block {}", it.unbilled.height))
+        );
+    }
+}
+
+#[test]
+fn after_a_restore_replicas_with_different_snapshots_make_one_block_whichever_pauses() {
     for pausing in 0..7 {
         let mut it = narrowed();
+        it.world.restored_into = Epoch(10);
         it.world.start_replica(0, frequent(), std::mem::take(&mut it.after_cancels));
         for replica in 1..7 {
             it.start_empty([replica]);
@@ -155,17 +173,29 @@ fn replicas_that_replay_from_different_snapshots_make_one_guess_whichever_pauses
             it.world.silent.clear();
         }
         it.world.wait_ms(200);
-        it.assert_all_have(it.billed);
+        it.assert_all_have(it.unbilled);
     }
 }
 
 #[test]
-fn a_follower_that_holds_the_block_gives_it_to_the_replicas() {
+fn a_restore_keeps_the_header_that_a_replica_holds() {
+    let mut it = narrowed();
+    it.world.restored_into = Epoch(10);
+    it.start_empty(0..6);
+    it.world.wait_ms(2_000);
+    let known = it.start_holder(6);
+    it.world.wait_ms(200);
+    it.assert_all_have(known);
+}
+
+#[test]
+fn a_follower_that_holds_the_block_gives_it_to_the_replicas_though_it_starts_last() {
     let mut it = narrowed();
     let role = Role::Follower { upstreams: vec![executor(3)] };
     let follower = NodeId::Follower(FollowerId(0));
-    it.world.start(follower, role, frequent(), it.holding_disk());
     it.start_empty(0..7);
+    it.world.wait_ms(2_000);
+    it.world.start(follower, role, frequent(), it.holding_disk());
     it.world.wait_ms(2_000);
     it.world.kill(follower);
     it.assert_all_have(it.replay.header);

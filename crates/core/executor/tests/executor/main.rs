@@ -11,6 +11,7 @@ mod order_states;
 mod past;
 mod repairs;
 mod replays;
+mod rules;
 mod serving;
 mod snapshots;
 mod store;

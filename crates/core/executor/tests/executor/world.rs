@@ -70,6 +70,7 @@ pub struct World {
     pub tamper: fn(NodeId, &mut Message),
     /// For nodes that start from now on.
     pub backlog: Backlog,
+    pub restored_into: Epoch,
     pub store: Option<Arc<dyn Store>>,
     pub index: Option<crate::lasting_index::Lasting>,
     /// For the next node to start.
@@ -100,6 +101,7 @@ impl World {
             policies: Vec::new(),
             settings_holds: 0,
             tamper: |_, _| {},
+            restored_into: Epoch(0),
             backlog: Backlog::default(),
             store: None,
             index: None,
@@ -124,7 +126,7 @@ impl World {
 
     pub fn start(&mut self, id: NodeId, role: Role, retention: Retention, disk: FakeDisk) {
         let mut machine = Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
-        machine = machine.with_backlog(self.backlog);
+        machine = machine.with_backlog(self.backlog).restored_into(self.restored_into);
         if let Some(store) = self.store.clone() {
             machine = machine.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
         }

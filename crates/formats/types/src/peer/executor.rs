@@ -119,17 +119,8 @@ pub enum HeaderOffer {
     /// The sender is past the block, and does not keep its header.
     Passed,
     /// The sender has the same doubt.
-    Guess(Guess),
+    Lacking,
     Behind,
-}
-
-/// What is known of a block that no replica has stored.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Guess {
-    /// The most steps that any replica's tombstones would add to each grant's cost.
-    pub added: Vec<u64>,
-    /// The header that a follower has. It counts before `added`.
-    pub followed: Option<BlockHeader>,
 }
 
 /// Copies pieces of the archive from one executor or follower to another. A piece is named by its file.

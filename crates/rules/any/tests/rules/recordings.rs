@@ -1,97 +1,126 @@
-//! Blocks of rules 2 must replay to the hashes that commit 4d97630 gave them.
+//! Blocks of rules 2 and 3 must replay to the hashes that releases 0.2.0 and 0.3.0 gave them.
 //!
-//! Each recording has the calls that its engine was given in that commit's own tests of one subject, as
-//! [`Event`]s in Borsh, under zstd. Only the largest tests and most random seeds are left out.
+//! Each recording has the calls that the release's engine was given in its own tests of one subject, as [`Event`]s in
+//! Borsh, under zstd. `README.md` says how they were made.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 
 use borsh::BorshDeserialize;
 use tidewater_rules_v3::Engine;
 use tidewater_rules_v3_types::batch::Routed;
+use tidewater_rules_v3_types::block::{Block, Record};
 use tidewater_rules_v3_types::seal::{Rules, Seal};
 use tidewater_rules_v3_types::venue::Genesis;
 use tidewater_rules_v3_types::{Digest, Height, UnixMillis, codec};
 
 #[derive(BorshDeserialize)]
-enum Event {
-    Begin(Genesis),
-    /// Begins from a snapshot that the commit wrote.
+pub enum Event {
+    BeginUnderRules2(Genesis),
+    /// Begins from a snapshot that the release wrote.
     Restore(Vec<u8>),
     Advance(UnixMillis),
     Apply(Vec<u8>),
     EnterEpochOf(Height),
     /// With the hash of the header that it made, which covers the block's records and the state.
     Seal(Seal, Digest),
+    Begin(Rules, Genesis),
+    Adopt(Rules),
+    /// By this a test made a small venue meet the limits of a large one.
+    HalveBudgets(u32),
 }
 
-fn restored(engine: &mut Engine) -> Engine {
-    let mut bytes = Vec::new();
-    engine.snapshot().write_to(&mut bytes).unwrap();
-    Engine::restore(&mut &bytes[..]).unwrap()
+/// All that one engine was given.
+pub struct Run {
+    pub name: String,
+    pub events: Vec<Event>,
 }
 
-/// At the end of each run, rules 3 must be able to take the state over, whichever snapshot it ran from.
-fn upgrade(mut engine: Engine) {
-    // One recording runs to the end of time.
-    if engine.header().time > UnixMillis::MAX / 2 {
-        return;
-    }
-    let mut twin = restored(&mut engine);
-    let next = |engine: &mut Engine| {
-        engine.adopt(Rules::V3);
-        engine.advance(engine.header().time + 5_000);
-        engine.seal(Seal::default(), &mut |_, _| {}).header
-    };
-    for _ in 0..3 {
-        assert_eq!(next(&mut engine), next(&mut twin));
-        assert_eq!(restored(&mut engine).header(), engine.header());
-    }
-}
-
-/// Returns the number of blocks.
-fn replay(path: &Path) -> usize {
-    let (mut engine, mut is_sealed, mut blocks) = (None::<Engine>, false, 0);
-    let mut entries = Vec::new();
-    for event in codec::sequence(&zstd::decode_all(File::open(path).unwrap()).unwrap()) {
-        let event = event.unwrap();
-        if matches!(event, Event::Begin(_) | Event::Restore(_)) {
-            engine.take().filter(|_| is_sealed).into_iter().for_each(upgrade);
-        }
-        is_sealed = matches!(event, Event::Seal(..));
-        match (event, &mut engine) {
-            (Event::Begin(genesis), _) => engine = Some(Engine::under(Rules::V2, &genesis)),
-            (Event::Restore(snapshot), _) => engine = Some(Engine::restore(&mut &snapshot[..]).unwrap()),
-            (Event::Advance(time), Some(engine)) => engine.advance(time),
-            (Event::Apply(body), Some(engine)) => {
-                entries.clear();
-                Routed::decode_all(&body, &mut entries).unwrap();
-                engine.apply(&entries, &mut |_, _| {});
-            }
-            (Event::EnterEpochOf(height), Some(engine)) => engine.enter_epoch_of(height),
-            (Event::Seal(terms, given), Some(engine)) => {
-                let header = engine.seal(terms, &mut |_, _| {}).header;
-                blocks += 1;
-                assert_eq!(
-                    header.digest(),
-                    given,
-                    "{}: seal {blocks}, of block {}",
-                    path.display(),
-                    header.height
-                );
-            }
-            (_, None) => panic!("{} does not begin with an engine", path.display()),
-        }
-    }
-    engine.filter(|_| is_sealed).into_iter().for_each(upgrade);
-    blocks
-}
-
-/// `RECORDINGS` names another folder of them.
-#[test]
-fn the_engine_makes_the_blocks_that_rules_2_made() {
-    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/rules/recordings-2");
+/// `RECORDINGS` names another folder to take them from.
+pub fn runs(folder: &str) -> impl Iterator<Item = Run> {
+    let kept = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/rules").join(folder);
     let files = fs::read_dir(std::env::var_os("RECORDINGS").map_or(kept, PathBuf::from)).unwrap();
-    let blocks: usize = files.map(|file| replay(&file.unwrap().path())).sum();
-    assert!(blocks >= 14_473, "only {blocks} blocks: the recordings are not all there");
+    files.map(|file| file.unwrap().path()).flat_map(|path| {
+        let mut runs: Vec<Run> = Vec::new();
+        for event in codec::sequence(&zstd::decode_all(File::open(&path).unwrap()).unwrap()) {
+            let event = event.unwrap();
+            if matches!(event, Event::BeginUnderRules2(_) | Event::Begin(..) | Event::Restore(_)) {
+                runs.push(Run {
+                    name: format!("{}, run {}", path.display(), runs.len()),
+                    events: Vec::new(),
+                });
+            }
+            runs.last_mut().expect("a recording begins with an engine").events.push(event);
+        }
+        runs
+    })
+}
+
+impl Run {
+    /// Checks every block's hash. After each seal, `visit` gets the engine, the block and the place of the event.
+    pub fn replay(&self, mut visit: impl FnMut(&mut Engine, &Block, usize)) {
+        let mut engine = match &self.events[0] {
+            Event::BeginUnderRules2(genesis) => Engine::under(Rules::V2, genesis),
+            Event::Begin(rules, genesis) => Engine::under(*rules, genesis),
+            Event::Restore(snapshot) => Engine::restore(&mut &snapshot[..]).unwrap(),
+            _ => unreachable!("a run begins with an engine"),
+        };
+        for (place, event) in self.events.iter().enumerate() {
+            match event {
+                Event::BeginUnderRules2(_) | Event::Begin(..) | Event::Restore(_) => {}
+                Event::Advance(time) => engine.advance(*time),
+                Event::Apply(body) => {
+                    let mut entries = Vec::new();
+                    Routed::decode_all(body, &mut entries).unwrap();
+                    engine.apply(&entries, &mut |_, _| {});
+                }
+                Event::EnterEpochOf(height) => engine.enter_epoch_of(*height),
+                Event::Adopt(rules) => engine.adopt(*rules),
+                Event::HalveBudgets(times) => engine.halve_budgets(*times),
+                Event::Seal(terms, given) => {
+                    let block = engine.seal(*terms, &mut |_, _| {});
+                    assert_eq!(block.header.digest(), *given, "{}, block {}", self.name, block.header.height);
+                    visit(&mut engine, &block, place);
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn the_engine_makes_the_blocks_that_release_0_2_0_made() {
+    let mut blocks = 0;
+    runs("recordings-2").for_each(|run| run.replay(|_, _, _| blocks += 1));
+    assert_eq!(blocks, 14_473, "the recordings are not all there");
+}
+
+fn subject(record: &Record) -> Option<&'static str> {
+    Some(match record {
+        Record::Fill(fill) if fill.maker.order.is_none() => "deleveraging",
+        Record::Fill(fill) if fill.taker.order.is_none() => "liquidation",
+        Record::Insurance { .. } => "insurance",
+        Record::FundingRate { .. } => "funding",
+        Record::Sweep(_) => "sweep",
+        Record::Quoted(_) => "quote",
+        Record::Labelled { .. } => "label",
+        Record::Reduced { .. } => "reduce-only",
+        _ => return None,
+    })
+}
+
+#[test]
+fn the_engine_makes_the_blocks_that_release_0_3_0_made() {
+    let (mut blocks, mut seen) = (0, BTreeSet::new());
+    for run in runs("recordings-3") {
+        let mut rules = None;
+        run.replay(|engine, block, _| {
+            blocks += 1;
+            seen.extend(block.records().filter_map(|record| subject(&record.unwrap())));
+            seen.extend((engine.set_backs() > 0).then_some("set-clock"));
+            seen.extend(rules.replace(engine.rules()).filter(|&it| it < engine.rules()).map(|_| "upgrade"));
+        });
+    }
+    assert_eq!(seen.len(), 10, "the recordings have only {seen:?}");
+    assert_eq!(blocks, 16_122, "the recordings are not all there");
 }

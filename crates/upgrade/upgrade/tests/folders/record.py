@@ -46,6 +46,9 @@ class Venue:
     async def greet(self) -> None:
         """Release 0.1.0 needs nothing before a login."""
 
+    async def furnish(self) -> None:
+        """Uses what is new in the release."""
+
     async def connect(self) -> None:
         cluster = tomllib.loads((self.folder / "cluster.toml").read_text())
         host, port = cluster["gateway"][0]["clients"].split(":")
@@ -122,9 +125,7 @@ class Venue:
 
 def order(account: int, market: int, side: str, price: int, size: int, time_in_force: str) -> Value:
     terms = {"time_in_force": variant(time_in_force), "self_trade": variant("CancelResting")}
-    return Value(
-        account=account, market=market, side=variant(side), reduce_only=False, price=price, size=size, **terms
-    )
+    return Value(account=account, market=market, side=variant(side), reduce_only=False, price=price, size=size, **terms)
 
 
 def place(*terms: Any) -> Value:
@@ -190,6 +191,7 @@ async def load(venue: Venue, traders: list[tuple[int, int]], per_s: int, seconds
 async def record(venue: Venue, prefix: str = "") -> None:
     await venue.start()
     await set_up(venue)
+    await venue.furnish()
     await last_words(venue)
     await venue.save(f"{prefix}stopped")
 

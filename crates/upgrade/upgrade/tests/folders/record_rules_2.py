@@ -1,4 +1,4 @@
-"""Makes the `rules-2-` folders beside this file with the binary of commit 4d97630. See README.md."""
+"""Makes the `rules-2-` folders beside this file with the binary of release 0.2.0. See README.md."""
 
 import asyncio
 import os
@@ -7,10 +7,11 @@ import time
 from pathlib import Path
 from typing import Any
 
+from record import AGENT, ALICE, BOB, Venue, place, record, run, set_up
+
 import audit
 from audit.client.keys import OPERATOR, ORACLE, Signer, new_key
 from audit.client.wire import Value, variant
-from record import ALICE, BOB, Venue, place, record, run, set_up
 
 AHEAD_S, DEPTH = 60, 4_000
 
@@ -36,16 +37,25 @@ class Fast(RulesTwo):
         return super().send(sender, action, key or new_key(-self.ahead_ms))
 
 
-async def strand_takes(venue: Fast) -> None:
-    """Sets the clock back while costly takes wait for their turn, which crashes every replica for good."""
-    shim, source = venue.folder / "clock.so", Path(audit.__path__[0]) / "rig/clock.c"
-    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", shim, "-ldl"], check=True)
-    await venue.start(env=os.environ | {"LD_PRELOAD": str(shim), "AUDIT_CLOCK_SHIFT_S": str(AHEAD_S)})
+async def rest_asks(venue: Venue) -> None:
     for account in (0, 1):
         await venue.operate("Deposit", account=account, amount=10**15)
     for _ in range(DEPTH // 100):
         asks = [place(1, 3, "Sell", 10_001 + n, 1, "PostOnly") for n in range(100)]
         await asyncio.gather(*(venue.do(BOB, ask) for ask in asks))
+
+
+def too_large_a_take() -> Value:
+    """It is costly, since it reads all those asks."""
+    return place(0, 3, "Buy", 10_200, 2 * DEPTH, "FillOrKill")
+
+
+async def strand_takes(venue: Fast) -> None:
+    """Sets the clock back while costly takes wait for their turn, which crashes every replica for good."""
+    shim, source = venue.folder / "clock.so", Path(audit.__path__[0]) / "rig/clock.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", shim, "-ldl"], check=True)
+    await venue.start(env=os.environ | {"LD_PRELOAD": str(shim), "AUDIT_CLOCK_SHIFT_S": str(AHEAD_S)})
+    await rest_asks(venue)
     venue.up.terminate()
     venue.up.wait()
     await asyncio.gather(venue.listener, return_exceptions=True)
@@ -66,7 +76,7 @@ async def strand_takes(venue: Fast) -> None:
         await asyncio.sleep(2)
         venue.given.clear()
         for _ in range(400):
-            venue.send(ALICE, place(0, 3, "Buy", 10_200, 2 * DEPTH, "FillOrKill"))
+            venue.send(ALICE, too_large_a_take())
         venue.send(OPERATOR, variant("Operate", variant("Control", variant("SetClock"))))
         await asyncio.sleep(5)
         assert all(node.poll() == -6 for name, node in nodes.items() if name.startswith("primary"))
@@ -104,7 +114,29 @@ async def discard(venue: RulesTwo) -> None:
     await venue.save("rules-2-discarded")
 
 
+async def narrow(venue: RulesTwo) -> None:
+    """Stops just after a grant that was billed for cancelled orders, whose block no node has stored."""
+    await venue.start()
+    terms = {"min_size": 1, "band_bps": 1_000, "max_leverage": 10, "maker_fee_ppm": 0, "taker_fee_ppm": 0}
+    markets = []
+    for number in range(39):
+        spec = Value(symbol=f"M{number}", tick_micros=10_000, lot_micros=1_000_000, price=10_000, **terms)
+        markets.append((await venue.do(OPERATOR, variant("Operate", variant("ListMarket", spec)))).market)
+    await asyncio.gather(*(venue.operate("OpenAccount", owner=BOB, deposit=1) for _ in range(400)))
+    await venue.do(ALICE, variant("Grant", account=0, agent=AGENT, markets=[], expires=None))
+    for _ in range(300):
+        await venue.do(AGENT, place(0, 3, "Buy", 9_900, 1, "PostOnly"))
+    keys = [new_key() for _ in markets]
+    for market, key in zip(markets, keys, strict=True):
+        await venue.send(AGENT, place(0, market, "Buy", 9_900, 1, "PostOnly"), key)
+    await asyncio.gather(*(venue.do(AGENT, variant("Cancel", order=key)) for key in keys))
+    await venue.do(ALICE, variant("Grant", account=0, agent=AGENT, markets=[3], expires=None))
+    await venue.do(ALICE, variant("Withdraw", account=0, amount=1))
+    await venue.save("rules-2-narrowed")
+
+
 if __name__ == "__main__":
     run(Fast, strand_takes)
     run(RulesTwo, discard)
+    run(RulesTwo, narrow)
     run(RulesTwo, lambda venue: record(venue, "rules-2-"))
