@@ -32,6 +32,8 @@ bugs! {
     IgnoreChecksums,
     /// A primary keeps its votes for anchors whose batches are gone for good.
     KeepStrandedVotes,
+    /// The leader of a cold start names replicas that have restarted since they elected it.
+    NameLaterIncarnations,
     /// Six replicas start the venue, though the seventh may be running with the only good disk.
     PresumeTheSeventhDead,
     /// Anchors and batches are let go once they are executed, whatever snapshots exist.
@@ -46,6 +48,8 @@ bugs! {
     SealWithoutWatermarks,
     /// A primary votes without an anchor's batches once one other has voted for it.
     SecondWithOne,
+    /// A cold start counts promises that never held at one moment.
+    StartOnOldPromises,
     /// The venue's clock leaps to the median of the clocks in reach, however few they are.
     TrustTheClocksInReach,
     /// A restarted primary trusts a disk that looks whole, and votes at once as if it had never stopped.

@@ -19,7 +19,7 @@ use crate::view::View;
 pub struct Adoption {
     /// The lowest vote that four promises would elect, once it has been asked for.
     wanted: Option<AnchorId>,
-    ask_us: Micros,
+    asked_us: Option<Micros>,
 }
 
 impl Adoption {
@@ -31,8 +31,10 @@ impl Adoption {
             .collect();
         promises.sort_unstable();
         let Some(&(vote, holder)) = promises.get(QUORUM - 2) else { return };
-        if vote > view.chain.tip().id && now_us >= self.ask_us {
-            (self.wanted, self.ask_us) = (Some(vote), now_us + view.timers.silence_us);
+        if vote > view.chain.tip().id
+            && self.asked_us.is_none_or(|at_us| now_us >= at_us + view.timers.silence_us)
+        {
+            (self.wanted, self.asked_us) = (Some(vote), Some(now_us));
             let after = view.chain.committed().id.index;
             out.send(NodeId::Primary(holder), ToPrimary::NeedAnchors { after });
         }

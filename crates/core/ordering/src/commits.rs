@@ -8,7 +8,8 @@ use tidewater_types::venue::Layout;
 
 use crate::chain::Chain;
 
-/// The usual time is the shortest of the last two windows with a commit, so that one stall or outage does not count.
+/// The usual time is the shortest of the last two windows with a commit. A window begins only with an anchor that came
+/// after the last one began, so the waits that one outage ends all fall in one window, and never count.
 const WINDOW_US: Micros = 200_000;
 /// Syncs and turns of the loop may add this much to two round trips before the venue counts as slow.
 pub const SLACK_US: Micros = 30_000;
@@ -19,7 +20,8 @@ pub struct Commits {
     committed_us: Micros,
     /// When the uncommitted anchors of this term came, each with the last index that came then.
     pending: VecDeque<(u64, Micros)>,
-    shortest_us: [Option<Micros>; 2],
+    /// Of the open window and the one before. They begin at 0, since a start knows of no slowness.
+    shortest_us: [Micros; 2],
     window_us: Micros,
 }
 
@@ -43,11 +45,10 @@ impl Commits {
         let settled = self.pending.front().copied().filter(|&(last, _)| last <= committed);
         while self.pending.pop_front_if(|(last, _)| *last <= committed).is_some() {}
         if let Some((_, came_us)) = settled {
-            if now_us >= self.window_us + WINDOW_US {
-                (self.shortest_us, self.window_us) = ([None, self.shortest_us[0]], now_us);
+            if now_us >= self.window_us + WINDOW_US && came_us >= self.window_us {
+                (self.shortest_us, self.window_us) = ([Micros::MAX, self.shortest_us[0]], now_us);
             }
-            let took_us = now_us - came_us;
-            self.shortest_us[0] = Some(self.shortest_us[0].map_or(took_us, |least| least.min(took_us)));
+            self.shortest_us[0] = self.shortest_us[0].min(now_us - came_us);
         }
         let is_news = committed > self.index;
         if is_news {
@@ -61,10 +62,9 @@ impl Commits {
     /// `syncs_us` of it is the disks'. A vote may wait for a worker's and then a primary's, each behind another sync.
     pub fn timers(&self, layout: &Layout, votes_us: Option<Micros>, syncs_us: Micros) -> Timers {
         let round_trip_us = round_trip_us(layout, votes_us);
-        let usual_us = self.shortest_us.into_iter().flatten().min();
+        let usual_us = self.shortest_us[0].min(self.shortest_us[1]);
         let explained_us = 2 * (round_trip_us + syncs_us + layout.pace_us) + SLACK_US;
-        let slow_us = usual_us.filter(|&usual_us| usual_us > explained_us);
-        Timers::new(layout.pace_us, slow_us.unwrap_or(round_trip_us))
+        Timers::new(layout.pace_us, if usual_us > explained_us { usual_us } else { round_trip_us })
     }
 
     /// How long a commit has been due, counting from no earlier than `since_us`. With nothing waiting, the next

@@ -45,7 +45,11 @@ pub struct Election {
     suspecting_since_us: Option<Micros>,
     /// Since when this replica has known whom to promise.
     viable_since_us: Option<Micros>,
-    backing_off_until_us: Micros,
+    /// When it last gave a term up, and last skipped batches. The timers of those moments may have been an outage's,
+    /// so no deadline is kept.
+    resigned_us: Option<Micros>,
+    skipped_us: Option<Micros>,
+    is_stopping: bool,
     /// Since when another replica has been better placed, and its cost then.
     outclassed: Option<(Micros, Micros)>,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
@@ -105,13 +109,13 @@ impl Election {
     }
 
     /// This replica's workers have fallen so far behind that it skipped batches.
-    pub fn note_skip(&mut self, now_us: Micros, view: &View) {
-        self.backing_off_until_us = self.backing_off_until_us.max(now_us + view.timers.silence_us);
+    pub fn note_skip(&mut self, now_us: Micros) {
+        self.skipped_us = Some(now_us);
     }
 
     /// This replica is about to stop, so any other is a better leader.
     pub fn note_stopping(&mut self) {
-        self.backing_off_until_us = Micros::MAX;
+        self.is_stopping = true;
     }
 
     pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
@@ -125,12 +129,12 @@ impl Election {
 
     /// Gives up a term of this replica's own that is going nowhere. Returns whether it has just done so.
     pub fn resign(&mut self, now_us: Micros, view: &View) -> bool {
-        self.suspicion.note_hearing(now_us, view);
+        self.suspicion.follow(now_us, view);
         let resigns =
             is_own_term(view) && !self.suspicion.resigned && self.suspicion.is_hopeless(now_us, view);
         if resigns {
             self.suspicion.resigned = true;
-            self.backing_off_until_us = now_us + BACK_OFF * view.timers.silence_us;
+            self.resigned_us = Some(now_us);
         }
         resigns
     }
@@ -142,10 +146,11 @@ impl Election {
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
         // A worker that hears no peers still reports, but its leader could overlap none of its lanes.
         let deaf = now_us > self.awaited.1 + timers.absence_us + timers.round_trip_us;
-        let handicaps = stuck as u64
-            + u64::from(deaf)
-            + u64::from(self.is_alone(now_us, view))
-            + u64::from(now_us < self.backing_off_until_us);
+        let backs_off = self.is_stopping
+            || self.resigned_us.is_some_and(|at_us| now_us < at_us + BACK_OFF * timers.silence_us)
+            || self.skipped_us.is_some_and(|at_us| now_us < at_us + timers.silence_us);
+        let handicaps =
+            stuck as u64 + u64::from(deaf) + u64::from(self.is_alone(now_us, view)) + u64::from(backs_off);
         let limp_us = if view.stalls.recent_us(now_us) > timers.most_suspicion_us { LIMP_US } else { 0 };
         let cost_us = view.peers.cost_us(now_us, &view.layout) + limp_us + handicaps * HANDICAP_US;
         u32::try_from(cost_us).unwrap_or(u32::MAX)
@@ -268,9 +273,8 @@ impl Election {
         }
         // A standing only ever rises. So if each has said the same again, all were true when the last came.
         let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
-        let settle_for_six = self.settle_for_six
-            && others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
-        let candidate = Candidate { settle_for_six, ..self.candidate(own.vote, view) };
+        let is_confirmed = others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
+        let candidate = Candidate { is_confirmed, ..self.candidate(own.vote, view) };
         elects(&promises, &view.chain.accepted().members, candidate)
             .filter(|_| view.may_lead())
             // One that has restarted takes the venue's time from four wall clocks.
@@ -321,10 +325,12 @@ impl Election {
         (urgent || now_us >= since_us + lasting_us).then_some(replica)
     }
 
+    /// For a forecast, which takes the promises for confirmed.
     fn candidate(&self, vote: AnchorId, view: &View) -> Candidate {
         Candidate {
             vote,
             unborn: view.chain.is_unborn(),
+            is_confirmed: true,
             settle_for_six: self.settle_for_six,
             forced: self.forced,
         }

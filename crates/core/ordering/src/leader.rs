@@ -10,12 +10,13 @@ use tidewater_policy::timers::Timers;
 use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
 use tidewater_types::vertex::{Pressure, Vertex};
-use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
+use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
 
 use crate::deadline::Deadline;
 use crate::load::spare_factor;
 use crate::outage;
 use crate::overlap::Overlap;
+use crate::quorum::may_name;
 use crate::view::View;
 
 /// The most vertices of one replica that wait for an anchor.
@@ -29,6 +30,8 @@ const SEQUENCER_EVERY_BLOCKS: u64 = 16;
 
 pub struct Leader {
     sequencer: Sequencer,
+    /// The incarnations that had promised this term when it was won.
+    electors: [Option<Incarnation>; REPLICAS],
     overlap: Overlap,
     capacity: CapacityFinder,
     writer: HistoryWriter,
@@ -55,7 +58,10 @@ impl Leader {
         let sealed_us = if outage { now_us.saturating_sub(shortest_block_us) } else { sealed_us };
         let was_full = view.chain.tip().constants.lane_patience_us >= view.timers.full_patience_us;
         let epoch = view.history.epoch_of_term(start, &view.chain);
+        let promises =
+            view.peers.ballots(view.ballot()).map(|it| it.filter(|it| it.term == view.chain.term()));
         Self {
+            electors: promises.map(|promise| promise.map(|it| it.incarnation)),
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
             overlap: Overlap::new(now_us, view),
             capacity: CapacityFinder::new(now_us, view.timers.pace_us, view.chain.tip().seal.capacity),
@@ -139,6 +145,12 @@ impl Leader {
     /// Makes `own` an anchor, if that would order, seal or change anything. Returns it with its proof.
     pub fn propose(&mut self, own: &mut Vertex, time: UnixMillis, view: &View) -> Option<Arc<Anchor>> {
         let (now_us, timers, parent) = (own.round, &view.timers, view.chain.tip());
+        // An anchor names the incarnations that it links to, if they are in its term and not caught up.
+        for it in view.peers.all().filter(|it| it.incarnation != parent.members[it.author.index()]) {
+            if !may_name(it.incarnation, self.electors[it.author.index()], self.sequencer.start()) {
+                own.links[it.author.index()] = Link::default();
+            }
+        }
         let mut linked: Linked = [None; REPLICAS];
         let mut history = Vec::new();
         for (replica, link) in ReplicaId::all().zip(own.links).filter(|(_, link)| *link != Link::default()) {

@@ -34,8 +34,14 @@
 //! Three that are caught up and three that have restarted wait for the seventh. It may be running and only
 //! cut off. Four would then be running, the three that restarted may all have old disks, and the seventh may
 //! hold the only copy of a commit. An operator who knows that it is down says so, by restarting one of the
-//! three that are caught up. Before six start, each repeats its standing, so that none can have caught up
-//! unnoticed.
+//! three that are caught up.
+//!
+//! A cold or forced start counts replicas that may have forgotten a later term. Two rules keep that safe:
+//!
+//! - Each supporter repeats its promise and its standing, so all of them held at one moment. The fault model
+//!   bounds the bad disks of a moment, and not those that a candidate meets over time.
+//! - Until four are caught up, the leader names only the incarnations that elected it. So whoever votes has
+//!   forgotten nothing since that moment.
 
 mod adoption;
 mod catch_up;

@@ -105,7 +105,11 @@ impl Peers {
                 peer.window = now_us / ROUND_TRIP_WINDOW_US;
                 peer.round_trips_us = [None, peer.round_trips_us[0]];
             }
-            let round_trip_us = now_us.saturating_sub(echo.round + u64::from(echo.held_us));
+            // After 71 minutes the echo no longer says how long it was held.
+            let round_trip_us = match echo.held_us {
+                u32::MAX => peer.last_round_trip_us.unwrap_or(0),
+                held_us => now_us.saturating_sub(echo.round + u64::from(held_us)),
+            };
             peer.last_round_trip_us = Some(round_trip_us);
             peer.round_trips_us[0] =
                 Some(peer.round_trips_us[0].map_or(round_trip_us, |least| least.min(round_trip_us)));

@@ -60,7 +60,7 @@ impl Primary {
             *allowed = skip.max(*allowed);
         }
         if is_lacking {
-            self.election.note_skip(now_us, &self.view);
+            self.election.note_skip(now_us);
         }
     }
 
@@ -95,7 +95,7 @@ impl Primary {
 struct PruningGrace {
     /// Up to this anchor, nobody is waited for any longer.
     expired: u64,
-    /// The anchor for which that is next so, and when.
+    /// The anchor for which that is next so, and since when it has been covered.
     next: Option<(u64, Micros)>,
 }
 
@@ -109,11 +109,13 @@ impl PruningGrace {
         snapshots: impl Iterator<Item = u64>,
         timers: &Timers,
     ) -> u64 {
-        if let Some((index, _)) = self.next.take_if(|(_, due_us)| now_us >= *due_us) {
+        if let Some((index, _)) =
+            self.next.take_if(|(_, since_us)| now_us >= *since_us + timers.pruning_grace_us)
+        {
             self.expired = index;
         }
         if covered > self.expired {
-            self.next.get_or_insert((covered, now_us + timers.pruning_grace_us));
+            self.next.get_or_insert((covered, now_us));
         }
         covered.min(snapshots.min().unwrap_or(covered).max(self.expired))
     }

@@ -1,4 +1,4 @@
-//! The two counting rules that safety rests on: who elects a leader, and who commits an anchor.
+//! The rules that safety rests on: who elects a leader, whom its anchors may name, and who commits one.
 //!
 //! They take one ballot and one member for each replica, however many there are, so that the model
 //! checker can run them at a small size. The comments speak of seven.
@@ -37,8 +37,9 @@ pub struct Candidate {
     pub vote: AnchorId,
     /// Its chain has never had four replicas caught up, so the venue has never traded.
     pub unborn: bool,
-    /// It has waited long enough for a seventh replica, and the standings that the promises show all
-    /// held at one moment.
+    /// The promises, with the standings that they show, all held at one moment.
+    pub is_confirmed: bool,
+    /// It has waited long enough for a seventh replica.
     pub settle_for_six: bool,
     pub forced: bool,
 }
@@ -53,6 +54,11 @@ pub fn elects(promises: &[Option<Ballot>], members: &[Incarnation], candidate: C
     let active = count(of_members(promises, members).filter(behind), Standing::Active);
     if active + usize::from(Bug::ElectWithThree.is_planted()) >= majority {
         return Some(Start::Warm);
+    }
+    // The rest count replicas that may have forgotten. Promises that were gathered over time could come from four that
+    // have traded since, each before it did or after it lost its disk.
+    if !candidate.is_confirmed && !Bug::StartOnOldPromises.is_planted() {
+        return None;
     }
     let supporters = promises.iter().flatten().filter(behind);
     let any = supporters.clone().count();
@@ -70,6 +76,15 @@ pub fn elects(promises: &[Option<Ballot>], members: &[Incarnation], candidate: C
     }
     // The operator can vouch for replicas that are gone, but the best chain in reach must still win.
     (candidate.forced && any >= majority && any == promises.iter().flatten().count()).then_some(Start::Forced)
+}
+
+/// Whether a leader may name this incarnation of a replica, in an anchor under `start`. `elector` is the one whose
+/// promise it held when it won.
+///
+/// A cold or forced start counts the votes of replicas that are not caught up. Any other incarnation may have promised
+/// a later term, helped it to commit and forgotten both, so it waits until four are caught up.
+pub fn may_name(incarnation: Incarnation, elector: Option<Incarnation>, start: Start) -> bool {
+    start == Start::Warm || elector == Some(incarnation) || Bug::NameLaterIncarnations.is_planted()
 }
 
 /// How many replicas a cold start may do without.

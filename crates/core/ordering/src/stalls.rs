@@ -12,6 +12,8 @@ pub struct Stalls {
     /// The stall that counts for most, and when it ended.
     worst: (Micros, Micros),
     woke_us: Micros,
+    /// The stall that ended with this poll, or 0.
+    ended_us: Micros,
 }
 
 impl Stalls {
@@ -22,8 +24,9 @@ impl Stalls {
     /// A poll that is later than `tolerated_us` ends a stall.
     pub fn note_poll(&mut self, now_us: Micros, tolerated_us: Micros) {
         let late_us = self.due_us.map_or(Micros::MAX, |due_us| now_us.saturating_sub(due_us));
+        self.ended_us = 0;
         if late_us > tolerated_us {
-            self.woke_us = now_us;
+            (self.woke_us, self.ended_us) = (now_us, late_us);
         }
         if self.due_us.is_some() && late_us.min(100_000) >= self.recent_us(now_us) {
             // One long pause says no more of the next than a short one does.
@@ -33,6 +36,10 @@ impl Stalls {
 
     pub fn recent_us(&self, now_us: Micros) -> Micros {
         self.worst.0 >> ((now_us - self.worst.1) / HALF_LIFE_US).min(63)
+    }
+
+    pub fn ended_us(&self) -> Micros {
+        self.ended_us
     }
 
     /// When the last stall ended. Nobody else is to blame for a silence before then.

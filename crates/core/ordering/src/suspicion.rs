@@ -4,14 +4,19 @@
 //! |---|---|
 //! | Their link closes, or the leader gives up | At once |
 //! | It is silent | 25 to 37 ms, going by the stalls that it has reported |
+//! | It is heard, and its vertices show that it hears no quorum | As long as in the last row |
 //! | It proposed a batch that fewer than four hold, and that cannot be fetched | 30 ms and a round trip |
 //! | Its anchors do not commit | `100 ms + 10 × pace + 2 × round trip` (168 ms on `continental`) |
 //!
 //! The second and last waits double with each term that commits nothing. Where a quorum's links and syncs, or
 //! commits, take much longer than the configured round trip, every timer follows the measured time instead.
+//!
+//! A primary blames nobody for the time in which it was itself kept from running. The short wait for a silent leader
+//! begins again after each stall. The wait for a commit only stands still, so it also ends for one that stalls all the time.
 
 use tidewater_types::{Micros, QUORUM, ReplicaId};
 
+use crate::peers::Heard;
 use crate::view::View;
 
 /// Patience doubles with each term that commits nothing, this many times at most.
@@ -26,6 +31,8 @@ pub struct Suspicion {
     number: u64,
     /// When this replica last heard no quorum.
     deaf_us: Micros,
+    /// How much of the wait for the next commit it has spent stalled.
+    stalled_us: Micros,
     /// This replica has given its own term up.
     pub resigned: bool,
     /// It is handing its own term over to this replica.
@@ -44,7 +51,10 @@ impl Suspicion {
         (self.term_us, self.resigned) = (now_us, false);
     }
 
-    pub fn note_hearing(&mut self, now_us: Micros, view: &View) {
+    /// Call it once in every poll.
+    pub fn follow(&mut self, now_us: Micros, view: &View) {
+        let waited_us = view.commits.waited_us(now_us, self.term_us, &view.timers);
+        self.stalled_us = self.stalled_us.saturating_add(view.stalls.ended_us()).min(waited_us);
         self.deaf_us = if hears_quorum(now_us, view) { self.deaf_us } else { now_us };
     }
 
@@ -56,7 +66,6 @@ impl Suspicion {
     /// that cannot be had.
     pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
         let (term, timers) = (view.chain.term(), &view.timers);
-        let since_us = self.since_us(view);
         // A leader that is handing over writes no anchors, so its successor's silence counts as its own.
         let is_silent = |successor| {
             let heard_us = view.peers.received_us(successor);
@@ -75,27 +84,31 @@ impl Suspicion {
             // One that never hears a quorum, at the end of a spoke, waits only for a while.
             let is_current = !has_slowed && now_us > self.deaf_us + 2 * timers.round_trip_us
                 || !hears_quorum(now_us, view)
-                    && view.commits.waited_us(now_us, since_us, timers)
-                        > timers.seventh_us + 2 * timers.round_trip_us;
+                    && self.waited_us(now_us, view) > timers.seventh_us + 2 * timers.round_trip_us;
             !view.peers.is_linked(term.leader)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {
                     it.term >= term
                         && (it.incarnation != term.incarnation
-                            || it.gossip.suspects && is_current
+                            || (it.gossip.suspects || shows_deafness(it, view)) && is_current
                             || it.gossip.successor.is_some_and(is_silent))
                 })
         };
         let allowed_us = timers.silence_us << (self.doublings() + u32::from(is_settling(view) || has_slowed));
-        let stuck = view.commits.waited_us(now_us, since_us, timers) > allowed_us;
+        let stuck = self.waited_us(now_us, view) > allowed_us;
         term.number == 0 || gone || stuck || view.holdings.is_starved() && self.is_reported(now_us, view)
     }
 
     /// Whether a leader has cause to give its term up for good. One that hears no quorum says so at once, which lets
     /// the others replace it, and holds on: every link may just have become slow, and no successor would do better.
     pub fn is_hopeless(&self, now_us: Micros, view: &View) -> bool {
-        let waited_us = view.commits.waited_us(now_us, self.since_us(view), &view.timers);
-        self.suspects(now_us, view) && (!self.is_deaf(now_us, view) || waited_us > view.timers.deaf_leader_us)
+        self.suspects(now_us, view)
+            && (hears_quorum(now_us, view) || self.waited_us(now_us, view) > view.timers.deaf_leader_us)
+    }
+
+    /// For how long a commit has been due while this replica was running.
+    fn waited_us(&self, now_us: Micros, view: &View) -> Micros {
+        view.commits.waited_us(now_us, self.term_us, &view.timers).saturating_sub(self.stalled_us)
     }
 
     fn is_deaf(&self, now_us: Micros, view: &View) -> bool {
@@ -136,6 +149,12 @@ impl Suspicion {
 
 fn hears_quorum(now_us: Micros, view: &View) -> bool {
     view.peers.recent(now_us).count() + 1 >= QUORUM
+}
+
+/// A leader that keeps stalling is never awake for long enough to call itself deaf.
+fn shows_deafness(leader: &Heard, view: &View) -> bool {
+    let echoes = leader.gossip.echoes.iter().filter(|echo| echo.incarnation.0 != 0);
+    echoes.filter(|echo| Micros::from(echo.held_us) < view.timers.silence_us).count() + 1 < QUORUM
 }
 
 /// A term's first commit takes the promises' round trip as well as its own.

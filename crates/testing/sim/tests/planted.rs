@@ -11,6 +11,7 @@
 //! |---|---|
 //! | `VoteBeforeSync`, `VoteBeforeCatchUp`, `ElectAStaleChain` | A fork |
 //! | `ColdStartWithFour`, `ColdStartWithFive`, `PresumeTheSeventhDead` | A fork |
+//! | `NameLaterIncarnations`, `StartOnOldPromises` | A fork |
 //! | `ElectWithThree`, `IgnoreAnEdge` | An anchor that does not follow from its history |
 //! | `CertifyWithThree`, `CommitWithThree`, `ReceiptBeforeSync`, `SecondWithOne`, `VoteWithoutBatches` | `uncertified` |
 //! | `KeepStrandedVotes`, `PruneWithoutSnapshots` | No progress after healing |
@@ -40,6 +41,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::IgnoreAnEdge => (Ambush::HuntLeaders, "from its history"),
         Bug::IgnoreChecksums => (Ambush::DamageThreeDisks, "cannot start"),
         Bug::KeepStrandedVotes => (Ambush::StrandACancel, "no progress"),
+        Bug::NameLaterIncarnations => (Ambush::FreezeAfterAColdStart, "forked"),
         Bug::PresumeTheSeventhDead => (Ambush::HideTheOnlyGoodDisk, "forked"),
         Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
@@ -47,6 +49,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
         Bug::SealWithoutWatermarks => (Ambush::LagAHome, "late"),
         Bug::SecondWithOne | Bug::VoteWithoutBatches => (Ambush::StrandACancel, "uncertified"),
+        Bug::StartOnOldPromises => (Ambush::LeaveACandidateBehind, "forked"),
         Bug::TrustTheClocksInReach => (Ambush::MisleadTheClock, "clock"),
         Bug::VoteBeforeCatchUp => (Ambush::ForgetTheOverlap, "forked"),
         Bug::VoteBeforeSync => (Ambush::CutPowerToSlowDisks, "forked"),

@@ -125,15 +125,25 @@ fn a_restart_of_everything_on_slow_machines_keeps_every_promise() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::RestartEverything, seed));
 }
 
-/// In this seed the leader hears nobody, and runs for 5 ms in every 35.
 #[test]
-#[should_panic(expected = "known issue: the leader held on")]
-fn known_issue_a_deaf_leader_that_limps_is_replaced() {
-    let outcome = run(55_123);
-    match &outcome.failure {
-        Some(it) if it.starts_with("unserved") => panic!("known issue: the leader held on"),
-        other => assert!(other.is_none(), "{outcome}"),
-    }
+fn a_deaf_leader_that_limps_is_replaced() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::DeafenALimpingLeader, seed));
+}
+
+#[test]
+fn three_that_were_left_behind_undo_nothing_with_three_that_forgot() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::FreezeAfterAColdStart, seed));
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::LeaveACandidateBehind, seed));
+}
+
+#[test]
+fn a_cold_start_ends_though_an_uncommitted_anchors_batches_were_only_on_two_damaged_disks() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::StrandACancelOnDamagedDisks, seed));
+}
+
+#[test]
+fn blocks_come_soon_after_a_long_outage() {
+    assert_all_pass(0..48, |seed| run_ambush(Ambush::OutlastEveryTimer, seed));
 }
 
 #[test]

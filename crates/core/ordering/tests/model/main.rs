@@ -5,12 +5,15 @@
 //! back empty or old. Every state must have one chain, keep a committed batch safe from the faults that are
 //! still allowed, and be able to heal. It has no timers or seals.
 //!
+//! The searches here try every order of a few events. Those in `walks` draw far longer histories, at five and seven.
+//!
 //! | with this rule removed | it finds |
 //! |---|---|
 //! | A suspicion is no promise; a promise serves one successor, and one incarnation of it | A fork |
 //! | A leader has the highest vote; a candidate adopts only a higher one; a vote counts only in its own term | A fork |
 //! | A restarted replica trusts no disk; a replaced incarnation counts for nothing | A fork |
 //! | A cold start needs more than a majority, current standings, and an absent replica that could not make a quorum | A fork |
+//! | The promises of a cold start held at one moment; its leader, or a forced start's, names only its electors | A fork |
 //! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
@@ -18,15 +21,18 @@
 
 mod batches;
 mod protocol;
+mod walks;
 
 use batches::{Kind, orders_the_batch};
-use protocol::{Disk, Flaw, Venue};
+use protocol::{Disk, Flaw, Office, Venue};
 use stateright::{Checker, Model, Property};
 use tidewater_types::dag::{Standing, Start};
 
 /// The limits that keep a search finite. Within them, every order of events is tried.
 #[derive(Clone, Copy)]
 struct Search<const N: usize> {
+    /// What happens first, in one order only.
+    opening: fn(&mut Venue<N>),
     /// Who is promised a new term, in turn.
     candidates: &'static [&'static [usize]],
     /// Who may be the first to promise such a term, besides its successor.
@@ -35,7 +41,7 @@ struct Search<const N: usize> {
     batch: Option<Kind>,
     /// Who restarts, in turn, and with which disks.
     restarts: &'static [(usize, &'static [Disk])],
-    /// The most anchors that the first leader adds. Later ones add one.
+    /// The most anchors that the opening's leader adds. Later ones add one.
     anchors: usize,
     /// Who never hears of a new term.
     deaf: &'static [usize],
@@ -45,6 +51,8 @@ struct Search<const N: usize> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 struct State<const N: usize> {
     venue: Venue<N>,
+    /// How many terms the opening left.
+    opened: usize,
     stood: usize,
     restarted: usize,
 }
@@ -69,7 +77,9 @@ impl<const N: usize> Model for Search<N> {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State<N>> {
-        vec![State { venue: Venue::new(), stood: 0, restarted: 0 }]
+        let mut venue = Venue::new();
+        (self.opening)(&mut venue);
+        vec![State { opened: venue.terms.len(), venue, stood: 0, restarted: 0 }]
     }
 
     fn actions(&self, state: &State<N>, steps: &mut Vec<Step>) {
@@ -77,8 +87,7 @@ impl<const N: usize> Model for Search<N> {
             steps.extend(self.nominators.iter().chain([&successor]).map(|&at| Step::Nominate(at, successor)));
         }
         if let Some(&(at, disks)) = self.restarts.get(state.restarted) {
-            let others_bad = (0..N).filter(|&other| other != at && state.venue.is_bad(other)).count();
-            let allowed = disks.iter().filter(|&&disk| disk == Disk::Kept || others_bad < N / 2);
+            let allowed = disks.iter().filter(|&&disk| state.venue.may_restart(at, disk));
             steps.extend(allowed.map(|&disk| Step::Restart(at, disk)));
         }
         for (at, replica) in state.venue.replicas.iter().enumerate() {
@@ -101,12 +110,12 @@ impl<const N: usize> Model for Search<N> {
                             replica.standing == Standing::Active && term.incarnation == replica.incarnation;
                         steps.extend((0..place).filter(|_| may_adopt).map(|older| Step::Adopt(at, older)));
                     }
-                    Some((chain, _)) => {
+                    Some(Office { chain, .. }) => {
                         steps.extend(
                             (term.incarnation != replica.incarnation).then_some(Step::Win(at, Start::Warm)),
                         );
                         if chain.iter().skip(1).filter(|anchor| anchor.term == *term).count()
-                            < if place == 0 { self.anchors } else { 1 }
+                            < if place < state.opened { self.anchors } else { 1 }
                         {
                             for adds in self.batch.map(Some).into_iter().chain([None]) {
                                 steps.extend([Step::Propose(at, false, adds), Step::Propose(at, true, adds)]);
@@ -197,6 +206,7 @@ fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
 
 impl<const N: usize> Search<N> {
     const QUIET: Self = Self {
+        opening: |_| {},
         candidates: &[],
         nominators: &[],
         batch: None,
@@ -270,6 +280,41 @@ fn a_cold_start_lacks_a_replica_that_may_be_running() {
     search.holds();
     search.breaks_with(Flaw::PresumesDeath);
     search.breaks_with(Flaw::BelievesOldStandings);
+}
+
+#[test]
+fn a_cold_leader_is_left_behind_and_a_disk_is_then_lost() {
+    let search = Search::<3> {
+        opening: |venue| {
+            (0..3).for_each(|at| venue.restart(at, Disk::Kept, None));
+            venue.nominate(0, 0);
+            (0..3).for_each(|at| venue.promise(at, venue.replicas[0].term));
+            venue.win(0, Start::Cold, None);
+            venue.propose(0, true, None, None);
+            (0..3).for_each(|at| venue.vote(at, None));
+        },
+        candidates: &[&[1]],
+        restarts: &[(2, ANY_DISK)],
+        anchors: 2,
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::ColdNamesAnyone);
+}
+
+#[test]
+fn a_candidate_is_left_behind_and_a_disk_is_then_lost() {
+    let search = Search::<3> {
+        opening: |venue| {
+            venue.restart(0, Disk::Kept, None);
+            venue.nominate(0, 0);
+        },
+        candidates: &[&[1]],
+        restarts: &[(2, ANY_DISK)],
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::CountsOldPromises);
 }
 
 #[test]

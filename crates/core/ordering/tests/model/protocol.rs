@@ -5,7 +5,7 @@
 //! replica may promise any successor's term unasked, or stop waiting for a last replica, at any moment. So every
 //! ballot may carry a suspicion, and one that binds nobody needs no state.
 
-use tidewater_ordering::quorum::{Ballot, Candidate, commits, elects};
+use tidewater_ordering::quorum::{Ballot, Candidate, commits, elects, may_name};
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::{Incarnation, ReplicaId};
 
@@ -26,8 +26,14 @@ pub enum Flaw {
     ColdMajority,
     /// A cold start takes a replica that is out of reach for one that is not running.
     PresumesDeath,
-    /// A cold start believes that a replica is not caught up, however long ago it said so.
+    /// A start by all but one believes that a replica is not caught up, however long ago it said so.
     BelievesOldStandings,
+    /// A start by all counts promises that never held at one moment.
+    CountsOldPromises,
+    /// The leader of a cold start names incarnations that did not elect it.
+    ColdNamesAnyone,
+    /// So does the leader of a forced start.
+    ForcedNamesAnyone,
     /// A successor leads on suspicions, without the second step.
     SuspicionIsThePromise,
     /// A promise to one successor counts for another.
@@ -54,6 +60,8 @@ pub enum Disk {
     Empty,
     /// As it was in the first state.
     Old,
+    /// It ends after this many anchors, and has no promise of a later term.
+    CutBack(usize),
     /// A worker has lost batches, and the primary has taken back its newest vote.
     Retracted,
     /// The primary runs on, and its worker comes back with an empty disk.
@@ -82,14 +90,25 @@ pub struct Replica<const N: usize> {
     sent: Vec<Ballot>,
 }
 
+/// What the winner of a term knows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Office<const N: usize> {
+    pub chain: Chain<N>,
+    start: Start,
+    /// They are forgotten once the start is over, so that fewer states differ.
+    electors: [Option<Incarnation>; N],
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Venue<const N: usize> {
     pub replicas: [Replica<N>; N],
     pub workers: [Worker; N],
-    /// Every term that has been stood in, in order, with its leader's chain and rule once it has won.
-    pub terms: Vec<(Term, Option<(Chain<N>, Start)>)>,
+    /// Every term that has been stood in, in order.
+    pub terms: Vec<(Term, Option<Office<N>>)>,
     pub committed: Chain<N>,
     pub forked: bool,
+    /// The operator's word, which holds for the next term that is won.
+    pub is_forced: bool,
 }
 
 fn tip<const N: usize>(chain: &Chain<N>) -> AnchorId {
@@ -136,14 +155,21 @@ impl<const N: usize> Venue<N> {
     /// All replicas are caught up, and replica 0 leads.
     pub fn new() -> Self {
         let first = Replica::first();
-        let terms = vec![(first.term, Some((first.chain.clone(), Start::Warm)))];
+        let office = Office { chain: first.chain.clone(), start: Start::Warm, electors: [None; N] };
+        let terms = vec![(first.term, Some(office))];
         Self {
             committed: first.chain.clone(),
             replicas: std::array::from_fn(|_| first.clone()),
             workers: std::array::from_fn(|_| Worker::first()),
             terms,
             forked: false,
+            is_forced: false,
         }
+    }
+
+    /// Whether the fault model lets this replica come back with such a disk.
+    pub fn may_restart(&self, at: usize, disk: Disk) -> bool {
+        disk == Disk::Kept || (0..N).filter(|&other| other != at && self.is_bad(other)).count() < N / 2
     }
 
     pub fn is_bad(&self, at: usize) -> bool {
@@ -177,10 +203,10 @@ impl<const N: usize> Venue<N> {
         self.terms.iter().position(|(term, _)| own && *term == replica.term)
     }
 
-    /// Whether `test` holds for some choice of one ballot of `term` from each replica.
+    /// Whether `test` holds for some choice of one ballot of `term` from each replica, with at least this `vote`.
     fn any_count(
         &self,
-        term: Term,
+        (term, vote): (Term, AnchorId),
         flaw: Option<Flaw>,
         mut test: impl FnMut(&[Option<Ballot>; N]) -> bool,
     ) -> bool {
@@ -192,7 +218,9 @@ impl<const N: usize> Venue<N> {
                 _ => false,
             };
             let sent = replica.sent.iter().filter(|ballot| ballot.term == term || miscounted(ballot));
-            sent.map(|ballot| Ballot { term, ..*ballot }).collect::<Vec<_>>()
+            sent.filter(|ballot| ballot.vote >= vote)
+                .map(|ballot| Ballot { term, ..*ballot })
+                .collect::<Vec<_>>()
         });
         (0..options.iter().map(|sent| sent.len().max(1)).product()).any(|mut choice: usize| {
             test(&options.each_ref().map(|sent| {
@@ -221,21 +249,29 @@ impl<const N: usize> Venue<N> {
             unborn: replica.chain.is_empty(),
             // The fault model allows one bad disk fewer when no majority is running.
             settle_for_six: bad < N / 2 || running > N / 2,
-            forced: flaw == Some(Flaw::ColdMajority),
+            is_confirmed: false,
+            forced: self.is_forced || flaw == Some(Flaw::ColdMajority),
         };
         let members = replica.chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
-        let won =
-            self.any_count(replica.term, flaw.filter(|&flaw| flaw != Flaw::CountsLateVotes), |promises| {
+        let mut electors = [None; N];
+        let won = self.any_count(
+            (replica.term, AnchorId::default()),
+            flaw.filter(|&flaw| flaw != Flaw::CountsLateVotes),
+            |promises| {
                 let promised =
                     promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
                 let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
                 let current = promises.iter().zip(&self.replicas).all(|(ballot, replica)| {
                     ballot.is_none_or(|it| {
-                        (it.incarnation, it.standing) == (replica.incarnation, replica.standing)
+                        (it.incarnation, it.standing, it.term)
+                            == (replica.incarnation, replica.standing, replica.term)
                     })
                 });
-                let settle_for_six =
-                    candidate.settle_for_six && (current || flaw == Some(Flaw::BelievesOldStandings));
+                let is_all = promises.iter().all(Option::is_some);
+                let is_confirmed = current
+                    || flaw
+                        == Some(if is_all { Flaw::CountsOldPromises } else { Flaw::BelievesOldStandings });
+                electors = promises.map(|it| it.filter(|_| start != Start::Warm).map(|it| it.incarnation));
                 let promises = promises.map(|ballot| match ballot {
                     Some(it)
                         if flaw == Some(Flaw::PresumesDeath)
@@ -246,17 +282,20 @@ impl<const N: usize> Venue<N> {
                     }
                     ballot => ballot,
                 });
-                elects(&promises, &members, Candidate { settle_for_six, ..candidate }) == Some(start)
-            });
+                elects(&promises, &members, Candidate { is_confirmed, ..candidate }) == Some(start)
+            },
+        );
         if won {
-            self.terms[place].1 = Some((replica.chain.clone(), start));
+            self.terms[place].1 = Some(Office { chain: replica.chain.clone(), start, electors });
+            self.is_forced = false;
         }
     }
 
-    /// The leader writes an anchor. If it `listens`, the anchor takes in the newest incarnations.
+    /// The leader writes an anchor. If it `listens`, the anchor takes in the newest incarnations. If not, it goes
+    /// by the promises that elected it.
     pub fn propose(&mut self, at: usize, listens: bool, adds: Option<Kind>, flaw: Option<Flaw>) {
         let Some(place) = self.own_term(at, flaw) else { return };
-        let Some((chain, start)) = &self.terms[place].1 else { return };
+        let Some(Office { chain, start, .. }) = &self.terms[place].1 else { return };
         let mut workers = chain.last().map_or([Incarnation(0); N], |anchor| anchor.workers);
         let is_ready = *start == Start::Warm && !orders_the_batch(chain);
         if adds.is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&workers, flaw)) {
@@ -265,20 +304,27 @@ impl<const N: usize> Venue<N> {
         if listens {
             workers = self.workers.each_ref().map(|worker| worker.incarnation);
         }
-        let (term, Some((chain, start))) = &mut self.terms[place] else { return };
+        let (term, Some(Office { chain, start, electors })) = &mut self.terms[place] else { return };
         let mut members = chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
         members[at] = self.replicas[at].incarnation;
+        let names_anyone =
+            flaw == Some(if *start == Start::Cold { Flaw::ColdNamesAnyone } else { Flaw::ForcedNamesAnyone });
         let mut active = 0;
-        for (replica, member) in
-            self.replicas.iter().zip(&mut members).filter(|(r, _)| listens && r.term == *term)
-        {
-            match replica.standing {
-                Standing::Active => active += usize::from(*member == replica.incarnation),
-                _ => *member = replica.incarnation,
+        for ((replica, member), elector) in self.replicas.iter().zip(&mut members).zip(*electors) {
+            let mut said = replica.sent.iter().filter(|it| it.term == *term);
+            let heard =
+                if listens { said.next_back() } else { said.find(|it| elector == Some(it.incarnation)) };
+            let Some(ballot) = heard.filter(|_| !listens || replica.term == *term) else { continue };
+            match ballot.standing {
+                Standing::Active => active += usize::from(*member == ballot.incarnation),
+                _ if may_name(ballot.incarnation, elector, *start) || names_anyone => {
+                    *member = ballot.incarnation
+                }
+                _ => {}
             }
         }
         if active > N / 2 {
-            *start = Start::Warm;
+            (*start, *electors) = (Start::Warm, [None; N]);
         }
         chain.push(Anchor { term: *term, members, start: *start, workers, adds });
     }
@@ -286,7 +332,8 @@ impl<const N: usize> Venue<N> {
     /// The replica votes for the next anchor of its leader's chain, giving up any that conflict.
     pub fn vote(&mut self, at: usize, flaw: Option<Flaw>) {
         let replica = &self.replicas[at];
-        let Some((_, Some((chain, _)))) = self.terms.iter().find(|(term, _)| *term == replica.term) else {
+        let Some((_, Some(Office { chain, .. }))) = self.terms.iter().find(|(term, _)| *term == replica.term)
+        else {
             return;
         };
         let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
@@ -300,7 +347,9 @@ impl<const N: usize> Venue<N> {
     /// A candidate takes the next anchor of the chain of the term at `place`, giving up any that conflict. A
     /// supporter may have held any part of that.
     pub fn adopt(&mut self, at: usize, place: usize, flaw: Option<Flaw>) {
-        let (replica, (term, Some((chain, _)))) = (&self.replicas[at], &self.terms[place]) else { return };
+        let (replica, (term, Some(Office { chain, .. }))) = (&self.replicas[at], &self.terms[place]) else {
+            return;
+        };
         let is_higher = tip(chain) > tip(&replica.chain) || flaw == Some(Flaw::AdoptsAnyChain);
         let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
         if *term < replica.term
@@ -336,10 +385,13 @@ impl<const N: usize> Venue<N> {
     /// Commits whatever the replica's newest ballot lets any observer commit.
     fn commit(&mut self, at: usize, flaw: Option<Flaw>) {
         let (chain, flaw) = (&self.replicas[at].chain, flaw.filter(|&flaw| flaw == Flaw::CountsLateVotes));
-        let decided = (1..=chain.len()).rev().find(|&length| {
+        let known = self.committed.iter().zip(chain).take_while(|(a, b)| a == b).count();
+        let decided = (known + 1..=chain.len()).rev().find(|&length| {
             let anchor = &chain[length - 1];
             let id = AnchorId { term: anchor.term, index: length as u64 };
-            self.any_count(anchor.term, flaw, |ballots| commits(ballots, &anchor.members, id, anchor.start))
+            self.any_count((anchor.term, id), flaw, |ballots| {
+                commits(ballots, &anchor.members, id, anchor.start)
+            })
         });
         let decided = &chain[..decided.unwrap_or(0)];
         self.forked |= decided.iter().zip(&self.committed).any(|(a, b)| a != b);
@@ -355,6 +407,10 @@ impl<const N: usize> Venue<N> {
             Disk::WorkerWiped => return self.wipe_worker(at),
             Disk::Empty => (replica.term, replica.chain) = Default::default(),
             Disk::Old => (replica.term, replica.chain) = (Replica::<N>::first().term, Replica::first().chain),
+            Disk::CutBack(length) => {
+                replica.chain.truncate(length);
+                replica.term = tip(&replica.chain).term;
+            }
             Disk::Retracted => replica.chain.truncate(replica.chain.len().saturating_sub(1)),
         }
         replica.bad |= disk != Disk::Kept;

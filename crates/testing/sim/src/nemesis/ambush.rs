@@ -17,7 +17,9 @@ pub enum Ambush {
     CutPowerToSlowDisks,
     CutPowerToSlowWorkers,
     DamageThreeDisks,
+    DeafenALimpingLeader,
     ForgetTheOverlap,
+    FreezeAfterAColdStart,
     FreezeEveryExecutor,
     FreezeFourFollowers,
     HearLate,
@@ -27,11 +29,13 @@ pub enum Ambush {
     HuntLeaders,
     LagAHome,
     LoseWhatNoSnapshotCovers,
+    LeaveACandidateBehind,
     LeaveOneWitness,
     LeaveOnlyAHub,
     LoseAllButThePivot,
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
+    OutlastEveryTimer,
     RestartEverything,
     SetFourClocksBack,
     SlowTheDisks,
@@ -43,6 +47,7 @@ pub enum Ambush {
     StartSixWithLateWorkers,
     StartTheGoodDisksLast,
     StrandACancel,
+    StrandACancelOnDamagedDisks,
     StrandAnAnchor,
 }
 
@@ -53,15 +58,18 @@ impl Ambush {
         Self::CutPowerToSlowDisks,
         Self::CutPowerToSlowWorkers,
         Self::DamageThreeDisks,
+        Self::DeafenALimpingLeader,
         Self::ForgetTheOverlap,
         Self::ForgetTheOverlap,
         Self::ForgetTheOverlap,
         Self::ForgetTheOverlap,
+        Self::FreezeAfterAColdStart,
         Self::HideTheOnlyGoodDisk,
         Self::HoleALogWithARegionDown,
         Self::HoleALogWithWorkersDown,
         Self::HuntLeaders,
         Self::HuntLeaders,
+        Self::LeaveACandidateBehind,
         Self::LeaveOneWitness,
         Self::LeaveOnlyAHub,
         Self::LoseAllButThePivot,
@@ -69,12 +77,14 @@ impl Ambush {
         Self::LoseAMinorityThatRanAhead,
         Self::LoseWhatNoSnapshotCovers,
         Self::MisleadTheClock,
+        Self::OutlastEveryTimer,
         Self::SplitOffTheLeader,
         Self::StartSixWithLateWorkers,
         Self::StrandAnAnchor,
     ];
     /// These may follow one of those, once all seven have caught up.
-    pub(crate) const SECOND: &[Self] = &[Self::StartTheGoodDisksLast, Self::StrandACancel];
+    pub(crate) const SECOND: &[Self] =
+        &[Self::StartTheGoodDisksLast, Self::StrandACancel, Self::StrandACancelOnDamagedDisks];
 }
 
 /// The replicas in three parts. The pivot makes a quorum with either of the others.
@@ -97,6 +107,8 @@ impl Nemesis {
             Ambush::CutPowerToSlowDisks => self.cut_power_to_slow_disks(world, &order)?,
             Ambush::CutPowerToSlowWorkers => self.cut_power_to_slow_workers(world, &order)?,
             Ambush::DamageThreeDisks => self.damage_three_disks(world, &cast)?,
+            Ambush::DeafenALimpingLeader => self.deafen_a_limping_leader(world, order)?,
+            Ambush::FreezeAfterAColdStart => self.freeze_after_a_cold_start(world, order)?,
             Ambush::ForgetTheOverlap => self.forget_the_overlap(world, &cast)?,
             Ambush::FreezeEveryExecutor => self.freeze_every_executor(world)?,
             Ambush::FreezeFourFollowers => self.freeze_four_followers(world, &order)?,
@@ -106,11 +118,13 @@ impl Nemesis {
             Ambush::HoleALogWithWorkersDown => self.hole_a_log_with_workers_down(world, &order)?,
             Ambush::HuntLeaders => self.hunt_leaders(world)?,
             Ambush::LagAHome => return Ok(vec![self.lag_a_home(world)?]),
+            Ambush::LeaveACandidateBehind => self.leave_a_candidate_behind(world, order)?,
             Ambush::LeaveOneWitness => self.leave_one_witness(world, order)?,
             Ambush::LeaveOnlyAHub => self.leave_only_a_hub(world, &order)?,
             Ambush::LoseAllButThePivot => self.lose_all_but_the_pivot(world, &cast)?,
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
+            Ambush::OutlastEveryTimer => self.outlast_every_timer(world)?,
             Ambush::RestartEverything => return Ok(vec![self.restart_everything(world)?]),
             Ambush::SetFourClocksBack => {
                 order[..QUORUM].iter().for_each(|&site| set_clocks(world, site, -3_600_000));
@@ -127,7 +141,8 @@ impl Nemesis {
             Ambush::StartEveryWorkerLate => self.start_every_worker_late(world, &order)?,
             Ambush::StartSixWithLateWorkers => self.start_six_with_late_workers(world, &order)?,
             Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
-            Ambush::StrandACancel => self.strand_a_cancel(world)?,
+            Ambush::StrandACancel => self.strand_a_cancel(world, &[Disk::Empty, Disk::Old])?,
+            Ambush::StrandACancelOnDamagedDisks => self.strand_a_cancel(world, &[Disk::Damaged])?,
             Ambush::StrandAnAnchor => self.strand_an_anchor(world, &order)?,
         }
         let is_cold = world.nodes[..REPLICAS].iter().filter(|it| it.program.is_some()).count() < QUORUM;

@@ -1,13 +1,15 @@
 //! The ambushes that stop the venue, and leave it as little as they may to start again from.
 
 use rand::Rng;
-use tidewater_types::batch::LaneKind;
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::{NodeId, ReplicaId, Shard};
+use tidewater_worker::held_batches;
 
 use super::ambush::{Cast, beats, part_of};
 use super::{Disk, Nemesis, Target};
 use crate::MS;
+use crate::node::Index;
 use crate::scenario::pick;
 use crate::world::{Failure, World};
 
@@ -51,7 +53,7 @@ impl Nemesis {
 
     /// As [`Self::strand_an_anchor`], but it waits until both have voted for cancels that nobody else holds.
     /// Orders will not do, since they are certified before they are proposed.
-    pub(super) fn strand_a_cancel(&mut self, world: &mut World) -> Result<(), Failure> {
+    pub(super) fn strand_a_cancel(&mut self, world: &mut World, disks: &[Disk]) -> Result<(), Failure> {
         for _ in 0..8 {
             let leader = world.witness.leader();
             let homes: Vec<_> = world.scenario.homes.iter().copied().filter(|&home| home != leader).collect();
@@ -63,14 +65,20 @@ impl Nemesis {
             while world.now_us() < self.clear_us {
                 let witness = &world.witness;
                 let mut anchors = [bait, witness.proposal.clone()].into_iter().flatten();
-                bait = anchors.find(|anchor| names_cancels_of_only(world, anchor, &pair));
+                bait = anchors.find(|anchor| cancels_of_only(world, anchor, &pair).next().is_some());
                 let votes = pair.map(|replica| witness.vertices[&replica].vote);
-                if bait.as_ref().is_some_and(|anchor| {
+                if let Some(anchor) = bait.as_ref().filter(|anchor| {
                     votes.iter().all(|vote| vote.term == anchor.id.term && vote.index >= anchor.id.index)
                 }) {
                     self.reset(world, &holders, &rest);
-                    let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old]);
+                    let disk = pick(&mut world.random, disks);
                     self.kill(world, &holders, disk, true, 0);
+                    if disk == Disk::Damaged {
+                        holders
+                            .nodes
+                            .iter()
+                            .for_each(|&index| damage_until_lost(world, index, anchor, &pair));
+                    }
                     self.kill(
                         world,
                         &Target::replicas(world, &Vec::from_iter(ReplicaId::all())),
@@ -165,12 +173,29 @@ impl Nemesis {
     }
 }
 
-/// Whether `anchor` names a batch of shard 0's cancels for which no replica but these has a receipt.
-fn names_cancels_of_only(world: &World, anchor: &Anchor, holders: &[ReplicaId]) -> bool {
+/// Damage at random seldom hits the newest batches.
+fn damage_until_lost(world: &mut World, worker: Index, anchor: &Anchor, holders: &[ReplicaId]) {
+    let (bait, disk) = (Vec::from_iter(cancels_of_only(world, anchor, holders)), &world.nodes[worker].disk);
+    let holds_any = || {
+        let (_, held) = held_batches(&*disk.copy().handle()).expect("a damaged log can be read");
+        bait.iter().any(|(lane, tip)| held.get(lane).is_some_and(|&seq| seq >= tip.seq))
+    };
+    while holds_any() {
+        disk.damage(world.random.random());
+    }
+    world.coverage.count("cancels lost to damage");
+}
+
+/// The batches of shard 0's cancels that `anchor` names, and for which no replica but these has a receipt.
+fn cancels_of_only(
+    world: &World,
+    anchor: &Anchor,
+    holders: &[ReplicaId],
+) -> impl Iterator<Item = (LaneId, Tip)> {
     let others = world.witness.vertices.iter().filter(|(replica, _)| !holders.contains(replica));
-    let mut cancels =
+    let cancels =
         anchor.cut.lanes().filter(|(lane, _)| lane.kind == LaneKind::Cancels && lane.shard == Shard(0));
-    cancels.any(|(lane, tip)| {
+    cancels.filter(move |&(lane, tip)| {
         others.clone().all(|(_, vertex)| vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq))
     })
 }

@@ -5,6 +5,8 @@ mod ambush;
 mod cold_start;
 mod holes;
 mod hub;
+mod left_behind;
+mod long_outage;
 mod mild;
 mod outages;
 mod restart;
@@ -210,9 +212,13 @@ impl Nemesis {
 
     /// Does nothing if the fault model forbids it. A kill that is `silent` is a loss of power.
     fn kill(&mut self, world: &mut World, target: &Target, disk: Disk, silent: bool, span_us: Micros) {
-        if !self.book_kill(world, target, disk) {
-            return;
+        if self.book_kill(world, target, disk) {
+            self.end(world, target, disk, silent, span_us);
         }
+    }
+
+    /// For a kill that has been booked.
+    fn end(&mut self, world: &mut World, target: &Target, disk: Disk, silent: bool, span_us: Micros) {
         let kind = match disk {
             Disk::Kept if silent => "power cuts",
             Disk::Kept => "kills",

@@ -58,6 +58,25 @@ impl Nemesis {
         Ok(())
     }
 
+    /// The leader hears no other primary, and is never awake for long. Up to two others are paused.
+    pub(super) fn deafen_a_limping_leader(
+        &mut self,
+        world: &mut World,
+        mut order: Vec<ReplicaId>,
+    ) -> Result<(), Failure> {
+        // By then the first leader has handed over, if another is better placed.
+        world.run_for(EXCUSED_US + 2 * world.scenario.beat_us())?;
+        let (term, span_us) = (world.witness.proposing, 4 * world.scenario.beat_us());
+        order.sort_by_key(|&replica| replica != term.leader);
+        let paused = world.random.random_range(0..3);
+        let [leader, others, paused] =
+            [0..1, 1..7, 1..1 + paused].map(|it| Target::primaries(world, &order[it]));
+        self.cut(world, &others, &leader, false, span_us);
+        self.pause(world, &paused, span_us);
+        self.limp(world, &leader, GAITS[0], world.now_us() + span_us - 1)?;
+        if world.witness.proposing == term { Err("a deaf leader was not replaced".into()) } else { Ok(()) }
+    }
+
     fn limp_a_node(&mut self, world: &mut World) -> Result<Fault, Failure> {
         let home = pick(&mut world.random, &world.scenario.homes);
         let replica = pick(&mut world.random, &[world.witness.leader(), home]);

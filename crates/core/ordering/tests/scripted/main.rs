@@ -1,0 +1,6 @@
+//! Histories that chance seldom lines up, played on seven real primaries. `venue` has the means.
+
+mod forks;
+mod limps;
+mod outages;
+mod venue;
