@@ -11,7 +11,7 @@
 
 use tidewater_policy::planted::Bug;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
-use tidewater_types::dag::{Anchor, Cut, Standing};
+use tidewater_types::dag::{Anchor, Cut, Standing, Start};
 use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{QUORUM, REPLICAS};
@@ -74,4 +74,16 @@ pub fn batches(parent: &Anchor, anchor: &Anchor) -> Vec<(LaneId, Tip)> {
         )
     });
     lanes
+}
+
+/// For a leader, before `own` makes `anchor` known. Once that has committed, every replica would have to run it.
+pub fn assert_follows(parent: &Anchor, anchor: &Anchor, own: &Vertex) {
+    let term = anchor.id.term;
+    assert_eq!((term.leader, term.incarnation), (own.author, own.incarnation), "a term has one leader");
+    assert!(term >= parent.id.term && anchor.height >= parent.height, "terms and heights never go back");
+    for (lane, tip) in anchor.cut.lanes() {
+        let before = parent.cut.tip(lane);
+        let moves_on = anchor.start == Start::Warm && before.is_some_and(|it| tip.seq > it.seq);
+        assert!(moves_on || tip == before.unwrap_or_default(), "an open lane moves on, once a start is over");
+    }
 }

@@ -175,6 +175,8 @@ impl Chain {
             if self.get(index - 1).is_none_or(|before| before.id.term != anchor.parent) {
                 return Ok(false);
             }
+            let follows = self.offered.back().is_none_or(|last| last.id.index + 1 == index);
+            assert!(follows, "a term has one chain");
             self.offered.push_back(anchor);
         }
         self.matched = self.matched.max(index);
@@ -209,6 +211,7 @@ impl Chain {
             && let Some(on_trust) =
                 vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
         {
+            assert!(next.id.index > self.committed, "a committed anchor is never replaced");
             let anchor = self.offered.pop_front();
             self.write(anchor, on_trust);
         }
@@ -219,10 +222,12 @@ impl Chain {
     pub fn commit(&mut self, index: u64) {
         assert!(index <= self.matched, "only anchors of the leader's chain commit");
         while let Some(anchor) = self.offered.pop_front_if(|anchor| anchor.id.index <= index) {
+            assert!(anchor.id.index > self.committed, "a committed anchor is never replaced");
             // The record says so itself, lest a restart take it for a vote that vouched for batches.
             self.committed = anchor.id.index;
             self.write(Some(anchor), Vec::new());
         }
+        assert!(index <= self.accepted().id.index, "what is committed is in the log");
         self.committed = self.committed.max(index);
     }
 
@@ -277,6 +282,7 @@ impl Chain {
         while let Some((_, term, vote, committed)) =
             self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
         {
+            assert!(term >= self.synced.0, "the promise on the disk never goes back");
             (self.synced, self.synced_committed) = ((term, vote), committed);
         }
         Ok(())
@@ -287,6 +293,7 @@ impl Chain {
     }
 
     fn write(&mut self, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId>) {
+        assert!(anchor.as_ref().is_none_or(|it| it.id.term <= self.term), "a vote follows its promise");
         let record = Record::V1 { term: self.term, committed: self.committed, anchor, on_trust };
         let position = self.log.append(&record);
         if let Record::V1 { anchor: Some(anchor), on_trust, .. } = record {

@@ -24,6 +24,7 @@ struct Worker {
     incarnation: Incarnation,
     opened: bool,
     starved: bool,
+    is_stopping: bool,
     sync_us: Micros,
     heard_us: Micros,
     watermark: Watermark,
@@ -106,6 +107,14 @@ impl Holdings {
     /// Whether a worker has failed to get a batch that an uncommitted anchor proposes.
     pub fn is_starved(&self) -> bool {
         self.workers.iter().any(|worker| worker.starved)
+    }
+
+    pub fn note_stopping(&mut self, shard: Shard) {
+        self.workers[usize::from(shard.0)].is_stopping = true;
+    }
+
+    pub fn has_a_stopping_worker(&self) -> bool {
+        self.workers.iter().any(|worker| worker.is_stopping)
     }
 
     pub fn note_sync(&mut self, shard: Shard, sync_us: Micros) {

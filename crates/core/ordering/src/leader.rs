@@ -214,6 +214,7 @@ impl Leader {
             return None;
         }
 
+        tidewater_dag::assert_follows(parent, &anchor, own);
         own.anchor = Some(Box::new(anchor.clone()));
         let is_start = self.is_first && parent.height.0.is_multiple_of(SEQUENCER_EVERY_BLOCKS);
         let before = (is_start || !self.has_proposed()).then_some(&self.sequencer);

@@ -191,6 +191,9 @@ impl Primary {
             {
                 self.view.load.note_worker(shard, backlog_ms, is_throttling);
             }
+            (NodeId::Worker(replica, shard), ToPrimary::Stopping) if replica == self.view.me => {
+                self.view.holdings.note_stopping(shard);
+            }
             (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (

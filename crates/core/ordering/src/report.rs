@@ -39,6 +39,7 @@ impl Primary {
                 "consensus_message_bytes_max",
                 self.speaker.sizes.keys().next_back().map_or(0, |&size| size as u64),
             ),
+            ("log_whole", u64::from(view.standing != Standing::Blank)),
             ("log_bytes", chain.disk_bytes()),
         ] {
             status.add(name, &[], value as f64);

@@ -8,13 +8,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::dag::{Link, Term};
+use tidewater_policy::planted::Bug;
+use tidewater_types::dag::{Link, Standing, Term};
 use tidewater_types::delta::Differ;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::ToPrimary;
 use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
+use crate::chain::Chain;
 use crate::primary::{Primary, Role};
 use crate::quorum::Ballot;
 
@@ -35,6 +37,8 @@ pub(crate) struct Speaker {
     differ: Differ,
     last: Link,
     told: Option<News>,
+    /// The last ballot to be sent, on whichever links.
+    ballot: Option<Ballot>,
     /// The newest commit that has been told, under the term that was shown with it.
     committed: u64,
     /// A receipt or a watermark has not been told.
@@ -47,6 +51,21 @@ impl Speaker {
     /// A new link has missed the differences so far.
     pub fn start_afresh(&mut self) {
         (self.differ, self.told) = Default::default();
+    }
+
+    /// Others count a ballot however long ago it was sent, so no later one may take anything back.
+    fn note_ballot(&mut self, ballot: Ballot, chain: &Chain) {
+        let is_synced = (ballot.term, ballot.vote) == chain.synced();
+        assert!(is_synced || Bug::VoteBeforeSync.is_planted(), "a promise or a vote follows its sync");
+        let Some(last) = self.ballot.replace(ballot).filter(|it| it.incarnation == ballot.incarnation) else {
+            return;
+        };
+        assert!(ballot.term >= last.term, "a promise never goes back");
+        if last.standing == Standing::Active {
+            assert_eq!(ballot.standing, Standing::Active, "only a new incarnation forgets");
+            let is_one_term = ballot.term == last.term && last.vote.term == last.term;
+            assert!(!is_one_term || ballot.vote >= last.vote, "a vote is never taken back in its term");
+        }
     }
 }
 
@@ -69,6 +88,7 @@ impl Primary {
             return due_us;
         }
 
+        self.speaker.note_ballot(news.ballot, &self.view.chain);
         let mut vertex = self.vertex(now_us, news.ballot);
         let anchor = match &mut self.role {
             Role::Leading(leader) if may_anchor => {

@@ -57,6 +57,7 @@ impl Author {
     }
 
     pub fn commit(&mut self, seq: u64) {
+        assert!(seq <= self.tip.seq, "no other run writes this lane");
         while let Some((.., bytes)) = self.uncommitted.pop_front_if(|(cut, ..)| *cut <= seq) {
             self.uncommitted_bytes -= bytes;
         }

@@ -6,7 +6,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::reorder::{ReorderBuffer, weight};
-use tidewater_store::{Log, Position, format, read_log};
+use tidewater_store::{Condition, Log, Position, format, read_log};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
@@ -69,6 +69,7 @@ pub struct BatchStore {
     /// A record of the floors, and how far the log can be trimmed once that is synced.
     trim: Option<(Position, Position)>,
     pruned: u64,
+    opened: Condition,
 }
 
 /// What a log's records have said so far.
@@ -123,7 +124,7 @@ pub fn held_batches(disk: &dyn Disk) -> io::Result<(u64, BTreeMap<LaneId, u64>)>
 impl BatchStore {
     pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut found = Found::default();
-        let (log, _) = Log::open(disk, |position, record| found.add(position, record))?;
+        let (log, opened) = Log::open(disk, |position, record| found.add(position, record))?;
         let (pruned, lanes) = (found.pruned, found.into_lanes().collect());
         Ok(Self {
             log,
@@ -134,7 +135,12 @@ impl BatchStore {
             sync_due_us: 0,
             trim: None,
             pruned,
+            opened,
         })
+    }
+
+    pub fn opened_whole(&self) -> bool {
+        self.opened == Condition::Whole
     }
 
     /// The newest batch stored without a gap, synced or not.
@@ -217,6 +223,7 @@ impl BatchStore {
         for listed in &progress.lanes {
             let (lane, floor) = (self.lanes.entry(listed.lane).or_default(), listed.floor);
             if floor.seq > lane.floor.seq {
+                assert!(Some(floor.seq) <= listed.committed, "only committed batches are let go");
                 lane.slots.drain(..((floor.seq - lane.floor.seq) as usize).min(lane.slots.len()));
                 lane.floor = floor;
                 if lane.synced.0.seq < floor.seq {
@@ -279,6 +286,10 @@ impl BatchStore {
         }
         let receipt = |(lane, bytes)| {
             let (tip, watermark) = self.lanes.get(&lane).map_or_else(Default::default, |lane| lane.synced);
+            assert!(
+                tip.seq <= self.lanes.get(&lane).map_or(0, |it| it.tip().seq),
+                "a receipt is for what is stored"
+            );
             Receipt { lane, tip, watermark, bytes }
         };
         Ok(std::mem::take(&mut self.changed).into_iter().map(receipt).collect())

@@ -362,7 +362,7 @@ impl Worker {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
                 let batch = author.cut(now_us, since, watermark);
-                self.batch_store.store(&batch)?;
+                assert!(self.batch_store.store(&batch)?, "a lane has one batch at each place");
                 self.pass_on(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 if round {
@@ -422,6 +422,9 @@ impl Worker {
     }
 
     fn tell_load(&mut self, now_us: Micros, out: &mut Outbox) {
+        if self.is_draining {
+            out.send(NodeId::Primary(self.replica), ToPrimary::Stopping);
+        }
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
         let load @ (backlog_ms, is_throttling) =
@@ -457,7 +460,8 @@ impl Worker {
 }
 
 impl Drain for Worker {
-    /// It still takes the copies that are on their way. A primary needs its workers for as long as it leads.
+    /// It still takes the copies that are on their way. A primary needs its workers for as long as it leads, so it
+    /// is told, and hands over.
     fn drain(&mut self, now_us: Micros) -> bool {
         self.is_draining = true;
         matches!(self.condition(now_us), Condition::Unavailable(_))
@@ -577,6 +581,8 @@ impl Machine for Worker {
         status.add("missing_batches", &[], missing as f64);
         status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
+        let has_caught_up = self.since.is_some() && self.owed.is_empty();
+        status.add("log_whole", &[], (self.batch_store.opened_whole() || has_caught_up).into());
         status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);
         self.intake.admission.report(now.mono_us, &mut status);
         status

@@ -65,6 +65,9 @@ pub trait Disk: Send {
 
     fn remove(&mut self, name: &str) -> Ticket;
 
+    /// Gives a file another name, which may be in a new subfolder. [`Disk::list`] does not look there.
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket;
+
     /// Runs `task` in its turn among the other requests.
     fn run(&mut self, task: Task) -> Ticket;
 

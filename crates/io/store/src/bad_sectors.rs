@@ -3,6 +3,7 @@
 //! A log that counts as damaged is cut short for good, and a failure that passes may strike every replica at once. No disk
 //! can tell the two apart. So a file that cannot be read stops the node, which leaves a mark `unreadable-FILE-N` only if
 //! the venue can do without its log. The file counts as damaged once it has several marks, and still cannot be read.
+//! It is then moved to `given-up/`, with the segments that it cuts off, in case the error passes after all.
 
 use std::{fmt, io};
 
@@ -10,6 +11,7 @@ use rustix::io::Errno;
 use tidewater_types::disk::Disk;
 
 const MARK_PREFIX: &str = "unreadable-";
+const GIVEN_UP_FOLDER: &str = "given-up";
 const FAILED_STARTS: u32 = 3;
 
 #[derive(Debug)]
@@ -22,9 +24,9 @@ impl fmt::Display for Unreadable {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(
             f,
-            "{} cannot be read: {}. If that is a bad sector, this node gives the file up after {FAILED_STARTS} such \
-             starts with four other replicas caught up, and catches up. If the disk has failed for good, start the \
-             node with an empty data folder",
+            "{} cannot be read: {}. If that is a bad sector, this node moves the file to {GIVEN_UP_FOLDER}/ after \
+             {FAILED_STARTS} such starts with four other replicas caught up, or five with whole logs, and catches up. \
+             If the disk has failed for good, start the node with an empty data folder",
             self.name, self.cause
         )
     }
@@ -57,6 +59,14 @@ pub fn note_failed_start(disk: &dyn Disk, error: &io::Error, can_be_spared: impl
         // Dropping a queue waits for its requests.
         disk.second_queue().put(&mark(name, start), Box::new(|_| Ok(())));
     }
+}
+
+/// A log uses its files' names again, so each gets a number.
+pub fn set_aside(disk: &mut dyn Disk, name: &str) {
+    let mut names = (1..).map(|number| format!("{GIVEN_UP_FOLDER}/{name}-{number}"));
+    let is_free = |it: &String| disk.read(it, 0, 0).is_err();
+    let new_name = names.find(is_free).expect("the numbers have no end");
+    disk.rename(name, &new_name);
 }
 
 /// Call once the log has opened.

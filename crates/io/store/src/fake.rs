@@ -18,6 +18,7 @@ enum Request {
     Write { offset: usize, bytes: Vec<u8> },
     Put(Producer),
     Remove,
+    Rename(String),
     Run(Task),
 }
 
@@ -190,6 +191,10 @@ impl Folder {
                 self.files.insert(name, bytes);
             }
             Request::Remove => drop(self.files.remove(&name)),
+            Request::Rename(new_name) => {
+                let file = self.files.remove(&name).ok_or(io::ErrorKind::NotFound)?;
+                self.files.insert(new_name, file);
+            }
             // Only a crash brings a task here, and a task leaves nothing on the disk.
             Request::Run(_) => {}
         }
@@ -220,6 +225,10 @@ impl Disk for Handle {
 
     fn remove(&mut self, name: &str) -> Ticket {
         self.request(name, Request::Remove)
+    }
+
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket {
+        self.request(name, Request::Rename(new_name.to_owned()))
     }
 
     fn run(&mut self, task: Task) -> Ticket {
@@ -255,7 +264,13 @@ impl Disk for Handle {
 
 impl Files for FakeDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        Ok(self.folder().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+        let folder = self.folder();
+        Ok(folder
+            .files
+            .iter()
+            .filter(|(name, _)| !name.contains('/'))
+            .map(|(name, bytes)| (name.clone(), bytes.len() as u64))
+            .collect())
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::Micros;
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 
+use crate::bad_sectors;
 use crate::format::{self, FRAME_BYTES, Header, VERSION};
 use crate::recover::{Condition, file_name, recover};
 use crate::sync_time::SyncTime;
@@ -112,6 +113,9 @@ impl Log {
         // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
         log.start_segment(found.next_number);
         log.write_header();
+        for file in found.given_up_files {
+            bad_sectors::set_aside(&mut *log.disk, &file_name(file));
+        }
         Ok((log, found.condition))
     }
 
@@ -132,6 +136,7 @@ impl Log {
     pub fn poll(&mut self) -> io::Result<Position> {
         let completed = self.disk.completed()?;
         while let Some((_, position)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            assert!(position >= self.durable, "syncs complete in order");
             self.durable = position;
         }
         self.tend_spares()?;
@@ -205,7 +210,9 @@ impl Log {
         }
         format::pad(&mut self.group);
         self.typical_group_bytes = (7 * self.typical_group_bytes + self.group.len()) / 8;
-        let offset = self.group_offset;
+        let (offset, durable) = (self.group_offset, self.durable);
+        let durable_end = (durable.segment, durable.offset + u64::from(durable.length));
+        assert!((self.last_segment().0, offset) >= durable_end, "a synced record is never written over");
         self.group_offset += self.group.len() as u64;
         let name = file_name(self.last_segment().1);
         let next = Vec::with_capacity((2 * self.group.len()).min(MAX_RESERVED_BYTES));
@@ -221,6 +228,7 @@ impl Log {
             self.disk.prepare(&file_name(file), 0);
             file
         });
+        assert!(self.segments.values().all(|&live| live != file), "a live segment's file is never reused");
         let is_blank = self.growing || self.blank_files.remove(&file);
         let (previous, oldest) =
             (self.last_segment().0, self.segments.keys().next().map_or(number, |&it| it));

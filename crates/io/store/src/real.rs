@@ -47,6 +47,7 @@ enum Request {
     Prepare { length: u64 },
     Put(Producer),
     Remove,
+    Rename(String),
     Run(Task),
 }
 
@@ -141,6 +142,10 @@ impl Disk for RealDisk {
 
     fn remove(&mut self, name: &str) -> Ticket {
         self.request(name, Request::Remove)
+    }
+
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket {
+        self.request(name, Request::Rename(new_name.to_owned()))
     }
 
     fn run(&mut self, task: Task) -> Ticket {
@@ -255,6 +260,14 @@ impl Writer {
             Request::Run(task) => {
                 task();
                 Ok(())
+            }
+            Request::Rename(new_name) => {
+                let new_path = self.folder.join(new_name);
+                let parent = new_path.parent().unwrap_or(&self.folder);
+                fs::create_dir_all(parent)?;
+                fs::rename(path, &new_path)?;
+                File::open(parent)?.sync_all()?;
+                File::open(&self.folder)?.sync_all()
             }
             Request::Remove => match self.remove(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

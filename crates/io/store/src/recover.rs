@@ -30,6 +30,8 @@ pub struct Recovered {
     pub unreadable_files: Vec<u64>,
     /// Those of them that look like spares, with their lengths.
     pub former_spares: Vec<(u64, u64)>,
+    /// Files that cannot be read, and the segments that those cut off. They are in none of the lists above.
+    pub given_up_files: Vec<u64>,
     pub next_number: u64,
     pub next_file: u64,
 }
@@ -88,12 +90,14 @@ fn read_back(
         (number, known_end) = (header.previous, Some(header.previous_end));
     }
 
-    let mut has_lost_a_segment = oldest > 0 && number >= oldest;
+    let mut given_up_files =
+        Vec::from_iter(unreadable_files.extract_if(.., |&mut file| is_given_up(disk, &file_name(file))));
+    let mut has_lost_a_segment = oldest > 0 && number >= oldest || !given_up_files.is_empty();
     let mut former_spares = Vec::new();
     for &file in &unreadable_files {
         // A spare's header is zeros, and a header is too short to be torn. This may have been the newest segment.
         let name = file_name(file);
-        if is_given_up(disk, &name) || read(disk, &name, FRAME_BYTES)?.iter().any(|&byte| byte != 0) {
+        if read(disk, &name, FRAME_BYTES)?.iter().any(|&byte| byte != 0) {
             has_lost_a_segment = true;
         } else {
             former_spares.extend(lengths.get(&name).map(|&length| (file, length)));
@@ -115,7 +119,10 @@ fn read_back(
     }
 
     let unused = headers.iter().filter(|(number, _)| !segments.contains_key(number));
-    let spare_files = unused.map(|(_, &(_, file, _))| file).collect();
+    let mut spare_files = Vec::from_iter(unused.map(|(_, &(_, file, _))| file));
+    if !given_up_files.is_empty() {
+        given_up_files.append(&mut spare_files);
+    }
     Ok(Recovered {
         condition: if has_lost_a_segment { Condition::Damaged } else { condition },
         segments,
@@ -123,6 +130,7 @@ fn read_back(
         spare_files,
         unreadable_files,
         former_spares,
+        given_up_files,
         next_number: newest + 1,
         next_file,
     })

@@ -7,6 +7,9 @@ use crate::Position;
 /// Times are rounded down to this, so that a sound disk's never changes, and costs a vertex no bytes.
 const GRAIN_US: Micros = 8_000;
 
+/// One sync alone speaks of the disk for no longer than this. It may have hung, and an idle log has no other to tell.
+const ALONE_US: Micros = 1_200_000;
+
 #[derive(Default)]
 pub(crate) struct SyncTime {
     /// The sync that is running, and when it began.
@@ -27,7 +30,9 @@ impl SyncTime {
         });
         if running != self.running.map(|(position, _)| position) {
             self.segment = self.running.map_or(self.segment, |(position, _)| position.segment);
-            self.last = running_us.take().map_or(self.last, |took_us| (took_us, now_us + 4 * took_us));
+            if let Some(took_us) = running_us.take() {
+                self.last = (took_us, now_us + (4 * took_us).min(ALONE_US.max(4 * self.last.0)));
+            }
             self.running = running.map(|position| (position, now_us));
         }
         let last_us = if now_us < self.last.1 { self.last.0 } else { 0 };
@@ -48,6 +53,17 @@ mod tests {
         assert_eq!(time.follow(160_000, 0, None), 160_000);
         assert_eq!(time.follow(900_000, 0, sync(2)), 0);
         assert_eq!(time.follow(5_000_000, 5_000_000, None), 0);
+    }
+
+    #[test]
+    fn a_sync_that_hung_is_soon_forgotten_and_a_second_is_believed() {
+        let sync = |offset| Some(Position { offset, ..Position::default() });
+        let mut time = SyncTime::default();
+        time.follow(0, 0, sync(1));
+        assert_eq!(time.follow(8_000_000, 0, None), 8_000_000);
+        assert_eq!(time.follow(10_000_000, 0, sync(2)), 0);
+        time.follow(18_000_000, 0, None);
+        assert_eq!(time.follow(28_000_000, 0, None), 8_000_000);
     }
 
     #[test]

@@ -214,6 +214,20 @@ fn a_header_that_stays_unreadable_costs_only_time() {
 }
 
 #[test]
+fn what_a_bad_sector_cuts_off_is_kept_though_the_log_goes_on() {
+    let (disk, files) = trimmed_log();
+    let before = disk.copy();
+    disk.set_unreadable(Some(file_name(files[1])));
+    assert_eq!((0..4).find_map(|_| start(&disk, true)), Some(Condition::Damaged));
+    disk.set_unreadable(None);
+    assert_eq!(start(&disk, true), Some(Condition::Whole));
+    for name in files[..2].iter().copied().map(file_name) {
+        let kept = disk.read(&format!("given-up/{name}-1"), 0, usize::MAX).unwrap();
+        assert!(kept == before.read(&name, 0, usize::MAX).unwrap(), "{name} has changed");
+    }
+}
+
+#[test]
 fn failures_that_pass_do_not_add_up_to_damage() {
     let (disk, files) = trimmed_log();
     let (_, _, records) = open(disk.copy().handle());
@@ -294,6 +308,10 @@ impl Disk for NearlyFull {
 
     fn remove(&mut self, name: &str) -> Ticket {
         self.disk.remove(name)
+    }
+
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket {
+        self.disk.rename(name, new_name)
     }
 
     fn run(&mut self, task: Task) -> Ticket {

@@ -46,7 +46,11 @@ impl Guard {
                 false
             }
             Message::Executor(message) => is_for_gateways(message),
-            Message::Primary(_) | Message::Gateway(_) | Message::AskReady | Message::Ready => false,
+            Message::Primary(_)
+            | Message::Gateway(_)
+            | Message::AskReady
+            | Message::Ready
+            | Message::LogIsWhole => false,
         };
         if !is_allowed {
             self.report(gateway);

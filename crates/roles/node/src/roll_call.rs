@@ -3,6 +3,9 @@
 //! It can while the same node of four other replicas is ready. A node that has given up a file is not ready again until
 //! it has caught up. So however many disks fail, at most three of the seven logs lack anything at once.
 //!
+//! Nobody is ready while the venue waits to start, perhaps for this very node. Five others whose logs are whole will then
+//! do, which leaves the two bad disks that a cold start allows.
+//!
 //! If they are in a later epoch, the node only visits it to ask. Whether a primary may keep its data there depends on the
 //! log that it cannot read.
 
@@ -20,6 +23,7 @@ const PATIENCE_US: Micros = 3_000_000;
 struct RollCall {
     peers: Vec<NodeId>,
     ready: BTreeSet<NodeId>,
+    whole: BTreeSet<NodeId>,
     /// Where it asks.
     epoch: Epoch,
     greetings: BTreeMap<NodeId, Lineage>,
@@ -35,14 +39,17 @@ impl RollCall {
         };
         let peers: Vec<_> = ReplicaId::all().filter_map(like).filter(|&peer| peer != node).collect();
         peers.iter().filter(|&&peer| peer < node).for_each(|&peer| out.dial(peer));
-        Self { peers, ready: BTreeSet::new(), epoch, greetings: BTreeMap::new() }
+        Self { peers, ready: BTreeSet::new(), whole: BTreeSet::new(), epoch, greetings: BTreeMap::new() }
     }
 
     fn handle(&mut self, event: Event, out: &mut Outbox) {
         match event {
             Event::Link { peer, up: true } if self.peers.contains(&peer) => out.send(peer, Message::AskReady),
-            Event::Link { peer, up: false } => _ = self.ready.remove(&peer),
+            Event::Link { peer, up: false } => _ = (self.ready.remove(&peer), self.whole.remove(&peer)),
             Event::Message(peer, Message::Ready) if self.peers.contains(&peer) => _ = self.ready.insert(peer),
+            Event::Message(peer, Message::LogIsWhole) if self.peers.contains(&peer) => {
+                _ = self.whole.insert(peer)
+            }
             _ => {}
         }
     }
@@ -55,13 +62,13 @@ impl RollCall {
         self.greetings.insert(peer, theirs);
         (self.greetings.values().filter(|it| it.is_with(theirs)).count() >= QUORUM).then(|| {
             self.epoch = theirs.epoch;
-            self.ready.clear();
+            (self.ready, self.whole) = Default::default();
             theirs.as_visitor()
         })
     }
 
     fn has_a_quorum(&self) -> bool {
-        self.ready.len() >= QUORUM
+        self.ready.len() >= QUORUM || self.ready.union(&self.whole).count() > QUORUM
     }
 }
 
@@ -89,6 +96,8 @@ pub(crate) fn finds_a_quorum(node: NodeId, epoch: Epoch, net: &mut Net) -> bool 
 pub(crate) fn answer(asker: NodeId, status: &Status, out: &mut Outbox) {
     if status.waiting_for.as_ref().is_none_or(|it| it.starts_with(WRONG_CLOCKS)) {
         out.send(asker, Message::Ready);
+    } else if status.metrics.iter().any(|it| it.name == "log_whole" && it.value == 1.0) {
+        out.send(asker, Message::LogIsWhole);
     }
 }
 
@@ -106,9 +115,13 @@ mod tests {
     /// Links `peer`, which answers what it is asked.
     fn meet(call: &mut RollCall, peer: NodeId, waiting_for: Option<&str>) {
         let status = Status { waiting_for: waiting_for.map(str::to_owned), ..Status::default() };
+        meet_with(call, peer, &status);
+    }
+
+    fn meet_with(call: &mut RollCall, peer: NodeId, status: &Status) {
         let (mut asked, mut answered) = (Outbox::default(), Outbox::default());
         call.handle(Event::Link { peer, up: true }, &mut asked);
-        asked.0.iter().for_each(|_| answer(worker(0, 0), &status, &mut answered));
+        asked.0.iter().for_each(|_| answer(worker(0, 0), status, &mut answered));
         for command in answered.0 {
             let Command::Send(_, message) = command else { panic!("{command:?}") };
             call.handle(Event::Message(peer, message), &mut asked);
@@ -164,13 +177,19 @@ mod tests {
         assert!(call.has_a_quorum());
     }
 
-    /// Seven would start with its disk counted as damaged.
+    /// The sixth may be down, wiped, or have a bad sector too.
     #[test]
-    #[should_panic(expected = "known issue: each waits for the other")]
-    fn known_issue_a_bad_sector_is_given_up_when_the_other_six_wait_for_it() {
+    fn a_bad_sector_is_given_up_when_five_with_whole_logs_wait_for_it() {
         let mut call = RollCall::begin(primary(0), Epoch(0), &mut Outbox::default());
-        (1..=6).for_each(|replica| meet(&mut call, primary(replica), Some("the seventh replica")));
-        assert!(call.has_a_quorum(), "known issue: each waits for the other");
+        for (replica, is_whole) in [(1, true), (2, true), (3, false), (4, true), (5, true), (6, true)] {
+            assert!(!call.has_a_quorum());
+            let mut status = Status { waiting_for: Some("the seventh replica".into()), ..Status::default() };
+            status.add("log_whole", &[], is_whole.into());
+            meet_with(&mut call, primary(replica), &status);
+        }
+        assert!(call.has_a_quorum());
+        call.handle(Event::Link { peer: primary(1), up: false }, &mut Outbox::default());
+        assert!(!call.has_a_quorum());
     }
 
     #[test]

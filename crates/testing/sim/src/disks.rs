@@ -115,6 +115,10 @@ impl Disk for Watched {
         self.disk.remove(name)
     }
 
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket {
+        self.disk.rename(name, new_name)
+    }
+
     fn run(&mut self, task: Task) -> Ticket {
         self.disk.run(task)
     }

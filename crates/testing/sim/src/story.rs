@@ -2,6 +2,8 @@
 
 pub mod clock_steps;
 #[cfg(test)]
+mod draining;
+#[cfg(test)]
 mod gaps;
 pub mod histories;
 #[cfg(test)]

@@ -38,6 +38,9 @@ impl Disk for Failing {
     fn remove(&mut self, name: &str) -> Ticket {
         self.0.remove(name)
     }
+    fn rename(&mut self, name: &str, new_name: &str) -> Ticket {
+        self.0.rename(name, new_name)
+    }
     fn run(&mut self, task: Task) -> Ticket {
         self.0.run(task)
     }

@@ -22,8 +22,10 @@ pub enum Message {
     Gateway(ToGateway),
     /// From a primary or a worker that cannot read its log, to its like on another replica.
     AskReady,
-    /// The answer, from one that is ready. Any other says nothing.
+    /// The answer, from one that is ready.
     Ready,
+    /// The answer from one that is not, and has found nothing missing from its log. Any other says nothing.
+    LogIsWhole,
 }
 
 /// A batch up to this size rides in the cancel lane's packet. A larger one must not, since a burst of

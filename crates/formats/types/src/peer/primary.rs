@@ -55,6 +55,8 @@ pub enum ToPrimary {
     SetClock(ClockOrder),
     /// From the executor, when it hears that the chain ends before its snapshot: the anchor of that snapshot.
     Ahead(Arc<Anchor>),
+    /// From a worker that is about to stop, with each heartbeat.
+    Stopping,
 }
 
 /// All that an executor has run since it started.

@@ -78,6 +78,7 @@ liquidations                 Turns in which an account was liquidated, since thi
 live_replicas                Replicas heard lately, this one included
 log_bytes                    The size of this node's log on disk
 log_dropped_lines            Lines of the log that standard error did not take in time
+log_whole                    0 if this node started with an empty or damaged log, until it has caught up
 loop_busy_seconds            Time for which the node's thread has worked
 loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
 loop_turns                   Turns of its event loop

@@ -12,7 +12,7 @@ use crate::world::World;
 const SYNC_US: Micros = 300 * MS;
 
 /// Plays on a venue that has been trading for a while, and prunes all the time.
-fn play(seed: u64, topology: Topology, faults: impl FnOnce(&mut World)) {
+pub(super) fn play(seed: u64, topology: Topology, faults: impl FnOnce(&mut World)) {
     let (mut scenario, random) = draw(seed, Profile::Calm);
     scenario.set_topology(topology);
     (scenario.layout.shards, scenario.layout.pace_us, scenario.is_strict) = (1, 10 * MS, false);
