@@ -78,6 +78,9 @@ The rule that I kept needs no new argument. A primary whose worker has lost what
 replica, and a bad replica may forget anything. It only has to know that it did vouch, since a vote may also rest on
 others' receipts. So the log lists the lanes that a vote took on trust, which is nearly always none.
 
+That ambush wiped the disks or rolled them back, and damage at random seldom hits the newest batches. So another damages both until those are
+gone. It passes 48 of 48 seeds, and with the rule taken out 21 of 24 never start.
+
 Seed 93695 on `6470438` looked the same and was not. Five replicas could have elected one of themselves. The two with
 the doomed tail took turns for 25 terms, because each could win a few milliseconds before any rival could, and a
 replica gave way only to rivals that could win already. A leader that has failed now always waits one turn.

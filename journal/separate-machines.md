@@ -60,7 +60,7 @@ and 16 seeds that made no progress.
   done the same. Fixed in `738f554`.
 - **Three: an executor waited for ever.** Its primary answered a stale request with a call for a snapshot and
   stopped sending. The executor had the anchors by then, and ignored the call. Fixed in `931ba74`.
-- **Three: a cold start never ends.** Not fixed. In the one that I traced, an uncommitted anchor named batches
+- **Three: a cold start never ends.** [Fixed since](recovery.md#anchors-whose-batches-are-lost). In the one that I traced, an uncommitted anchor named batches
   that were only on two damaged disks. Those two primaries still held their votes for it, so theirs was the newest
   chain, and nobody else could ever vote for it. The cure is to drop a tail that provably did not commit. That
   changes the safety argument, and I would not do it without the model checker.
@@ -69,7 +69,7 @@ and 16 seeds that made no progress.
 Nearly any change reshuffles the seeds, so that these pass afterwards proves little. The evidence is a second sweep,
 of 102,300 seeds on the code of `931ba74`: 82 service failures again, no safety failure, and one seed with no progress.
 In 281083 several clocks were wrong while a replica was down, and afterwards every new key expired. It looks as if the
-venue's clock, which never goes back, had leapt ahead. The endless cold start did not recur, but nothing has fixed it.
+venue's clock, which never goes back, had leapt ahead. The endless cold start did not recur, but nothing had fixed it yet.
 
 ## A second attempt, on 101 machines
 

@@ -41,7 +41,6 @@
 | After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](store-forgot-older-epochs.md) |
 | After an epoch, a new archive never got the older history that the store held | [store-older-epochs-not-fetched](store-older-epochs-not-fetched.md) |
 | `backup --from` of a live store mixed pages of different moments | [torn-listing](torn-listing.md) |
-| Damage to a piece's version and the byte after it stops that replica at every start | [two-damaged-bytes-stop-a-replica](two-damaged-bytes-stop-a-replica.md) |
 | Replacing an archive after a restore served undone blocks | [two-histories-in-one-folder](two-histories-in-one-folder.md) |
 | With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](unreached-limit-lost-history.md) |
 | A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](unreadable-snapshots-deleted.md) |

@@ -2,14 +2,15 @@
 
 | what went wrong | entry |
 |---|---|
-| Six replicas wait for a seventh that has a bad sector, and it waits for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |
+| Six replicas waited for a seventh that had a bad sector, and it waited for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bad-sector-stopped-each-start.md) |
 | A certificate could be that of another message with the same key | [certificate-of-a-reused-key](certificate-of-a-reused-key.md) |
 | `fault-kill-all` breaks `stalled`, since loading and replaying take about a second | [cold-start-takes-a-second](cold-start-takes-a-second.md) |
+| A cold or forced start could undo committed trades | [cold-start-forks](../../cold-start-forks.md) |
 | A cold start waited for a snapshot that only a seal would bring | [cold-start-waits-for-a-seal](cold-start-waits-for-a-seal.md) |
 | A cold start waited for two workers, and did not say so | [cold-start-waits-for-two-workers](cold-start-waits-for-two-workers.md) |
 | A worker that read a damaged batch exited with 78, so systemd never restarted it | [damaged-batch-exits-78](damaged-batch-exits-78.md) |
-| A leader that hears nobody, and limps, is not replaced | [deaf-leader-that-limps](deaf-leader-that-limps.md) |
+| A leader that hears nobody, and limps, was not replaced | [deaf-leader-that-limps](deaf-leader-that-limps.md) |
 | On slow disks, a term's first anchor could be stored without its four promises | [first-anchor-lacked-its-promises](first-anchor-lacked-its-promises.md) |
 | At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](first-verdict-late-at-a-long-pace.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
@@ -17,6 +18,7 @@
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](no-certificate-after-late-workers.md) |
 | A take that had waited, and whose key was ahead of the clock, had no certificate | [no-certificate-for-a-take-that-waited](no-certificate-for-a-take-that-waited.md) |
+| After a partition, a cold start waited five times as long as the partition had lasted | [outage-stretched-the-timers](outage-stretched-the-timers.md) |
 | Read errors that passed made all seven replicas delete their logs | [passing-read-errors-deleted-every-log](passing-read-errors-deleted-every-log.md) |
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](restart-had-750-ms-more.md) |
 | After a cold start, retries were turned away for batches that would never be committed | [retry-waited-for-a-lost-batch](retry-waited-for-a-lost-batch.md) |
@@ -25,6 +27,7 @@
 | A gateway stayed with the workers of a region that slowed by degrees | [slow-region-kept](slow-region-kept.md) |
 | After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](stale-answers-after-a-power-cut.md) |
 | After its disks had hung once, a quiet venue stayed stopped for half as long again | [stopped-after-disks-hung](stopped-after-disks-hung.md) |
+| A leader's worker that got SIGTERM stayed for 8 s, and then left under that leader | [stopping-worker-waited-for-its-leader](stopping-worker-waited-for-its-leader.md) |
 | While the venue's clock was steered, a take could be stamped later than the watermark behind it, and ran a block late | [take-stamped-past-its-watermark](take-stamped-past-its-watermark.md) |
 | With every disk slow, killing the leader left a gap of more than four syncs | [takeover-on-slow-disks](takeover-on-slow-disks.md) |
 | A node whose log could not be read did not say which file, or what to do | [unreadable-log-was-not-named](unreadable-log-was-not-named.md) |

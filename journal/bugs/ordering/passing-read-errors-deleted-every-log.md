@@ -7,7 +7,7 @@
   by itself whether an error will pass, or whether the others have it too.
 - **Fix:** A failed start counts only if the same node of four other replicas answers that it is ready. One that has given a
   file up is not ready until it has caught up, so the loss cannot spread from replica to replica either.
-- **Cost:** Two new messages between nodes. A start that cannot read its log takes up to 3 s to fail. If two primaries have bad
-  sectors at a cold start, the other five cannot start alone, so the venue waits until one of the two gets an empty data folder.
+- **Cost:** Two new messages between nodes. A start that cannot read its log takes up to 3 s to fail.
+  A cold start [needed a second rule](bad-sector-in-the-seventh.md).
 - **Test:** `a_log_that_cannot_be_spared_outlasts_any_number_of_failed_starts` of the store, and
   `only_four_ready_workers_of_its_shard_spare_a_workers_log` of the node.

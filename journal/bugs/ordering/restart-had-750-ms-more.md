@@ -20,9 +20,13 @@ counts from then, and the whole start gets at most 1 s. A run with no such recor
 Six replicas wait half a second for the seventh, whose disk may be the one that shows two others to be old. None has caught up
 meanwhile, and the whole start takes 0.8 s, so that is no longer a known issue.
 
-**Still open.** A start that takes over 1 s breaks `stalled`: between continents, or with a large state to load. The audit's
-`cold_start` holds the whole start to 1 s, and its `stalled` leaves cold starts out.
+**Between continents** no start fits in 1 s. It takes these round trips one after another: two for TCP and TLS, a half for suspicions, one for promises,
+one to [repeat them](../../cold-start-forks.md), one for the anchor that readmits the replicas, a half to say so, and at least one for a seal. Six replicas
+span all three regions, so on `global` even the best placed leader needs seven of 150 ms. The limit on the whole start is therefore 1 s or ten of the longest round
+trips, whichever is more. That changes it only on `global`, and the contract's gap still counts from when four have caught up.
+
+**Still open.** A large state takes over 1 s to load and replay. The audit's `cold_start` holds the whole start to 1 s, and its `stalled` leaves cold starts out.
 
 **Tests.** `the_longest_gap_depends_on_the_topology_and_on_what_failed`, of the checker. In the simulator's `cold_start.rs`,
 `a_cold_start_by_all_seven_stalls_nothing`, `a_cold_start_by_six_stalls_nothing_once_four_have_caught_up`, and
-`known_issue_a_cold_start_between_continents_stalls_nothing` for what is open.
+`a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every_promise`.

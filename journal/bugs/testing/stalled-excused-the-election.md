@@ -11,9 +11,9 @@ allow waiting for four executors. Primaries show the second fact as the metric `
 The expected failure between continents ignored every failure but `stalled`, and relied on seeds that happened to draw `global`. It now
 fixes the topology. The same runs must keep every promise when only the limit on the whole start is lifted, which they do.
 
-**Still open.** A restarted primary is caught up only once a committed anchor names it. So a cold start's first election is
+**A limit.** A restarted primary is caught up only once a committed anchor names it. So a cold start's first election is
 still bound only by the 1 s. On `global` a cold start needs five or six round trips of 220 ms: links, suspicions, promises, the anchor that readmits
-the replicas, and the first seal. That is within the contract, and over the manual's 1 s.
+the replicas, and the first seal. That is within the contract, and over 1 s, so the manual [allows ten](../ordering/restart-had-750-ms-more.md).
 
 **Tests.** `four_that_have_caught_up_are_a_quorum_though_they_have_no_leader`, which came with the rule and so was not seen to fail, and
-`a_cold_start_between_continents_keeps_every_promise_once_four_have_caught_up`.
+`a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every_promise`.

@@ -13,6 +13,8 @@ use crate::run::{LONGEST_GAP_US, Run, SECOND_US};
 
 /// The longest that a start may take, whatever its replicas say of themselves.
 const WHOLE_START_US: Micros = SECOND_US;
+/// Or so many of the longest round trips, if that is more.
+const WHOLE_START_ROUND_TRIPS: u64 = 10;
 
 #[derive(Default)]
 pub(crate) struct Headers {
@@ -81,7 +83,9 @@ impl Headers {
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
                 // A quorum is four replicas that are caught up, which one that has just been started is not.
                 let due_us = run.faults.catching_up_us(start).map_or(0, |catching_up| {
-                    (catching_up.end + usual_us).min(catching_up.start + WHOLE_START_US)
+                    let whole_us =
+                        WHOLE_START_US.max(WHOLE_START_ROUND_TRIPS * run.facts.longest_round_trip_us);
+                    (catching_up.end + usual_us).min(catching_up.start + whole_us)
                 });
                 let allowed_us = usual_us.max(due_us.saturating_sub(start));
                 if end - start > allowed_us {

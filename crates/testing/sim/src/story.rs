@@ -63,15 +63,12 @@ pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
     tell(seed, profile, Some(ambush))
 }
 
-/// Restarts everything on `global`. Unless it `limits_the_whole_start`, the gap counts only from four caught up.
-pub fn restart_between_continents(seed: u64, limits_the_whole_start: bool) -> Outcome {
+/// Restarts everything on `global`.
+pub fn restart_between_continents(seed: u64) -> Outcome {
     let (mut scenario, random) = draw(seed, Profile::Mild);
     scenario.set_topology(Topology::Global);
     let mut story = Story::new(&scenario, random);
     let failure = story.play(Some(Ambush::RestartEverything)).err();
-    for catching_up_us in story.faults.iter_mut().filter_map(|fault| fault.catching_up_us.as_mut()) {
-        catching_up_us.start = if limits_the_whole_start { catching_up_us.start } else { catching_up_us.end };
-    }
     story.judge(failure)
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tidewater_policy::timers::Timers;
 use tidewater_store::FakeDisk;
-use tidewater_types::dag::{Anchor, AnchorId, Standing, Start};
+use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
 use tidewater_types::{Incarnation, REPLICAS, ReplicaId, Shard};
@@ -43,6 +43,7 @@ impl Rig {
         cut.0.iter_mut().for_each(|worker| worker.incarnation = RUN);
         let id = AnchorId { index: 1, ..AnchorId::default() };
         let first = Anchor { id, members: [RUN; REPLICAS], start: Start::Warm, cut, ..Anchor::genesis(1) };
+        chain.promise(Term { number: 1, leader: ReplicaId(0), incarnation: RUN });
         chain.restart_from(Arc::new(first));
         let (now_us, mut view) = (1_000_000, View::new(ReplicaId(0), RUN, Standing::Active, layout, chain));
         for seq in 1..=batches {
@@ -75,7 +76,8 @@ impl Rig {
 
     /// A new leader's first anchor.
     fn anchor(&self) -> Arc<Anchor> {
-        let mut own = Vertex { round: self.now_us + PACE_US, ..vertex(self.view.me, &self.view) };
+        let term = self.view.chain.term();
+        let mut own = Vertex { round: self.now_us + PACE_US, term, ..vertex(self.view.me, &self.view) };
         let mut leader = Leader::new(self.now_us, self.now_us, Start::Warm, &self.view);
         self.view.peers.all().for_each(|it| own.links[it.author.index()] = it.link());
         leader.propose(&mut own, 0, &self.view).unwrap()

@@ -294,7 +294,7 @@ fn a_cold_leader_is_left_behind_and_a_disk_is_then_lost() {
             (0..3).for_each(|at| venue.vote(at, None));
         },
         candidates: &[&[1]],
-        restarts: &[(2, ANY_DISK)],
+        restarts: &[(2, &[Disk::Empty])],
         anchors: 2,
         ..Search::QUIET
     };

@@ -218,9 +218,14 @@ impl<const N: usize> Venue<N> {
                 _ => false,
             };
             let sent = replica.sent.iter().filter(|ballot| ballot.term == term || miscounted(ballot));
-            sent.filter(|ballot| ballot.vote >= vote)
-                .map(|ballot| Ballot { term, ..*ballot })
-                .collect::<Vec<_>>()
+            let sent =
+                sent.rev().filter(|ballot| ballot.vote >= vote).map(|ballot| Ballot { term, ..*ballot });
+            let mut options = Vec::from_iter(sent);
+            // An incarnation's last vote says all that its earlier ones do.
+            if vote.index > 0 {
+                options.dedup_by_key(|ballot| ballot.incarnation);
+            }
+            options
         });
         (0..options.iter().map(|sent| sent.len().max(1)).product()).any(|mut choice: usize| {
             test(&options.each_ref().map(|sent| {

@@ -16,7 +16,7 @@ use crate::protocol::{Disk, Flaw, Venue};
 
 const SCENES: usize = 12;
 /// Each flaw must show within so many walks, and no fork in as many.
-const WALKS: u32 = 40_000;
+const WALKS: u32 = 150_000;
 
 struct Walk<const N: usize> {
     venue: Venue<N>,
@@ -146,6 +146,5 @@ fn walks_fork_without_each_rule_of_a_start() {
         Flaw::TrustsDisk,
     ] {
         assert!(find::<5>(WALKS, Some(flaw), |venue| venue.forked).is_some(), "{flaw:?}");
-        find::<7>(WALKS, Some(flaw), |venue| venue.forked);
     }
 }
