@@ -9,15 +9,17 @@ from audit.checks.replay import Replay
 from audit.client.wire import Value
 from audit.history import History, Name
 
-PRICES_PENDING = 3
+PRICE_MEMORY_MS = 1100
+"""The mark may move to any price that has stood within so long."""
 
 
 class _Margins(Replay):
     def __init__(self, history: History) -> None:
         self._money = Books()
         self._audits = sorted((it for _, it in history.answers("Audit")), key=lambda it: it.height)
+        self._times = {height: block.header.time for height, block in history.blocks.items()}
         self._prices = [
-            (height, dict(record.entry.action.value))
+            (self._times[height], dict(record.entry.action.value))
             for height, record in history.records("Ran")
             if record.entry.action.kind == "Prices"
         ]
@@ -38,14 +40,15 @@ class _Margins(Replay):
                 self._object("margin", name, f"left account {account} short by {-free}")
 
     def _marks(self, market: int) -> set[int]:
-        """It is that of an audit on either side of this block, or a price between the two."""
+        """It is that of an audit on either side of this block, or a price that has stood since."""
         place = bisect_left(self._audits, self._height, key=lambda audit: audit.height)
         around = self._audits[max(place - 1, 0) : place + 1]
+        since = self._times.get(around[0].height, 0) - PRICE_MEMORY_MS if place else 0
         first, last = (
-            bisect_left(self._prices, height, key=lambda price: price[0])
-            for height in (around[0].height if place else 0, self._height + 1)
+            bisect_left(self._prices, time, key=lambda price: price[0])
+            for time in (since, self._times[self._height] + 1)
         )
-        prices = self._prices[max(first - PRICES_PENDING, 0) : last]
+        prices = self._prices[max(first - 1, 0) : last]
         return {it.markets[market].mark for it in around} | {it[market] for _, it in prices}
 
     def _most_free(self, account: int) -> int:

@@ -9,11 +9,11 @@ use std::io::{BufReader, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules_v3::export::Export;
-use tidewater_types::UnixMillis;
 use tidewater_types::codec::encode;
+use tidewater_types::{Price, UnixMillis};
 
 use crate::Engine;
-use crate::markets::{Basis, Market};
+use crate::markets::{Basis, Market, Prices};
 
 /// The live value that has the bytes of a frozen one.
 fn same<New: BorshDeserialize>(old: &impl BorshSerialize) -> New {
@@ -98,12 +98,20 @@ fn markets(old: &Export) -> Vec<Market> {
             (3, value) => Basis::Frozen(value),
             _ => unreachable!("a seal of rules 3 gives every market a settled value"),
         },
-        // They ended in a range of recent marks, which only rules 2 read.
-        prices: BorshDeserialize::deserialize(&mut encode(&old.prices).as_slice())
-            .expect("it began as today's"),
+        prices: prices(&encode(&old.prices), same(&old.mark)),
         funding: same(&old.funding),
     });
     markets.collect()
+}
+
+/// A run of far prices had its start and its last two. A range of marks followed, which only rules 2 read.
+fn prices(mut bytes: &[u8], mark: Price) -> Prices {
+    let (marked_at, key, run): (_, _, Option<(UnixMillis, Price, Option<Price>)>) =
+        BorshDeserialize::deserialize(&mut bytes).expect("rules 3 wrote it");
+    let mut prices = Prices::new(marked_at);
+    prices.key = key;
+    run.into_iter().for_each(|(since, latest, _)| prices.set_pending(latest, mark, since));
+    prices
 }
 
 /// Their count was one byte.

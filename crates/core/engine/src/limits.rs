@@ -66,6 +66,13 @@ pub const MESSAGES_PER_STEP: usize = 4;
 /// no turn get one, of this many fills.
 pub const LIQUIDATION_OVERRUN: usize = 2;
 pub const SHORT_TURN_FILLS: usize = sized(256, 1);
+/// A block's bankrupt positions share so many pieces when they are dealt to the other side, and none is more than one such part
+/// of open interest.
+pub const DEALT_PIECES: u64 = sized(256, 2) as u64;
+/// The bankrupt accounts that are remembered, so that no deficit goes round among them.
+pub const MAX_CUT_ACCOUNTS: usize = sized(256, 3);
+/// Reading so many of their positions is one step.
+pub const READS_PER_STEP: usize = 16;
 /// Whatever the budget, each market with a passed liquidation price gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
 /// Positions that one search reads to find out which markets can be settled. Only quick searches follow a longer one,
@@ -101,8 +108,10 @@ pub const IMPACT_MARGIN: i128 = 200_000_000;
 pub const MIN_IMPACT_LOTS: u64 = 10;
 pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
 pub const IMPACT_LEVELS: usize = sized(256, 3);
-/// The least time for which a price far from the mark is pending.
+/// For how long all prices must agree before the mark moves far.
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
+/// Prices that are replaced within one such period are remembered as one, until the last of them is forgotten.
+pub const PRICE_SLOT_MS: u64 = 100;
 /// A gap between blocks is an outage if it is longer than this, and than the seal says.
 pub const MIN_OUTAGE_MS: u64 = 1_000;
 pub const MIN_REOPENING_MS: u64 = 2_000;

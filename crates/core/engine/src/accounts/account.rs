@@ -219,6 +219,18 @@ impl Standing {
     pub fn may_lose(&self, loss: i128, released: i128) -> bool {
         self.equity >= 0 && loss <= self.share_of_equity(released)
     }
+
+    /// The most that closing a position by buying `bought` lots may lose against the mark, if the account would `gain` so much by
+    /// pending prices. At those prices the trade must lose nothing, or no more than its lots' share of equity, or leave
+    /// maintenance margin. Or else a hedger could give away the leg that is about to win.
+    pub fn most_to_lose_while_pending(&self, gain: i128, market: &Market, bought: i64) -> i128 {
+        let (then, released) = (
+            Self { equity: self.equity + gain, ..*self },
+            i128::from(bought.abs()) * i128::from(market.maintenance),
+        );
+        then.share_of_equity(released).max(then.slack() + released).max(0)
+            + i128::from(bought) * market.pending_move()
+    }
 }
 
 impl AddAssign for Standing {

@@ -7,7 +7,7 @@ use tidewater_types::{AccountId, MarketId, Side};
 
 use super::account::{Guard, Position, closable};
 use crate::markets::Market;
-use crate::store::{Heap, Places, Slot};
+use crate::store::{Heap, Places, Slot, Tally};
 
 /// Changes between one step of loading a change's memory and the next.
 const AHEAD: usize = 8;
@@ -17,8 +17,8 @@ const AHEAD: usize = 8;
 struct Holders {
     /// By what the liquidation prices guard.
     by_price: [Heap<Reverse<(i128, AccountId)>>; 3],
-    /// By cost per lot, which is negative for shorts: the most profitable come first.
-    by_entry: Heap<(i64, AccountId)>,
+    /// By account.
+    sizes: Tally,
     lots: u64,
 }
 
@@ -33,7 +33,7 @@ struct Change {
     guards: [Guard; 2],
     /// `None` for a rank that stays as it is.
     liquidation_price: Option<i128>,
-    entry_ticks: Option<i64>,
+    lots: u64,
 }
 
 #[derive(Default)]
@@ -43,7 +43,6 @@ pub struct LiquidationIndex {
     markets: Vec<[Holders; 2]>,
     /// By position.
     price_places: Places,
-    entry_places: Places,
 }
 
 impl LiquidationIndex {
@@ -58,17 +57,11 @@ impl LiquidationIndex {
             let [before, after] = [before, after].map(|it| closable(it.lots, side.opposite()));
             sides[side as usize].lots = sides[side as usize].lots - before + after;
         }
-        let entry_ticks = |position: &Position| {
-            let value = i128::from(position.lots.abs()) * i128::from(market.tick_value);
-            position.cost.checked_div(value).unwrap_or(0) as i64
-        };
         let has_turned = before.side() != after.side();
         let is_repriced =
             has_turned || (before.guard, before.liquidation_price) != (after.guard, after.liquidation_price);
         let liquidation_price = is_repriced.then_some(after.liquidation_price);
-        let entry_ticks =
-            Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
-        if liquidation_price.is_none() && entry_ticks.is_none() {
+        if liquidation_price.is_none() && before.lots == after.lots {
             return;
         }
         self.changes.push_back(Change {
@@ -79,7 +72,7 @@ impl LiquidationIndex {
             after: after.side(),
             guards: [before.guard, after.guard],
             liquidation_price,
-            entry_ticks,
+            lots: after.lots.unsigned_abs(),
         });
     }
 
@@ -101,7 +94,7 @@ impl LiquidationIndex {
                 holders.by_price[old as usize].remove(&mut self.price_places, position);
             }
             if before != after {
-                holders.by_entry.remove(&mut self.entry_places, position);
+                holders.sizes.set(account.0, 0);
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
@@ -109,21 +102,17 @@ impl LiquidationIndex {
                 let rank = Reverse((liquidation_price, account));
                 holders.by_price[new as usize].set(&mut self.price_places, position, rank);
             }
-            if let Some(ticks) = change.entry_ticks {
-                holders.by_entry.set(&mut self.entry_places, position, (ticks, account));
-            }
+            holders.sizes.set(account.0, change.lots);
         }
     }
 
     fn prefetch(&self) {
         if let Some(change) = self.changes.get(2 * AHEAD) {
             self.price_places.prefetch(change.position);
-            self.entry_places.prefetch(change.position);
         }
         if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
             let holders = self.holders(market, side);
             holders.by_price[Guard::Maintenance as usize].prefetch(&self.price_places, position);
-            holders.by_entry.prefetch(&self.entry_places, position);
         }
     }
 
@@ -184,10 +173,25 @@ impl LiquidationIndex {
         (guard.health(market, side) + by < liquidation_price).then_some(account)
     }
 
-    /// The holder on `side` with the best entry price, in whole ticks; the lowest account of equals.
-    pub fn most_profitable(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
+    /// The lowest account that holds `side`.
+    pub fn first_holder(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
+        self.with_sizes(market, side, &[], |sizes| (sizes.total() > 0).then(|| AccountId(sizes.find(0).0)))
+    }
+
+    /// Shows `read` the lots on `side` by account, but for those of the accounts that are `passed` over.
+    pub fn with_sizes<R>(
+        &mut self,
+        market: MarketId,
+        side: Side,
+        passed: &[AccountId],
+        read: impl FnOnce(&Tally) -> R,
+    ) -> R {
         self.catch_up(usize::MAX);
-        self.holders(market, side).by_entry.least().map(|(_, account)| account)
+        let sizes = &mut self.markets[usize::from(market.0)][side as usize].sizes;
+        let hidden = Vec::from_iter(passed.iter().map(|account| (account.0, sizes.set(account.0, 0))));
+        let result = read(sizes);
+        hidden.into_iter().for_each(|(account, lots)| _ = sizes.set(account, lots));
+        result
     }
 
     fn holders(&self, market: MarketId, side: Side) -> &Holders {

@@ -1,7 +1,7 @@
 //! Which trades an account can afford: as an order is placed, and again as a resting order is matched.
 //!
 //! A trade must leave the initial margin of the account's positions. One that only closes may instead take
-//! the closed lots' own share of equity. Either way no run of trades adds up to more leverage than one could.
+//! the closed lots' own share of equity, both at the marks and at any pending prices. Either way no run of trades adds up to more leverage than one could.
 
 use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, Order, Price, Side, Size, TimeInForce};
@@ -42,6 +42,7 @@ struct Appraisal {
     position_margin: i128,
     /// In the other markets.
     in_doubt: i128,
+    pending_gain: i128,
 }
 
 impl Maker {
@@ -83,12 +84,14 @@ impl Maker {
         fee: i128,
     ) -> bool {
         let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
-        let Appraisal { standing: first, position_margin, in_doubt } = *self.first.get_or_insert_with(|| {
-            let standing = accounts.appraise(markets, order.account);
-            let firm = accounts.without_doubt(markets, order.account, standing, |it| it != order.market);
-            let position_margin = accounts.position_margin(markets, order.account);
-            Appraisal { standing, position_margin, in_doubt: standing.equity - firm.equity }
-        });
+        let Appraisal { standing: first, position_margin, in_doubt, pending_gain } =
+            *self.first.get_or_insert_with(|| {
+                let standing = accounts.appraise(markets, order.account);
+                let firm = accounts.without_doubt(markets, order.account, standing, |it| it != order.market);
+                let position_margin = accounts.position_margin(markets, order.account);
+                let pending_gain = accounts.pending_gain(markets, order.account);
+                Appraisal { standing, position_margin, in_doubt: standing.equity - firm.equity, pending_gain }
+            });
         let grown =
             |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
         let [before, after] =
@@ -102,11 +105,14 @@ impl Maker {
         // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
         let can_pay = || firm(after).equity >= market.doubt(lots_after);
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
+        let may_close = || {
+            let firm = accounts.without_debts(order.account, firm(before));
+            let gain = pending_gain + market.pending_gain(self.lots) - market.pending_gain(self.first_lots);
+            firm.may_lose(loss, before.maintenance - after.maintenance)
+                && loss <= firm.most_to_lose_while_pending(gain, market, lots_after - self.lots)
+        };
         covers(first.initial)
-            || lots <= closable(self.lots, order.side)
-                && accounts
-                    .without_debts(order.account, firm(before))
-                    .may_lose(loss, before.maintenance - after.maintenance)
+            || lots <= closable(self.lots, order.side) && may_close()
             || covers(position_margin + grown(lots_after, market.initial))
     }
 }
@@ -126,8 +132,8 @@ impl Accounts {
         let (side, lots) = (order.side, i64::from(size.0));
 
         // What the order would lose at once if all of it traded at its limit. The band bounds it.
-        let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(market.mark.0))).max(0);
-        let mut loss = market.lot_value(Price(ticks_lost as u32)) * i128::from(lots);
+        let ticks_lost = side.sign() * (i64::from(price.0) - i64::from(market.mark.0));
+        let mut loss = market.lot_value(Price(ticks_lost.max(0) as u32)) * i128::from(lots);
         if order.time_in_force != TimeInForce::PostOnly {
             loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
         }
@@ -153,8 +159,13 @@ impl Accounts {
         let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
         let fills = if pays_fee { lots.min(MAX_MATCHES as i64) } else { 1 };
         let most_lost = loss + i128::from(fills - 1);
-        if only_closes && (firm.may_lose(most_lost, released) || standing.equity - most_lost >= margin_left())
-        {
+        let may_close = || {
+            let gain = self.pending_gain(markets, order.account);
+            let won = market.lot_value(Price((-ticks_lost).max(0) as u32)) * i128::from(lots);
+            firm.may_lose(most_lost, released)
+                && most_lost - won <= firm.most_to_lose_while_pending(gain, market, side.sign() * lots)
+        };
+        if only_closes && (may_close() || standing.equity - most_lost >= margin_left()) {
             Ok(())
         } else {
             Err(added + loss - standing.free())

@@ -245,6 +245,11 @@ impl Accounts {
         }
     }
 
+    /// What the account would gain if all pending prices were the marks. A gain in a frozen market counts for nothing.
+    pub fn pending_gain(&self, markets: &Markets, account: AccountId) -> i128 {
+        self.open_positions(account).map(|(_, it)| markets[it.market].pending_gain(it.lots)).sum()
+    }
+
     /// The initial margin of the account's positions, without its orders.
     pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
         let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);

@@ -17,6 +17,7 @@ pub use self::basis::Basis;
 pub use self::bounds::Bounds;
 pub use self::funding::Funding;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
+pub use self::oracle::Prices;
 use crate::clock::SetBack;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
 use crate::store::{Table, Visit};
@@ -123,12 +124,9 @@ impl Markets {
         Ok(id)
     }
 
-    /// What time and this block's prices change in each market.
+    /// What time changes in each market.
     pub fn tend(&mut self, now: UnixMillis) {
         for id in self.ids() {
-            if self[id].prices.is_borne_out(now) {
-                self.change(id, |market| market.follow_pending(now));
-            }
             if self[id].old_leverages.any_ends(now) {
                 self.change(id, |market| market.old_leverages.end(now));
             }

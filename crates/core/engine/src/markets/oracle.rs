@@ -1,5 +1,8 @@
-//! From the oracle's prices to the mark. A price near the mark is taken at once. One that is far from it is
-//! *pending* until a later price bears it out, so that no single price closes a sound position.
+//! From the oracle's prices to the mark.
+//!
+//! The mark follows at once a price that is near every mark of the last second. Otherwise it moves only as far as all prices of
+//! the last second agree, and the newest is *pending*. So prices that are wrong for less than a second close no sound position,
+//! however many they are and however small their steps.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
@@ -7,42 +10,83 @@ use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
 use super::Markets;
 use super::market::Market;
 use crate::clock::{Clock, SetBack};
-use crate::limits::FAR_PRICE_WAIT_MS;
+use crate::limits::{FAR_PRICE_WAIT_MS, PRICE_SLOT_MS};
 
-/// A run of prices that are all far from the mark, on one side of it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Pending {
-    since: UnixMillis,
-    latest: Price,
-    previous: Option<Price>,
+struct Range {
+    low: Price,
+    high: Price,
+}
+
+impl Range {
+    fn at(price: Price) -> Self {
+        Self { low: price, high: price }
+    }
+
+    fn join(self, other: Self) -> Self {
+        Self { low: self.low.min(other.low), high: self.high.max(other.high) }
+    }
+
+    fn nearest_to(self, price: Price) -> Price {
+        price.clamp(self.low, self.high)
+    }
+}
+
+/// The prices and the marks that stood until a later price came.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Replaced {
+    at: UnixMillis,
+    prices: Range,
+    marks: Range,
+}
+
+impl Replaced {
+    fn join(self, later: Self) -> Self {
+        Self { at: later.at, prices: self.prices.join(later.prices), marks: self.marks.join(later.marks) }
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Prices {
-    /// When a price last became the mark.
+    /// When the mark was last set.
     pub marked_at: UnixMillis,
     /// The oracle's newest message. One that it overtook must not undo it.
     pub key: Key,
-    pending: Option<Pending>,
+    /// Its newest price, unless that is the mark.
+    pending: Option<Price>,
+    /// In the last second, the oldest first.
+    replaced: Vec<Replaced>,
 }
 
 impl Prices {
     pub fn set_back(&mut self, back: SetBack) {
         (self.marked_at, self.key) = (back.time(self.marked_at), back.key(self.key));
-        self.pending.iter_mut().for_each(|pending| pending.since = back.time(pending.since));
+        self.replaced.iter_mut().for_each(|it| it.at = back.time(it.at));
     }
 
     pub fn new(marked_at: UnixMillis) -> Self {
-        Self { marked_at, key: Key::default(), pending: None }
+        Self { marked_at, key: Key::default(), pending: None, replaced: Vec::new() }
     }
 
     pub fn pending(&self) -> Option<Price> {
-        self.pending.map(|pending| pending.latest)
+        self.pending
     }
 
-    /// Whether a far price has been followed by another, and has waited long enough.
-    pub fn is_borne_out(&self, now: UnixMillis) -> bool {
-        self.pending.is_some_and(|run| run.previous.is_some() && now.abs_diff(run.since) >= FAR_PRICE_WAIT_MS)
+    /// Makes `price` the newest, and leaves it pending. Returns all that has stood in the second before it.
+    fn replace(&mut self, price: Price, mark: Price, now: UnixMillis) -> Replaced {
+        self.replaced.retain(|it| now.saturating_sub(it.at) < FAR_PRICE_WAIT_MS);
+        let before = self.pending.replace(price).unwrap_or(mark);
+        let newest = Replaced { at: now, prices: Range::at(before), marks: Range::at(mark) };
+        match self.replaced.last_mut() {
+            Some(last) if last.at / PRICE_SLOT_MS == now / PRICE_SLOT_MS => *last = last.join(newest),
+            _ => self.replaced.push(newest),
+        }
+        self.replaced.iter().copied().fold(newest, Replaced::join)
+    }
+
+    /// For a far price that an earlier release had heard.
+    pub fn set_pending(&mut self, price: Price, mark: Price, since: UnixMillis) {
+        self.replace(price, mark, since);
     }
 }
 
@@ -53,22 +97,36 @@ impl Market {
         (self.prices.marked_at, self.prices.pending) = (now, None);
     }
 
-    /// A near price is within half the maintenance rate, which an account with its initial margin survives.
-    fn offer(&mut self, price: Price, now: UnixMillis) {
-        let (mark, leverage) = (self.mark, u64::from(self.maintenance_leverage()));
-        if u64::from(price.0.abs_diff(mark.0)) * 4 * leverage <= mark.0.into() {
-            return self.set_mark(price, now);
-        }
-        let run = self.prices.pending.filter(|run| (run.latest < mark) == (price < mark));
-        let since = run.map_or(now, |run| run.since);
-        self.prices.pending = Some(Pending { since, latest: price, previous: run.map(|run| run.latest) });
+    /// What a lot that is held long would gain by the pending price.
+    pub fn pending_move(&self) -> i128 {
+        self.prices.pending.map_or(0, |price| self.lot_value(price) - self.worth())
     }
 
-    /// Moves the mark as far as the last two prices agree.
-    pub fn follow_pending(&mut self, now: UnixMillis) {
-        if let Some(Pending { latest, previous: Some(previous), .. }) = self.prices.pending {
-            self.set_mark(if latest < self.mark { latest.max(previous) } else { latest.min(previous) }, now);
-            self.offer(latest, now);
+    /// What a position of `lots` may count of that. No price frees margin in a frozen market.
+    pub fn pending_gain(&self, lots: i64) -> i128 {
+        let gain = i128::from(lots) * self.pending_move();
+        if self.is_frozen() { gain.min(0) } else { gain }
+    }
+
+    /// Within half the maintenance rate, which an account with its initial margin survives.
+    fn is_near(&self, price: Price, mark: Price) -> bool {
+        u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()
+    }
+
+    fn offer(&mut self, price: Price, now: UnixMillis) {
+        let Replaced { prices, mut marks, .. } = self.prices.replace(price, self.mark, now);
+        let agreed = prices.join(Range::at(price)).nearest_to(self.mark);
+        if agreed != self.mark {
+            self.set_mark(agreed, now);
+            marks = Range::at(agreed);
+            self.prices.replaced.iter_mut().for_each(|it| it.marks = marks);
+        }
+        if marks.nearest_to(price) == price
+            || self.is_near(price, marks.low) && self.is_near(price, marks.high)
+        {
+            self.set_mark(price, now);
+        } else {
+            self.prices.pending = Some(price);
         }
     }
 }
@@ -85,7 +143,7 @@ impl Markets {
     ) -> Result<(), Rejection> {
         let market = self.listed(id)?;
         market.check_mark(price)?;
-        // Or else a message that names a market twice would bear itself out.
+        // Or else a message that names a market twice would say two things.
         if key == market.prices.key {
             return Err(Rejection::OutOfRange);
         }
@@ -96,6 +154,7 @@ impl Markets {
                     market.offer(price, now);
                 } else {
                     market.set_mark(price, now);
+                    market.prices.replaced.clear();
                 }
                 market.prices.key = key;
             });

@@ -17,7 +17,8 @@ pub enum Phase {
     /// Post-only orders that failed at their commit, for a reason that [`may_be_mended`].
     Makes,
     Takes,
-    /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block.
+    /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block. Transfers wait here too,
+    /// but run before liquidation if they can.
     Last,
 }
 

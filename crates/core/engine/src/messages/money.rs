@@ -17,19 +17,21 @@ impl Engine {
         self.open_account(owner, Money(0))
     }
 
+    pub(super) fn transfer(&mut self, sender: SenderId, transfer: Transfer) -> Result<(), Rejection> {
+        self.check_transfer(sender, transfer).map(|()| self.ledger().transfer(transfer))
+    }
+
     /// It may take what a withdrawal could.
-    pub(super) fn transfer(
+    pub(crate) fn check_transfer(
         &mut self,
         sender: SenderId,
-        transfer @ Transfer { from, to, amount }: Transfer,
+        Transfer { from, to, amount }: Transfer,
     ) -> Result<(), Rejection> {
         [from, to].into_iter().try_for_each(|account| self.accounts.check_owner(sender, account))?;
         [from, to].into_iter().try_for_each(|account| self.access.check_unfrozen(account))?;
         in_range(from != to)?;
         self.controls.check_open()?;
-        self.check_free(from, amount)?;
-        self.ledger().transfer(transfer);
-        Ok(())
+        self.check_free(from, amount)
     }
 
     pub(super) fn withdraw(

@@ -26,10 +26,10 @@ impl RiskPass<'_> {
     fn close_holders(&mut self, market: MarketId, most: usize) -> usize {
         let mut steps = 0;
         while steps < most
-            && let Some(long) = self.accounts.index_mut().most_profitable(market, Side::Buy)
+            && let Some(long) = self.accounts.index_mut().first_holder(market, Side::Buy)
+            && let Some(short) = self.accounts.index_mut().first_holder(market, Side::Sell)
         {
             let position = self.accounts.position(long, market);
-            let short = self.first_opposite(position);
             self.close_against(
                 position,
                 self.accounts.positions()[position].lots.unsigned_abs(),

@@ -7,7 +7,7 @@
 //!
 //! A block has 8,192 steps, less one for every four messages, and at least 1,024. A review is one step and
 //! closing a position about three. So an idle venue closes 1,536 bankrupt accounts in a block, and a busy one
-//! 192. One account meets at most 4,096 orders and 4,096 opposite positions in a block.
+//! 192. In its turn an account meets at most 4,096 orders, and begins no deal once it has met as many opposite positions.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;

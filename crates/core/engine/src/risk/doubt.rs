@@ -38,7 +38,7 @@ impl RiskPass<'_> {
             - picked.map(|(market, lots)| market.unsettled_gain(lots)).sum::<i128>()
     }
 
-    pub(super) fn settle_markets(&mut self) {
+    pub fn settle_markets(&mut self) {
         let held = self.markets_to_hold();
         for id in self.markets.ids() {
             let (market, is_unsettled) = (&self.markets[id], held.contains(&id));

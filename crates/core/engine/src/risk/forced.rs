@@ -19,15 +19,6 @@ pub enum ForcedPrice {
 }
 
 impl RiskPass<'_> {
-    /// The holder of the opposite position with the best entry price.
-    pub fn first_opposite(&mut self, slot: Slot) -> AccountId {
-        let position = self.accounts.positions()[slot];
-        self.accounts
-            .index_mut()
-            .most_profitable(position.market, position.closing_side())
-            .expect("longs equal shorts")
-    }
-
     /// Closes what one fill can of `most` lots of a position, against an account that holds the opposite. The venue takes
     /// no fee.
     pub fn close_against(

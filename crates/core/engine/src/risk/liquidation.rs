@@ -1,6 +1,8 @@
 //! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
 
+mod dealing;
 mod deleveraging;
+mod returns;
 
 use std::collections::BTreeSet;
 
@@ -8,7 +10,9 @@ use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
 
+use self::dealing::Dealer;
 pub use self::deleveraging::part_of;
+pub use self::returns::CutAccounts;
 use super::RiskPass;
 use crate::accounts::Standing;
 use crate::books::Taker;
@@ -23,12 +27,21 @@ struct Turn<'a> {
     most: usize,
     orders_left: usize,
     closings_left: usize,
+    /// Those to whom its deficit goes last, since it has [come back](returns), and the steps that they cost.
+    spent: Vec<AccountId>,
+    search_steps: usize,
     sequel: &'a mut Sequel,
 }
 
-/// What turns leave for later in their block.
-#[derive(Default)]
+/// The accounts that a block will liquidate unless they are sound by their turns, and the steps that it has for that.
+pub struct Distressed {
+    accounts: Vec<AccountId>,
+    budget: usize,
+}
+
+/// What a block's turns share, and leave for later in it.
 struct Sequel {
+    dealer: Dealer,
     /// Accounts that were deleveraged against, and have negative equity.
     bankrupted: BTreeSet<AccountId>,
     /// Those that were deleveraged while they had profit in doubt.
@@ -37,11 +50,19 @@ struct Sequel {
 
 impl<'a> Turn<'a> {
     fn new(account: AccountId, most: usize, sequel: &'a mut Sequel) -> Self {
-        Self { account, most, orders_left: most, closings_left: most, sequel }
+        Self {
+            account,
+            most,
+            orders_left: most,
+            closings_left: most,
+            spent: Vec::new(),
+            search_steps: 0,
+            sequel,
+        }
     }
 
     fn steps(&self) -> usize {
-        2 * self.most - self.orders_left - self.closings_left
+        2 * self.most - self.orders_left - self.closings_left + self.search_steps
     }
 }
 
@@ -59,38 +80,37 @@ impl Part {
 }
 
 impl RiskPass<'_> {
-    /// `messages` is how many the block has, whose work comes first.
-    pub fn liquidate(&mut self, messages: usize) {
+    /// Finds who is below maintenance margin, and which profit is in doubt. `messages` is how many the block has, whose work
+    /// comes first.
+    pub fn appraise(&mut self, messages: usize) -> Distressed {
         let budget = self.liquidation_budget(messages);
-        self.liquidate_and_settle(budget);
+        self.renew_settling_budget();
+        let accounts = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
+        self.settle_markets();
+        Distressed { accounts, budget }
+    }
+
+    /// The markets must just have been settled. `draw` is the seal's.
+    pub fn liquidate(&mut self, Distressed { accounts, budget }: Distressed, draw: u64) {
+        if self.is_liquidating() && !accounts.is_empty() {
+            let dealer = Dealer::new(draw, self.accounts.bankrupt());
+            let mut sequel = Sequel { dealer, bankrupted: BTreeSet::new(), unfinished: BTreeSet::new() };
+            self.take_turns_to_close(accounts, budget, &mut sequel);
+            self.settle_markets();
+            self.finish_closing(budget, &mut sequel);
+        }
+        self.forget_cut_accounts();
+        self.tend_pledges();
         self.settle_delisted();
     }
 
-    fn liquidate_and_settle(&mut self, budget: usize) {
-        self.renew_settling_budget();
-        let found = Vec::from_iter(self.find_distressed(budget).into_iter().map(|rank| rank.1));
-        self.settle_markets();
-        if self.is_liquidating() && !found.is_empty() {
-            let unfinished = self.close_and_settle(found, budget);
-            self.finish_closing(unfinished, budget);
-        }
-        self.tend_pledges();
-    }
-
     /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
-    fn close_and_settle(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
+    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize, sequel: &mut Sequel) {
         accounts.sort_by_cached_key(|&account| {
             let ratio = self.worst_standing(account).ratio_ppm();
             (ratio >= 0, ratio < 0 && self.has_doubt(account), ratio, account)
         });
-        let unfinished = self.take_turns_to_close(accounts, budget);
-        self.settle_markets();
-        unfinished
-    }
-
-    /// Returns the bankrupt accounts whose profit in doubt may have kept positions open.
-    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
-        let (mut steps, mut served, mut sequel) = (0, BTreeSet::new(), Sequel::default());
+        let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {
             for account in accounts {
@@ -98,14 +118,13 @@ impl RiskPass<'_> {
                 let markets = self.accounts.open_positions(account).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut sequel);
+                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), sequel);
                 } else if is_first {
-                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), &mut sequel);
+                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), sequel);
                 }
             }
             accounts = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
         }
-        sequel.unfinished
     }
 
     fn standing(&mut self, account: AccountId) -> Standing {
@@ -167,7 +186,11 @@ impl RiskPass<'_> {
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
         if before.slack() < 0 && firm.equity >= 0 && !self.is_in_doubt(slot) {
             let maintenance = i128::from(self.markets[market].maintenance);
-            let share = self.accounts.without_debts(turn.account, firm).share_of_equity(maintenance);
+            let (firm, lots) =
+                (self.accounts.without_debts(turn.account, firm), self.accounts.positions()[slot].lots);
+            let gain = self.accounts.pending_gain(self.markets, turn.account);
+            let most = firm.most_to_lose_while_pending(gain, &self.markets[market], -lots);
+            let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.abs().into()));
             let closed = self.close_on_book(turn, Part::all(slot), share);
             let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
             self.ledger().charge_penalty(turn.account, market, left.min(closed * maintenance / 2));

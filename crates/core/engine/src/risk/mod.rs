@@ -15,6 +15,7 @@ mod settling_budget;
 use tidewater_types::{MarketId, UnixMillis};
 
 use self::distress::Turns;
+use self::liquidation::CutAccounts;
 pub use self::pledges::Pledge;
 use self::pledges::Pledges;
 use self::settling_budget::SettlingBudget;
@@ -34,6 +35,7 @@ pub struct Risk {
     pledges: Pledges,
     settling: SettlingBudget,
     turns: Turns,
+    cut: CutAccounts,
 
     // Local to this engine.
     liquidations: u64,
@@ -45,6 +47,7 @@ impl Risk {
         visit("pledges", &mut self.pledges);
         visit("settling", &mut Whole(&mut self.settling));
         visit("liquidation_turns", &mut Whole(&mut self.turns));
+        visit("cut_accounts", &mut Whole(&mut self.cut));
     }
 
     pub fn derive(&self, accounts: &mut Accounts, markets: &Markets) {

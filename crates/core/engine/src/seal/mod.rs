@@ -9,7 +9,7 @@ use std::mem;
 use tidewater_types::block::{Block, OrderRef};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
-use tidewater_types::{Entry, Fate, GatewayId, Height, UnixMillis};
+use tidewater_types::{Action, Entry, Fate, GatewayId, Height, UnixMillis};
 
 use crate::Engine;
 use crate::limits::sized;
@@ -73,10 +73,30 @@ impl Engine {
         self.queues.of(Phase::Makes).sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
         let messages = self.block.executed() as usize + self.queues.len();
-        self.risk_pass().liquidate(messages);
+        let distressed = self.risk_pass().appraise(messages);
+        self.run_ready_transfers(notify);
+        self.risk_pass().liquidate(distressed, terms.draw);
         self.trading().follow_trades();
         self.run_takes(terms, notify);
         self.run_phase(Phase::Last, notify);
+    }
+
+    /// A top-up must count before its block's liquidations, but move no profit that they may take back. So transfers run once
+    /// that is held back. One that would fail now waits for the takes, which may free its money.
+    fn run_ready_transfers(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) {
+        let mut queue = mem::take(self.queues.of(Phase::Last));
+        let queued = queue.len();
+        queue.retain(|(entry, claim)| {
+            let is_ready = matches!(&entry.action, Action::Transfer(it) if self.check_transfer(entry.sender, **it).is_ok());
+            if is_ready {
+                self.run_at_seal(entry, *claim, notify);
+            }
+            !is_ready
+        });
+        if queue.len() < queued {
+            self.risk_pass().settle_markets();
+        }
+        *self.queues.of(Phase::Last) = queue;
     }
 
     /// Tells the gateways of later copies what became of their keys.

@@ -9,6 +9,7 @@ mod section;
 mod slab;
 mod slot;
 mod table;
+mod tally;
 
 pub use bits::Bits;
 pub use heap::{Heap, Places};
@@ -20,6 +21,7 @@ pub use section::{FrozenSection, Reader, Section, Visit, Whole};
 pub use slab::{Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot, some};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};
+pub use tally::Tally;
 pub use tidewater_types::cache::prefetch;
 
 #[inline(always)]

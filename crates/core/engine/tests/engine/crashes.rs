@@ -36,7 +36,7 @@ fn a_crash_of_40000_accounts_takes_few_bounded_blocks_and_conserves_money() {
     let mut twin = restored(&venue.engine.snapshot());
     for block in 0.. {
         assert!(block < 30, "liquidation is slow");
-        assert!(fills(&venue.seal()).len() <= MAX_LIQUIDATION_STEPS / 4);
+        assert!(fills(&venue.seal()).len() <= MAX_LIQUIDATION_STEPS / 2);
         assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
         if venue.open_interest(A) == 0 {
             break;

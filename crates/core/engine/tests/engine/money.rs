@@ -5,10 +5,15 @@ mod doubt;
 mod funding;
 mod halts;
 mod invariants;
+mod limits;
 mod paths;
+mod pending;
 mod pledges;
+mod prices;
 mod rings;
 mod search;
+mod sharing;
+mod top_ups;
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;

@@ -79,7 +79,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "6d4e09cbe63acaba662f98095b0b7e11d6066755ae9673ff74f8492e33d007e1"
+        "8b5561d203fff4a0db42a288e8063dd3f86420e9aa9c697073c5888163befb9b"
     );
 }
 

@@ -5,7 +5,7 @@
 //! and wherever a turn ends.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::iter::repeat;
 
 use tidewater_types::balance::FillKind;
 use tidewater_types::{AccountId, MarketId, Side};
@@ -16,7 +16,7 @@ use crate::limits::{MAX_MATCHES, MAX_OWN_ACCOUNTS};
 use crate::markets::{BILLION, Basis, MILLION, Market, div_up};
 use crate::risk::RiskPass;
 use crate::risk::forced::ForcedPrice;
-use crate::store::Slot;
+use crate::store::{Slot, Tally};
 
 /// `own / all` of `amount`, rounded up.
 pub fn part_of(amount: i128, own: i128, all: i128) -> i128 {
@@ -42,20 +42,26 @@ impl Market {
 
 impl RiskPass<'_> {
     /// Makes up the deficit from each position by what it has lost. The share of a market that has only just reopened
-    /// waits with its position.
+    /// waits with its position. Positions that have lost only to spent accounts make up what the others could not.
     pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
         let account = turn.account;
         if self.has_doubt(account) {
             turn.sequel.unfinished.insert(account);
+            (turn.spent, turn.search_steps) = self.note_cut(account);
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
             closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
+        let dead_ends =
+            Vec::from_iter(closable.extract_if(.., |&mut slot| self.is_dead_end(slot, &turn.spent)));
         let mut all: i128 = self.accounts.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
-        for slot in closable {
+        let spared: i128 = dead_ends.iter().map(|&slot| self.loss_of(slot)).sum();
+        for (slot, spared) in
+            closable.into_iter().zip(repeat(spared)).chain(dead_ends.into_iter().zip(repeat(0)))
+        {
             let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(account));
             let is_done = match own {
                 0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
-                _ => self.close_loss(turn, slot, part_of(deficit, own, all).clamp(0, own)),
+                _ => self.close_loss(turn, slot, part_of(deficit, own, all - spared).clamp(0, own)),
             };
             if !is_done {
                 break;
@@ -74,6 +80,9 @@ impl RiskPass<'_> {
         let kept = if means >= own { 0 } else { held - (means * BILLION / moved) as u64 };
         let most = own + market.unsettled_gain(position.lots.signum() * kept as i64);
         let settled = market.price_to_gain(position.closing_side(), div_up(moved, BILLION));
+        if deficit > 0 && self.is_in_closed_ring(turn.account, &turn.spent) {
+            return self.close_by_force(turn, Part::all(slot), settled);
+        }
         if !self.make_up(turn, Part { slot, kept }, deficit.min(most)) {
             return false;
         }
@@ -85,13 +94,13 @@ impl RiskPass<'_> {
         true
     }
 
-    /// Closes at the mark what these accounts still hold in the markets that have since been settled.
-    pub(super) fn finish_closing(&mut self, accounts: BTreeSet<AccountId>, budget: usize) {
-        let (mut steps, mut sequel) = (0, Sequel::default());
-        for account in accounts {
+    /// Closes at the mark what the unfinished accounts still hold in the markets that have since been settled.
+    pub(super) fn finish_closing(&mut self, budget: usize, sequel: &mut Sequel) {
+        let mut steps = 0;
+        for account in std::mem::take(&mut sequel.unfinished) {
             let is_free = |market| self.liquidates_in(market) && !self.markets[market].is_unsettled;
             let positions = self.accounts.open_positions(account).filter(|(_, it)| is_free(it.market));
-            let mut turn = Turn::new(account, self.budget(MAX_MATCHES), &mut sequel);
+            let mut turn = Turn::new(account, self.budget(MAX_MATCHES), sequel);
             for slot in Vec::from_iter(positions.map(|(slot, _)| slot)) {
                 self.make_up(&mut turn, Part::all(slot), 0);
             }
@@ -102,7 +111,7 @@ impl RiskPass<'_> {
         }
     }
 
-    fn loss_of(&self, slot: Slot) -> i128 {
+    pub(super) fn loss_of(&self, slot: Slot) -> i128 {
         let position = &self.accounts.positions()[slot];
         position.unsettled_loss(&self.markets[position.market])
     }
@@ -143,11 +152,29 @@ impl RiskPass<'_> {
         paid
     }
 
-    /// Says whether all the lots are closed.
+    /// Deals the lots among the opposite holders, the spent ones last. Says whether all are closed.
     fn close_by_force(&mut self, turn: &mut Turn, part: Part, price: ForcedPrice) -> bool {
-        while turn.closings_left > 0 && self.lots_in(part) > 0 {
-            let other = self.first_opposite(part.slot);
-            self.deleverage(turn, part, other, price);
+        let position = self.accounts.positions()[part.slot];
+        let (market, side) = (position.market, position.closing_side());
+        let spent = Vec::from_iter(self.opposite(part.slot, &turn.spent).map(|it| it.0));
+        for passed in [&spent[..], &[]] {
+            let (lots, dealer) = (self.lots_in(part), turn.sequel.dealer);
+            if lots == 0 || turn.closings_left == 0 {
+                break;
+            }
+            // A deal is carried out whole, even past the turn's limit, or else it would fall on the lowest accounts.
+            let deal =
+                |sizes: &Tally| (dealer.deal(sizes, turn.account, lots, turn.most), lots.min(sizes.total()));
+            let (shares, due) = self.accounts.index_mut().with_sizes(market, side, passed, deal);
+            for (other, share) in shares {
+                let rest = Part { kept: part.kept + self.lots_in(part) - share, ..part };
+                while self.lots_in(rest) > 0 {
+                    self.deleverage(turn, rest, other, price);
+                }
+            }
+            if lots - self.lots_in(part) < due {
+                break;
+            }
         }
         self.lots_in(part) == 0
     }
@@ -171,7 +198,7 @@ impl RiskPass<'_> {
     }
 
     fn deleverage(&mut self, turn: &mut Turn, part: Part, other: AccountId, price: ForcedPrice) {
-        turn.closings_left -= 1;
+        turn.closings_left = turn.closings_left.saturating_sub(1);
         let (account, market) = (turn.account, self.accounts.positions()[part.slot].market);
         let before = self.standing(account).equity;
         self.close_against(part.slot, self.lots_in(part), other, price, FillKind::Liquidation);

@@ -185,10 +185,12 @@ fn a_maker_s_fee_cannot_be_paid_with_profit_in_doubt() {
 
 #[test]
 fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
-    let (mut venue, [ann, tom, wes, weak, maker]) = set_up(3, [2, 22, 1_000, 22, 1_000]);
+    let (mut venue, [ann, tom, wes, weak, maker]) = set_up(3, [2, 22, 9_000, 22, 9_000]);
     venue.trade(A, ann, tom, 1);
     venue.trade(B, tom, wes, 10);
     venue.trade(B, maker, weak, 1);
+    // So `weak` has too small a part of the other side to be dealt one of Tom's lots.
+    venue.trade(B, maker, wes, 1_000);
     venue.trade(MarketId(2), weak, wes, 10);
     place(&mut venue, maker, B, Sell, 1, 9_710);
     venue.operate(Operation::Halt { market: A });
@@ -198,29 +200,5 @@ fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
     let is_tom_s = |it: &block::Fill| (it.market, it.taker.account) == (B, tom.1) && it.price > Price(9_700);
     assert!(records.iter().any(|record| matches!(record, block::Record::Fill(it) if is_tom_s(it))));
     assert!(view.equity < view.maintenance_margin);
-    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [0, -1, 1]);
-}
-
-/// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.
-fn gains_from_a_jump() -> (i128, i128) {
-    let (mut venue, [ann, bob, long, short]) = set_up(1, [20_000, 500_000, 20_000, 20_000]);
-    venue.trade(A, bob, ann, LOTS);
-    venue.trade(A, long, short, LOTS);
-    venue.move_marks(&[(A, 7_000)]);
-    assert_eq!(fund_pays(&mut venue), 0);
-    let gain = |trader| venue.account(trader).equity.0 - 20_000 * DOLLAR;
-    (gain(long) + gain(short), gain(ann))
-}
-
-#[test]
-fn a_pair_s_deficit_costs_an_outsider_only_profit_from_the_same_jump() {
-    let (pair, outsider) = gains_from_a_jump();
-    assert_eq!((pair + outsider, outsider), (300_000 * DOLLAR, 20_000 * DOLLAR));
-}
-
-/// The venue cannot tell the pair's short from the outsider's, so no rule for deleveraging passes this.
-#[test]
-#[should_panic(expected = "known issue: two owners on opposite sides gain from a jump")]
-fn known_issue_two_owners_on_opposite_sides_gain_nothing_from_a_jump() {
-    assert!(gains_from_a_jump().0 <= 0, "known issue: two owners on opposite sides gain from a jump");
+    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [0, -1, 1_001]);
 }

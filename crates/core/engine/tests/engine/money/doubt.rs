@@ -27,9 +27,9 @@ fn an_outsider_pays_only_the_deficit_when_the_bankrupt_s_counterparty_is_hedged(
     venue.trade(B, bob, hal, LOTS);
     venue.move_marks(&[(A, 8_425), (B, 8_000)]);
     assert_eq!((venue.lots(bob, A), venue.lots(bob, B), holds_back(&venue, A)), (0, 0, false));
-    // Bob lacked 500. A tick on each lot that made it up is 21 at most.
+    // Bob lacked 500, which the two share. A tick on each lot that made it up is 21 at most.
     let [short, hal] = dollars(&venue, [short, hal]);
-    assert!((699_479..=699_500).contains(&short) && hal == 84_500, "{short}, {hal}");
+    assert!((699_739..=699_750).contains(&short) && (84_239..=84_250).contains(&hal), "{short}, {hal}");
 }
 
 #[test]

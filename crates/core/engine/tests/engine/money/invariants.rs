@@ -6,6 +6,7 @@
 mod giving_back;
 mod pledges;
 mod relief;
+mod trades;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +14,7 @@ use tidewater_engine::Engine;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
 
 use self::pledges::Pledges;
@@ -56,6 +58,8 @@ pub struct Watch {
     /// For how many blocks each debtor has kept what it could give back, and how many it may.
     delays: BTreeMap<AccountId, usize>,
     pub longest_delay: usize,
+    /// The accounts that have had negative equity, with frozen markets at their bases or their marks.
+    were_bankrupt: BTreeSet<AccountId>,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
 }
@@ -68,6 +72,7 @@ impl Watch {
         Self {
             frozen: BTreeSet::new(),
             delays: BTreeMap::new(),
+            were_bankrupt: BTreeSet::new(),
             longest_delay: 1,
             fund,
             audit,
@@ -157,8 +162,10 @@ impl Watch {
         self.frozen = (before.markets.iter().filter(|it| it.open_interest > 0).map(|it| it.id))
             .filter(|id| !is_matching || status.halted.contains(id) || status.stale.contains(id))
             .collect();
+        let Some(Answer::Risk(risks)) = engine.query(SenderId::OPERATOR, &Query::Risk) else { panic!() };
+        self.check_trades(engine, &risks, &before, records)?;
         self.check_relief(&before, records, &earlier)?;
-        self.move_bases(engine);
+        self.move_bases(&risks);
         let has_stood = |id: &MarketId| self.bases[usize::from(id.0)] == bases[usize::from(id.0)];
         ensure(self.frozen.iter().all(has_stood), "a price at which nobody could trade is settled")?;
         self.check_pledges(records, &earlier)?;
@@ -216,8 +223,7 @@ impl Watch {
         }
     }
 
-    fn move_bases(&mut self, engine: &Engine) {
-        let Some(Answer::Risk(risks)) = engine.query(SenderId::OPERATOR, &Query::Risk) else { panic!() };
+    fn move_bases(&mut self, risks: &[MarketRisk]) {
         for ((market, risk), base) in self.audit.markets.iter().zip(risks).zip(&mut self.bases) {
             let worth = value(market.mark);
             let pending = risk.pending_price.map_or(0, |price| (value(price) - worth).abs());

@@ -293,31 +293,7 @@ fn losses_in_two_markets_and_a_rebound_in_one_cost_neither_winner_its_deposit() 
     assert_eq!(dollars(&venue, [wes, cat]), [6_300, 5_000]);
 }
 
-/// Wes is hedged between two open markets. What he gives up for Tom leaves him below maintenance margin in the other.
-#[test]
-#[should_panic(expected = "known issue: a hedged backer is sold")]
-fn known_issue_a_hedged_backer_keeps_its_deposit() {
-    let left_after = |halted: &[MarketId]| {
-        let (mut venue, [ann, tom, wes, bidder]) = set_up(3, [5_000, 420, 420, 5_000]);
-        let other = MarketId(2);
-        venue.trade(A, ann, tom, 100);
-        venue.trade(B, tom, wes, 100);
-        venue.trade(other, wes, ann, 100);
-        place(&mut venue, bidder, other, Buy, 100, 9_170);
-        halted.iter().for_each(|&market| venue.operate(Operation::Halt { market }));
-        venue.move_marks(&[A, B, other].map(|market| (market, 9_200)));
-        venue.seal();
-        venue.operate(Operation::Resume { market: A });
-        fund_pays(&mut venue);
-        dollars(&venue, [wes])[0]
-    };
-    assert_eq!(left_after(&[]), 420);
-    let left = left_after(&[A]);
-    assert!(left >= 380, "his pledge does not come back");
-    assert_eq!(left, 420, "known issue: a hedged backer is sold");
-}
-
-/// The same, but Wes's other market drifts on over a deep book, and Tom's hedge comes to nothing.
+/// Wes is hedged between two open markets, and pledges for Tom in one. The other drifts on over a deep book, and Tom's hedge comes to nothing.
 #[test]
 fn a_pledge_is_no_margin_for_its_backer() {
     let (mut venue, [ann, tom, wes]) = set_up(3, [50_000, 420, 420]);

@@ -43,37 +43,3 @@ fn a_halt_moves_no_deficit_from_an_owner_to_an_outsider_or_the_cover() {
         assert!(borne[1] <= borne[0], "{borne:?}");
     }
 }
-
-/// The owner's short in B is spent on a pledge for one of its accounts, before another's deficit can fall on it.
-#[test]
-#[should_panic(expected = "known issue: the halt moved a deficit to the outsider")]
-fn known_issue_a_pledge_between_an_owners_accounts_costs_an_outsider_nothing() {
-    let outsider_bears = |is_halted: bool| {
-        let (mut venue, [ann, outsider, first]) = set_up(3, [1_000_000, 1_000_000, 5_251]);
-        for deposit in [7_351, 8_401, 2_101] {
-            venue.operate(Operation::OpenAccount { owner: first.0, deposit: Money(deposit * DOLLAR) });
-        }
-        let [second, third, fourth] = [3, 4, 5].map(|account| (first.0, AccountId(account)));
-        venue.trade(B, first, outsider, 2_000);
-        venue.trade(A, ann, second, 1_000);
-        venue.trade(A, ann, third, 1_000);
-        let within_owner = [
-            (C, third, fourth, 1_000),
-            (B, third, second, 1_000),
-            (C, second, third, 1_000),
-            (C, second, first, 500),
-        ];
-        for (market, long, short, lots) in within_owner {
-            venue.trade(market, long, ann, lots);
-            venue.trade(market, ann, short, lots);
-        }
-        if is_halted {
-            venue.operate(Operation::Halt { market: A });
-        }
-        fall(&mut venue, 3);
-        venue.operate(Operation::Resume { market: A });
-        fund_pays(&mut venue) / DOLLAR + 1_060_000 - dollars(&venue, [outsider])[0]
-    };
-    let borne = [false, true].map(outsider_bears);
-    assert!(borne[1] <= borne[0] + 50, "known issue: the halt moved a deficit to the outsider: {borne:?}");
-}

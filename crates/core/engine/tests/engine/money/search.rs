@@ -453,6 +453,16 @@ fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
 }
 
 #[test]
+fn no_gang_gains_by_trading_while_a_price_is_pending() {
+    assert_nothing_found(FEW, 2, Search::run_hand_overs);
+}
+
+#[test]
+fn no_slip_of_the_oracle_moves_a_mark_far() {
+    assert_nothing_found(FEW, 20, Search::run_slips);
+}
+
+#[test]
 fn no_gang_gains_by_drift_in_a_long_halt() {
     assert_nothing_found(FEW, 10, Search::run_drift_in_a_halt);
 }
@@ -477,13 +487,10 @@ fn a_small_account_s_deficit_does_not_decide_which_markets_share_another_s() {
     assert_eq!(Search::new(&FEW, 6_304).run_paths_in_a_halt(), Ok(()));
 }
 
+/// Two accounts with opposite hedges would pass a deficit of 1.66 back and forth.
 #[test]
-#[should_panic(expected = "known issue: money is still held back 200 blocks after a halt")]
-fn known_issue_all_settles_soon_after_hedges_in_a_halt() {
-    let verdict = Search::new(&FEW, 47_598).run_hedges_in_a_halt();
-    let is_held = verdict == Err("an account stays negative, or profit is held back for good");
-    assert!(!is_held, "known issue: money is still held back 200 blocks after a halt");
-    assert_eq!(verdict, Ok(()));
+fn all_settles_soon_after_hedges_in_a_halt() {
+    assert_eq!(Search::new(&FEW, 47_598).run_hedges_in_a_halt(), Ok(()));
 }
 
 #[test]

@@ -20,9 +20,9 @@ pub struct Market {
     pub mark: i128,
     priced_at: u64,
     price_key: Key,
-    /// Prices far from the mark, and when the first came.
-    pub far: Vec<i128>,
-    far_since: u64,
+    pub pending: Option<i128>,
+    /// Each earlier price, with the mark beside it and when a later price came.
+    earlier: Vec<(i128, i128, u64)>,
     /// What a lot was worth when all its holders could last pay, with the funding since, in billionths.
     pub settled: i128,
     pub is_unsettled: bool,
@@ -74,8 +74,8 @@ impl Market {
             mark,
             priced_at: now,
             price_key: Key::default(),
-            far: vec![],
-            far_since: 0,
+            pending: None,
+            earlier: vec![],
             settled: 0,
             is_unsettled: false,
             is_frozen: false,
@@ -99,17 +99,34 @@ impl Market {
     fn set_mark(&mut self, price: i128, now: u64) {
         self.pause.is_owed |= self.is_stale(now);
         (self.mark, self.priced_at) = (price, now);
-        self.far.clear();
+        self.pending = None;
     }
 
     fn hear(&mut self, price: i128, now: u64) {
-        if (price - self.mark).abs() * 4 * self.leverage <= self.mark {
-            return self.set_mark(price, now);
+        let last_in_slot =
+            |at: u64| self.earlier.iter().map(|it| it.2).filter(|it| it / 100 == at / 100).max();
+        self.earlier =
+            self.earlier.iter().copied().filter(|it| now - last_in_slot(it.2).unwrap() < 1_000).collect();
+        self.earlier.push((self.pending.unwrap_or(self.mark), self.mark, now));
+        let moves =
+            Vec::from_iter(self.earlier.iter().map(|it| it.0).chain([price]).map(|it| it - self.mark));
+        if moves.iter().all(|it| it * moves[0] > 0) {
+            self.set_mark(self.mark + moves.into_iter().min_by_key(|it| it.abs()).unwrap(), now);
+            self.earlier.iter_mut().for_each(|it| it.1 = self.mark);
         }
-        if self.far.last().is_none_or(|last| (last - self.mark) * (price - self.mark) < 0) {
-            (self.far, self.far_since) = (vec![], now);
+        let marks = || self.earlier.iter().map(|it| it.1);
+        if marks().any(|it| it <= price) && marks().any(|it| it >= price)
+            || self.earlier.iter().all(|it| (price - it.1).abs() * 4 * self.leverage <= it.1)
+        {
+            self.set_mark(price, now);
+        } else {
+            self.pending = Some(price);
         }
-        self.far.push(price);
+    }
+
+    /// What a long lot would gain by the pending price.
+    pub fn pending_move(&self) -> i128 {
+        (self.pending.unwrap_or(self.mark) - self.mark) * self.tick()
     }
 
     pub fn hourly_rate(&self) -> i128 {
@@ -263,6 +280,7 @@ impl Exchange {
                 market.hear(price.0.into(), now);
             } else {
                 market.set_mark(price.0.into(), now);
+                market.earlier.clear();
             }
         }
         Ok(())
@@ -286,13 +304,6 @@ impl Exchange {
     pub fn tend_markets(&mut self) {
         let now = self.now;
         for market in &mut self.markets {
-            if let [.., previous, latest] = market.far[..]
-                && now - market.far_since >= 1_000
-            {
-                let nearer = [previous, latest].into_iter().min_by_key(|price| (price - market.mark).abs());
-                market.set_mark(nearer.unwrap(), now);
-                market.hear(latest, now);
-            }
             market.replaced.retain(|&(_, at)| now < at.saturating_add(3_600_000));
             market.leverage =
                 market.replaced.iter().map(|it| it.0).fold(market.spec.max_leverage.into(), i128::max);

@@ -76,6 +76,12 @@ struct Exchange {
     /// What the fund may pay to accounts with no position.
     reserve: i128,
     pledges: pledges::Pledges,
+    /// Those that were bankrupt with profit in doubt, since all open markets were settled.
+    cut_accounts: BTreeSet<AccountId>,
+    /// Those to whom the account that is being deleveraged turns last.
+    spent: BTreeSet<AccountId>,
+    /// Of the seal that is running.
+    draw: u64,
     withdrawals: u64,
     controls: Controls,
     /// The margin that the last check found lacking.
@@ -211,6 +217,7 @@ impl Reference {
     pub fn seal(&mut self, seal: Seal) -> (Notices, Vec<Record>) {
         let mut notices = Vec::new();
         self.exchange.begin_seal(seal);
+        self.exchange.draw = seal.draw;
         self.exchange.run_timers();
         for now in 1..=5 {
             match now {
@@ -220,7 +227,10 @@ impl Reference {
                     self.exchange.fund(self.sealed_at);
                 }
                 4 => {
-                    self.exchange.liquidate();
+                    let distressed = self.exchange.distressed();
+                    self.exchange.settle_markets();
+                    self.run_ready_transfers(&mut notices);
+                    self.exchange.liquidate(distressed);
                     self.exchange.follow_trades();
                 }
                 _ => {}
@@ -247,6 +257,22 @@ impl Reference {
         self.height += 1;
         self.sealed_at = self.exchange.now;
         (notices, std::mem::take(&mut self.exchange.records))
+    }
+
+    fn run_ready_transfers(&mut self, notices: &mut Notices) {
+        let queued = self.exchange.queue.len();
+        for routed @ Routed { gateway, entry, .. } in &self.exchange.queue.clone() {
+            if matches!(entry.action, Action::Transfer(_))
+                && self.exchange.clone().act(entry, &mut None).is_ok()
+            {
+                self.exchange.queue.retain(|it| name(&it.entry) != name(entry));
+                self.run(routed);
+                notices.push(self.notice(*gateway, name(entry)));
+            }
+        }
+        if self.exchange.queue.len() < queued {
+            self.exchange.settle_markets();
+        }
     }
 
     fn run(&mut self, routed @ Routed { entry, .. }: &Routed) {

@@ -13,6 +13,9 @@ use super::{Account, Exchange, Market};
 
 pub const BILLION: i128 = 1_000_000_000;
 
+/// A position, and how many of its lots are kept.
+type Part = (AccountId, MarketId, i128);
+
 pub fn ceil(a: i128, b: i128) -> i128 {
     a / b + i128::from(a % b > 0)
 }
@@ -50,9 +53,8 @@ impl Market {
     }
 
     pub fn initial(&self) -> i128 {
-        let pending = self.far.last().map_or(0, |price| (price - self.mark).abs());
         ceil(self.margined_lot(), self.spec.max_leverage.into())
-            + pending * self.tick()
+            + self.pending_move().abs()
             + ceil(self.doubted_move().abs(), BILLION)
     }
 
@@ -217,15 +219,24 @@ impl Exchange {
         floor(equity * 1_000_000, self.maintenance(account).max(1)).max(i32::MIN.into())
     }
 
-    /// The most that closing `size` lots may lose, if the account is short of initial margin.
-    pub fn share(&self, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
+    /// The most that closing `size` lots may lose, if the account is short of initial margin: by the marks, and by the pending
+    /// prices.
+    pub fn share(&self, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
         self.share_of(self.firm_equity(account, |other| other != market), account, market, size)
     }
 
-    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
-        let equity = if equity > 0 { (equity - self.owed(account)).max(0) } else { equity };
-        let ratio = Some(self.ratio(account, equity).min(2_000_000)).filter(|&ratio| ratio >= 0)?;
-        Some(size * self.market(market).maintenance() * ratio / 1_000_000)
+    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
+        let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
+        let released = size * self.market(market).maintenance();
+        let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
+        let gain = |id| {
+            let gain = self.size(account, id) * self.market(id).pending_move();
+            if self.market(id).is_frozen { gain.min(0) } else { gain }
+        };
+        let then = equity + self.market_ids().into_iter().map(gain).sum::<i128>();
+        let spare = share(then).max(then - self.maintenance(account) + released).max(0);
+        let forgone = self.size(account, market).signum() * size * self.market(market).pending_move();
+        Some([share(equity), spare - forgone])
     }
 
     pub fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
@@ -246,18 +257,28 @@ impl Exchange {
         self.market(market).cover.min(self.insurance / 4).max(0)
     }
 
-    pub fn liquidate(&mut self) {
-        self.settle_markets();
-        let (mut accounts, mut unfinished) = (self.account_ids(), BTreeSet::new());
+    /// Those that liquidation will look at.
+    pub fn distressed(&self) -> Vec<AccountId> {
         let firm = |it| self.equity(it) - self.frozen_profit(it);
-        accounts.retain(|&it| self.is_liquidating() && firm(it) < self.maintenance(it));
+        self.account_ids()
+            .into_iter()
+            .filter(|&it| self.is_liquidating() && firm(it) < self.maintenance(it))
+            .collect()
+    }
+
+    pub fn liquidate(&mut self, accounts: Vec<AccountId>) {
+        let mut unfinished = BTreeSet::new();
         self.take_turns(accounts, &mut unfinished);
+        self.spent.clear();
         for account in unfinished {
             for id in self.market_ids() {
                 if self.liquidates_in(id) && !self.market(id).is_unsettled {
                     self.make_up(account, id, 0, 0);
                 }
             }
+        }
+        if self.markets.iter().all(|it| it.is_frozen || it.moved() == 0) {
+            self.cut_accounts.clear();
         }
         self.tend_pledges();
         for id in self.market_ids() {
@@ -291,9 +312,9 @@ impl Exchange {
         }
         while self.liquidates_in(market)
             && !self.market(market).is_unsettled
-            && let Some(long) = self.most_profitable(market, 1)
+            && let Some(&long) = self.holders(market, 1).first()
         {
-            let short = self.most_profitable(market, -1).unwrap();
+            let short = self.holders(market, -1)[0];
             self.close_against(long, short, market, 0, Some(self.market(market).mark), [Settlement; 2]);
         }
     }
@@ -315,17 +336,29 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
+        let is_back = self.has_doubt(account) && !self.cut_accounts.insert(account);
+        let lost_on_a_lot =
+            |it, id| if self.loss(it, id) > 0 { ceil(self.market(id).moved().abs(), BILLION) } else { 0 };
+        let is_spent =
+            |it| self.market_ids().into_iter().any(|id| self.frozen_equity(it) < lost_on_a_lot(it, id));
+        self.spent = self.cut_accounts.iter().copied().filter(|&it| is_back && is_spent(it)).collect();
         if self.has_doubt(account) {
             unfinished.insert(account);
             markets.sort_by_key(|&id| -self.loss(account, id));
         }
         markets.retain(|&id| !self.is_winner(account, id));
         let mut losses: i128 = self.market_ids().into_iter().map(|id| self.loss(account, id)).sum();
-        let mut bankrupted = vec![];
+        let has_others =
+            |id| self.account_ids().iter().any(|&it| self.is_winner(it, id) && !self.spent.contains(&it));
+        let mut last = markets.clone();
+        last.retain(|&id| self.loss(account, id) > 0 && !has_others(id));
+        markets.sort_by_key(|id| last.contains(id));
+        let (spared, mut bankrupted) = (last.iter().map(|&id| self.loss(account, id)).sum::<i128>(), vec![]);
         for market in markets {
+            let among = if last.contains(&market) { losses } else { losses - spared };
             let loss = -self.gain(account, market);
             let deficit = -self.frozen_equity(account);
-            bankrupted.extend(self.deleverage(account, market, split(deficit, loss, losses)));
+            bankrupted.extend(self.deleverage(account, market, split(deficit, loss, among)));
             losses -= loss;
         }
         if self.account(account).positions.is_empty() {
@@ -361,8 +394,11 @@ impl Exchange {
         let equity = self.worst_equity(account);
         if equity < self.maintenance(account)
             && !self.is_winner(account, market)
-            && let Some(share) = self.share_of(equity - self.doubt(account, |_| true), account, market, 1)
+            && let (firm, size) = (equity - self.doubt(account, |_| true), self.size(account, market).abs())
+            && let Some([share, _]) = self.share_of(firm, account, market, 1)
+            && let Some([_, most]) = self.share_of(firm, account, market, size)
         {
+            let share = share.min(floor(most, size));
             let (filled, gain) = self.offer(account, market, 0, share);
             let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
@@ -379,16 +415,16 @@ impl Exchange {
             .then(|| terms.mark + size.signum() * ticks)
     }
 
-    /// Closes all but `kept` lots against those whom `next` names. Returns those that this bankrupts.
+    /// Closes all but `kept` lots against `other`, as far as it holds the opposite. Returns it if that bankrupts it.
     fn force(
         &mut self,
-        (account, market, kept): (AccountId, MarketId, i128),
+        (account, market, kept): Part,
         price: Option<i128>,
-        next: impl Fn(&Self) -> Option<AccountId>,
+        other: AccountId,
     ) -> Vec<AccountId> {
         let mut bankrupted = vec![];
         while self.size(account, market).abs() > kept
-            && let Some(other) = next(self)
+            && self.size(account, market) * self.size(other, market) < 0
         {
             let before = self.equity(account);
             self.close_against(account, other, market, kept, price, [Deleveraging, Liquidation]);
@@ -396,6 +432,38 @@ impl Exchange {
             bankrupted.extend((self.worst_equity(other) < 0).then_some(other));
         }
         bankrupted
+    }
+
+    /// Shares all but `kept` lots among the opposite holders. Each share is rounded where it ends, counted from a drawn lot.
+    fn deal(&mut self, (account, market, kept): Part, price: Option<i128>) -> Vec<AccountId> {
+        let (mut bankrupted, sign) = (vec![], self.size(account, market).signum());
+        for passes_spent in [true, false] {
+            let mut holders = self.holders(market, -sign);
+            holders.retain(|it| !(passes_spent && self.spent.contains(it)));
+            let all: i128 = holders.iter().map(|&it| self.size(it, market).abs()).sum();
+            let lots = (self.size(account, market).abs() - kept).min(all);
+            let drawn = self.draw.wrapping_add(account.0.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let mut place = (i128::from(drawn) * all) >> 64;
+            for other in holders {
+                let end = place + self.size(other, market).abs();
+                let left = self.size(account, market).abs() - (end * lots / all - place * lots / all);
+                bankrupted.extend(self.force((account, market, left), price, other));
+                place = end;
+            }
+        }
+        bankrupted
+    }
+
+    /// Whether only spent accounts stand where the account's deficit could go.
+    fn is_in_closed_ring(&self, account: AccountId) -> bool {
+        let losses = |it| Vec::from_iter(self.market_ids().into_iter().filter(|&id| self.loss(it, id) > 0));
+        let winners = |id| self.account_ids().into_iter().filter(move |&it| self.is_winner(it, id));
+        let mut ring = BTreeSet::from([account]);
+        for _ in self.account_ids() {
+            ring.extend(ring.clone().into_iter().flat_map(losses).flat_map(winners));
+        }
+        let is_closed = |id| self.cover(id) == 0 && self.liquidates_in(id);
+        ring.into_iter().all(|it| self.spent.contains(&it) && losses(it).into_iter().all(is_closed))
     }
 
     fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
@@ -413,25 +481,27 @@ impl Exchange {
         let (size, moved) = (self.size(account, market), self.market(market).doubted_move().abs());
         let (means, loss) = (deficit + self.settled_equity(account).max(0), -self.gain(account, market));
         let kept = if means >= loss { 0 } else { size.abs() - means * BILLION / moved };
+        if deficit > 0 && self.is_in_closed_ring(account) {
+            let price = self.price_to_gain(account, market, size.abs() - 1, ceil(moved, BILLION));
+            return self.deal((account, market, 0), price);
+        }
         let goal = self.equity(account) + deficit;
         let mut bankrupted =
             self.make_up(account, market, kept, deficit.min(loss - ceil(kept * moved, BILLION)));
         let left = goal - self.equity(account);
         if kept > 0 && self.draw_cover(account, market, left) < left {
             let price = self.price_to_gain(account, market, kept - 1, ceil(moved, BILLION));
-            let next = |it: &Self| it.most_profitable(market, -size.signum());
-            bankrupted.extend(self.force((account, market, kept - 1), price, next));
+            bankrupted.extend(self.deal((account, market, kept - 1), price));
         }
         bankrupted
     }
 
     fn make_up(&mut self, account: AccountId, market: MarketId, kept: i128, deficit: i128) -> Vec<AccountId> {
         let (part, sign) = ((account, market, kept), self.size(account, market).signum());
-        let is_own =
-            |it: &Self, other| it.owner(other) == it.owner(account) && it.size(other, market) * sign < 0;
+        let mut own = self.holders(market, -sign);
+        own.retain(|&other| self.owner(other) == self.owner(account));
         let (before, price) = (self.equity(account), self.price_to_gain(account, market, kept, deficit));
-        let mut bankrupted =
-            self.force(part, price, |it| it.account_ids().into_iter().find(|&other| is_own(it, other)));
+        let mut bankrupted = Vec::from_iter(own.into_iter().flat_map(|other| self.force(part, price, other)));
         let (deficit, size) =
             ((deficit + before - self.equity(account)).max(0), self.size(account, market).abs() - kept);
         if size > 0 {
@@ -440,17 +510,13 @@ impl Exchange {
             let deficit = (deficit - gain).max(0);
             let paid = self.draw_cover(account, market, deficit);
             let price = self.price_to_gain(account, market, kept, deficit - paid);
-            bankrupted.extend(self.force(part, price, |it| it.most_profitable(market, -sign)));
+            bankrupted.extend(self.deal(part, price));
         }
         bankrupted
     }
 
-    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
-        let holders = self.account_ids().into_iter().filter(|&other| self.size(other, market) * sign > 0);
-        holders.min_by_key(|&other| {
-            let (held, cost) = self.account(other).positions[&market];
-            sign * (cost / held / self.market(market).tick())
-        })
+    fn holders(&self, market: MarketId, sign: i128) -> Vec<AccountId> {
+        self.account_ids().into_iter().filter(|&it| self.size(it, market) * sign > 0).collect()
     }
 
     /// With no price, each side gives back its unsettled gain, and what a tick cannot express is its fee.

@@ -132,8 +132,9 @@ impl Exchange {
         let margin_left = self.position_margin(account) - size * self.market(market).initial();
         let pays_fee = time_in_force != PostOnly && spec.taker_fee_ppm > 0;
         let loss = loss + if pays_fee { size.min(4096) - 1 } else { 0 };
-        let may_close =
-            self.equity(account) - loss >= margin_left || Some(loss) <= self.share(account, market, size);
+        let won = (sign * (mark - limit)).max(0) * size * self.market(market).tick();
+        let may_close = self.equity(account) - loss >= margin_left
+            || self.share(account, market, size).is_some_and(|[now, then]| loss <= now && loss - won <= then);
         ensure(has_margin || only_closes && may_close, Margin)?;
 
         let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
@@ -222,8 +223,9 @@ impl Exchange {
             self.fill(fill, [FillKind::Trade, take.name.map_or(FillKind::Liquidation, |_| FillKind::Trade)]);
             let has_margin = self.equity(maker) + fill.maker.fee.0.max(0) >= self.position_margin(maker);
             let only_closes = size <= -direction(order.side) * before.size(maker, take.market);
+            let lost = before.equity(maker) - self.equity(maker);
             let is_fair =
-                Some(before.equity(maker) - self.equity(maker)) <= before.share(maker, take.market, size);
+                before.share(maker, take.market, size).is_some_and(|[now, then]| lost <= now.min(then));
             let can_pay = self.slack(maker) >= 0 && self.firm_equity(maker, |_| true) >= 0;
             if !(has_margin && can_pay || only_closes && is_fair) {
                 *self = before;

@@ -55,7 +55,7 @@ impl Reference {
             funding_rate_ppb: market.last_funding.0 as i64,
             funded_at: market.last_funding.1,
             next_funding_rate_ppb: market.hourly_rate() as i64,
-            pending_price: market.far.last().map(|&price| Price(price as u32)),
+            pending_price: market.pending.map(|price| Price(price as u32)),
             initial_margin: Money(market.initial()),
             maintenance_margin: Money(market.maintenance()),
             max_open_interest: Money(market.max_open_interest),

@@ -31,7 +31,7 @@ fn payments(records: &[Record]) -> Vec<Payment> {
     payments
 }
 
-fn owner(engine: &Engine, account: AccountId) -> SenderId {
+pub(super) fn owner(engine: &Engine, account: AccountId) -> SenderId {
     let Some(Answer::Account(view)) = engine.query(SenderId::OPERATOR, &Query::Account { account }) else {
         panic!()
     };

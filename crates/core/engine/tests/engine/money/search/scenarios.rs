@@ -11,7 +11,7 @@ use crate::venue::DOLLAR;
 
 /// The market that outsiders have given a cover. The gang is alone in the others.
 pub(super) const MAIN: MarketId = MarketId(1);
-/// A near price, in thousandths of the mark, at a leverage of 50.
+/// What the mark follows at once in a second, in thousandths, at a leverage of 50.
 const STEP: u32 = 4;
 
 impl Search {
@@ -167,6 +167,49 @@ impl Search {
         self.finish()
     }
 
+    /// While a jump is pending, a chain of hedged accounts closes legs against each other and the outsider, or waits to be
+    /// liquidated against their orders.
+    pub(super) fn run_hand_overs(&mut self) -> Verdict {
+        self.is_exposed = true;
+        self.level()?;
+        self.hedge(self.gang.len().min(self.moving.into()) as u16)?;
+        if self.rng.random() {
+            let account = self.pick(&self.gang.clone()).1;
+            self.move_to_the_edge(account);
+            self.let_prices_act()?;
+        }
+        self.jump();
+        for _ in 0..12 {
+            let [trader, other] = self.gang.choose_multiple_array(&mut self.rng).unwrap();
+            let (market, other) =
+                (self.held_by(trader.1).unwrap_or(MAIN), self.pick(&[other, self.outsider]));
+            self.close(market, [trader, other])?;
+        }
+        self.finish()
+    }
+
+    /// For under a second the oracle leads a market astray, in steps of any size.
+    pub(super) fn run_slips(&mut self) -> Verdict {
+        self.level()?;
+        self.hedge(2)?;
+        for _ in 0..4 {
+            (0..2).try_for_each(|_| self.let_prices_act())?;
+            let (start, steps) = (self.prices[1].0, self.pick(&[2, 10, 40]));
+            let (step, gap_ms) = (self.pick(&[1, STEP, 30]), self.pick(&[0, 1, 950 / steps]));
+            let thousandths = self.pick(&[1000 - step, 1000 + step]);
+            for _ in 0..steps {
+                let is_held = self.watch.audit.markets[1].open_interest > 0;
+                self.move_price(MAIN, thousandths);
+                self.block(gap_ms)?;
+                let is_near = self.watch.mark(MAIN).0.abs_diff(start) <= start / 200;
+                ensure(is_near || !is_held, "a slip of the oracle moves the mark far")?;
+            }
+            self.prices[1].0 = start;
+            self.block(0)?;
+        }
+        self.finish()
+    }
+
     /// One market is halted and jumps, while the main one only drifts. With a deep book it then bears no deficit, and with
     /// none at most what a position loses in one step.
     pub(super) fn run_drift_in_a_halt(&mut self) -> Verdict {
@@ -192,7 +235,7 @@ impl Search {
                 self.cancel_all(self.outsider);
                 self.place(self.outsider, MAIN, lots as i64, self.prices[1].0 - 1, TimeInForce::PostOnly);
             }
-            self.block(550)?;
+            self.block(1_100)?;
         }
         self.drain()?;
         let borne = fund - self.watch.audit.insurance.0 + self.watch.deleveraged[usize::from(MAIN.0)];

@@ -1,0 +1,93 @@
+//! A deficit that comes back.
+//!
+//! A bankrupt account with profit in doubt keeps that position, and closes only as many others as make up its deficit. If those
+//! who pay are hedged the other way and have nothing, the deficit returns, and would go round until a few lots at a time had
+//! closed them all. So an account that is bankrupt again turns last to those that are *spent*: they have been bankrupt
+//! too, and have less than they have lost on one lot. And if its deficit can reach nobody else, its position closes at once, as
+//! it would have in the end.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::AccountId;
+
+use crate::accounts::{Position, closable};
+use crate::limits::{MAX_CUT_ACCOUNTS, READS_PER_STEP};
+use crate::markets::{BILLION, div_up};
+use crate::risk::RiskPass;
+use crate::store::Slot;
+
+/// The last accounts that were bankrupt with profit in doubt, since all open markets were last settled.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct CutAccounts(VecDeque<AccountId>);
+
+impl RiskPass<'_> {
+    /// Notes that the account is bankrupt with profit in doubt. If it was so before, returns the spent accounts, and the steps
+    /// that finding them and their positions will take.
+    pub(super) fn note_cut(&mut self, account: AccountId) -> (Vec<AccountId>, usize) {
+        let cut = &mut self.risk.cut.0;
+        if !cut.contains(&account) {
+            cut.push_front(account);
+            cut.truncate(MAX_CUT_ACCOUNTS);
+            return (Vec::new(), 0);
+        }
+        let (cut, count) = (&self.risk.cut.0, |it| self.accounts.open_positions(it).count());
+        let reads: usize = cut.iter().map(|&it| count(it) + count(account)).sum();
+        (cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect(), reads / READS_PER_STEP)
+    }
+
+    pub(super) fn forget_cut_accounts(&mut self) {
+        if !self.risk.cut.0.is_empty() && self.markets.iter().all(|it| it.winners().is_none()) {
+            self.risk.cut = CutAccounts::default();
+        }
+    }
+
+    fn losing_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
+        self.accounts.open_positions(account).filter(|&(slot, _)| self.loss_of(slot) > 0)
+    }
+
+    fn has_next_to_nothing(&self, account: AccountId) -> bool {
+        let moves =
+            self.losing_positions(account).map(|(_, it)| self.markets[it.market].unsettled_move().abs());
+        self.frozen_equity(account) < div_up(moves.max().unwrap_or(0), BILLION)
+    }
+
+    /// Those of `accounts` that hold the other side of the position, and their lots.
+    pub(super) fn opposite(
+        &self,
+        slot: Slot,
+        accounts: &[AccountId],
+    ) -> impl Iterator<Item = (AccountId, u64)> {
+        let own = &self.accounts.positions()[slot];
+        let positions = accounts.iter().filter_map(|&it| self.accounts.positions().by_id((it, own.market)));
+        positions
+            .map(|it| (it.account, closable(it.lots, own.closing_side().opposite())))
+            .filter(|it| it.1 > 0)
+    }
+
+    /// Whether the position has lost, and only to `spent` accounts.
+    pub(super) fn is_dead_end(&self, slot: Slot, spent: &[AccountId]) -> bool {
+        let all = self.accounts.open_interest(self.accounts.positions()[slot].market);
+        self.loss_of(slot) > 0 && self.opposite(slot, spent).map(|it| it.1).sum::<u64>() == all
+    }
+
+    /// Whether `first`'s deficit can reach only `spent` accounts. They then have next to nothing together, so whatever one
+    /// gains of another returns.
+    pub(super) fn is_in_closed_ring(&self, first: AccountId, spent: &[AccountId]) -> bool {
+        let (mut members, mut reached, mut markets) = (vec![first], BTreeSet::from([first]), BTreeSet::new());
+        while let Some(member) = members.pop() {
+            for (slot, &Position { market, .. }) in
+                self.losing_positions(member).filter(|it| markets.insert(it.1.market))
+            {
+                if !self.is_dead_end(slot, spent)
+                    || self.accounts.treasury().cover(market) > 0
+                    || !self.liquidates_in(market)
+                {
+                    return false;
+                }
+                members.extend(self.opposite(slot, spent).map(|it| it.0).filter(|&it| reached.insert(it)));
+            }
+        }
+        true
+    }
+}

@@ -1,0 +1,103 @@
+//! What no trade may do while a price is pending, and how winners share a deficit.
+
+use std::collections::BTreeMap;
+
+use tidewater_engine::Engine;
+use tidewater_types::balance::{Cause, FillKind};
+use tidewater_types::block::{Fill, Record};
+use tidewater_types::query::Audit;
+use tidewater_types::risk::MarketRisk;
+use tidewater_types::*;
+
+use super::giving_back::owner;
+use super::{Verdict, Watch, ensure, lots_in, value};
+
+type Lots = BTreeMap<(AccountId, MarketId), i128>;
+
+/// A run of deleveraging fills of one position: the last, and what everybody held before the first.
+struct Deal(Fill, Lots);
+
+impl Watch {
+    pub(super) fn check_trades(
+        &mut self,
+        engine: &Engine,
+        risks: &[MarketRisk],
+        before: &Audit,
+        records: &[Record],
+    ) -> Verdict {
+        let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
+        for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
+            *equities.get_mut(&account).unwrap() -= gain;
+        }
+        let pairs = self.accounts().flat_map(|account| risks.iter().map(move |it| (account, it.market)));
+        let mut lots: Lots = pairs.map(|it| (it, lots_in(before, it.0, it.1).into())).collect();
+        let marks = Vec::from_iter(risks.iter().map(|it| self.mark(it.market)));
+        let pending = |risk: &MarketRisk| {
+            risk.pending_price.map_or(0, |price| value(price) - value(marks[usize::from(risk.market.0)]))
+        };
+        let mut deal: Option<Deal> = None;
+        self.note_bankrupt(&equities);
+        for (at, record) in records.iter().enumerate() {
+            let gains = self.gains(record);
+            gains.iter().for_each(|(account, gain)| *equities.get_mut(account).unwrap() += gain);
+            let Record::Fill(fill) = record else { continue };
+            let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
+                if matches!(it.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }))
+                && owner(engine, fill.maker.account) != owner(engine, fill.taker.account);
+            let goes_on = |it: &mut Deal| {
+                is_dealt && (it.0.market, it.0.taker.account) == (fill.market, fill.taker.account)
+            };
+            if let Some(deal) = deal.take_if(|it| !goes_on(it)) {
+                self.check_deal(deal, &lots)?;
+            }
+            if is_dealt {
+                deal.get_or_insert_with(|| Deal(*fill, lots.clone()));
+            }
+            let bought = i128::from(fill.taker_side.sign()) * i128::from(fill.size.0);
+            for ((party, bought), (account, gain)) in
+                [(fill.taker, bought), (fill.maker, -bought)].into_iter().zip(gains)
+            {
+                *lots.get_mut(&(account, fill.market)).unwrap() += bought;
+                // A post-only order is accepted without its fee.
+                let fee = party.fee.0.max(0);
+                let lost = -gain - fee - bought * pending(&risks[usize::from(fill.market.0)]);
+                let left = equities[&account]
+                    + fee
+                    + risks.iter().map(|it| lots[&(account, it.market)] * pending(it)).sum::<i128>();
+                let is_chosen = party.order.is_some()
+                    || fill.maker.order.is_some() && !self.were_bankrupt.contains(&account);
+                ensure(
+                    !is_chosen || lost <= 0 || left >= 0,
+                    "a trade adds to a deficit at the pending prices",
+                )?;
+            }
+            self.note_bankrupt(&equities);
+        }
+        deal.map_or(Ok(()), |deal| self.check_deal(deal, &lots))
+    }
+
+    fn note_bankrupt(&mut self, equities: &BTreeMap<AccountId, i128>) {
+        for (&account, &equity) in equities {
+            if equity < self.frozen_gain(account).max(0) {
+                self.were_bankrupt.insert(account);
+            }
+        }
+    }
+
+    /// Only those who have been bankrupt themselves may be passed over. The last lot is dealt apart, so a share may be two out.
+    fn check_deal(&self, Deal(fill, before): Deal, after: &Lots) -> Verdict {
+        let (market, side) = (fill.market, i128::from(fill.taker_side.sign()));
+        let holders = self.accounts().filter(|it| !self.were_bankrupt.contains(it));
+        let sizes = holders.map(|it| [&before, after].map(|lots| side * lots[&(it, market)]));
+        let shares = Vec::from_iter(sizes.filter(|it| it[0] > 0).map(|[held, left]| (held, held - left)));
+        for (&(held, closed), &(other_held, other_closed)) in
+            shares.iter().flat_map(|it| shares.iter().map(move |other| (it, other)))
+        {
+            ensure(
+                (closed - 2) * other_held <= (other_closed + 2) * held,
+                "winners do not share in proportion",
+            )?;
+        }
+        Ok(())
+    }
+}
