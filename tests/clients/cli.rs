@@ -92,7 +92,7 @@ async fn an_operator() {
     assert_says(run(venue.path(), "whoami --as carol", 2), "not registered");
     assert_says(ok(&format!("operator onboard {public_key}")), "registered as sender 5");
     assert_says(ok("operator open-account carol --deposit 100.5 --reference first"), "opened account 2");
-    for line in ["open-account carol --deposit 100.5", "deposit 2 1"] {
+    for line in ["open-account carol --deposit 100.5", "deposit 2 1", "fund-insurance 1"] {
         assert_says(run(venue.path(), &format!("operator {line}"), 2), "--reference");
         assert_says(run(venue.path(), &format!("operator {line} --reference first"), 1), "no money moved");
     }
@@ -108,7 +108,9 @@ async fn an_operator() {
     ok("operator resume GOLD-PERP");
     ok("place buy 0.01 GOLD-PERP 2000");
 
-    for line in ["fund-insurance 10", "weight carol 3", "capacity 50000", "budgets 10 40 30 20"] {
+    for line in
+        ["fund-insurance 10 --reference third", "weight carol 3", "capacity 50000", "budgets 10 40 30 20"]
+    {
         ok(&format!("operator {line}"));
     }
     assert!(!ok("policy").contains("weight"), "another holder's weight is private");

@@ -49,7 +49,12 @@ pub enum Command {
     #[command(flatten)]
     Customers(customers::Command),
     /// Put money in the insurance fund
-    FundInsurance { amount: String },
+    FundInsurance {
+        amount: String,
+        /// Your own name for it, such as the bank's. It is credited only once
+        #[arg(long)]
+        reference: String,
+    },
     /// List a market
     ListMarket {
         symbol: String,
@@ -173,7 +178,9 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
             Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })
         }
         Command::Customers(command) => return customers::run(command, &session, key).await,
-        Command::FundInsurance { amount } => Action::FundInsurance { amount: Decimal(amount) },
+        Command::FundInsurance { amount, reference } => {
+            Action::Admin(Admin::FundInsurance { amount: Decimal(amount), reference })
+        }
         Command::ListMarket {
             symbol,
             price,

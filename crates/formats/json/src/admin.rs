@@ -33,6 +33,8 @@ pub enum Admin {
     Disconnect { holder: u32 },
     /// Opens an account for a holder and credits it. If the reference is used it does neither.
     OpenAccount { owner: u32, deposit: Decimal, reference: String },
+    /// Puts money in the insurance fund. It cannot be reversed.
+    FundInsurance { amount: Decimal, reference: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -134,6 +136,9 @@ impl Admin {
             Self::PayFees { ref amount, to_insurance, ref reference } => {
                 A::PayFees { amount: amount.money()?, to_insurance, reference: checked(reference)? }
             }
+            Self::FundInsurance { ref amount, ref reference } => {
+                A::FundInsurance { amount: amount.money()?, reference: checked(reference)? }
+            }
             Self::Restrict { holder, per_second } => A::Restrict { holder: HolderId(holder), per_second },
             Self::Disconnect { holder } => A::Disconnect { holder: HolderId(holder) },
         })
@@ -160,6 +165,9 @@ impl From<admin::Admin> for Admin {
             A::Reverse { reference } => Self::Reverse { reference },
             A::PayFees { amount, to_insurance, reference } => {
                 Self::PayFees { amount: amount.into(), to_insurance, reference }
+            }
+            A::FundInsurance { amount, reference } => {
+                Self::FundInsurance { amount: amount.into(), reference }
             }
             A::Restrict { holder, per_second } => Self::Restrict { holder: holder.0, per_second },
             A::Disconnect { holder } => Self::Disconnect { holder: holder.0 },

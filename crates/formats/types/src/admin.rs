@@ -31,6 +31,8 @@ pub enum Admin {
     Disconnect { holder: HolderId },
     /// Opens an account for a holder and credits it. If the reference is used it does neither.
     OpenAccount { owner: SenderId, deposit: Money, reference: String },
+    /// Puts money in the insurance fund. It cannot be reversed.
+    FundInsurance { amount: Money, reference: String },
 }
 
 /// For the operator and the reader.
@@ -84,7 +86,7 @@ pub struct SenderView {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Payment {
-    /// `None` for a payment of fees.
+    /// `None` for a payment of fees, or into the insurance fund.
     pub account: Option<AccountId>,
     pub amount: Money,
     pub height: Height,

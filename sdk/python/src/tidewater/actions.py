@@ -253,11 +253,13 @@ class OpenAccount(Tagged):
 
 
 class Deposit(_Payment):
+    """Credits again under each new key. `Admin("credit", ...)` has a reference, and credits once."""
+
     account: int
 
 
 class FundInsurance(_Payment):
-    pass
+    """Credits again under each new key. `Admin("fund_insurance", ...)` has a reference, and credits once."""
 
 
 class MarketSpec(Plain):
@@ -379,6 +381,7 @@ class Admin(Tagged):
         "restrict",
         "disconnect",
         "open_account",
+        "fund_insurance",
     ]
     sender: int | UnsetType = UNSET
     holder: int | UnsetType = UNSET

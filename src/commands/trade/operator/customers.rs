@@ -49,7 +49,7 @@ pub enum Command {
     Unfreeze { account: u32 },
     /// Take back the deposit that has this reference
     Reverse { reference: String },
-    /// Show the deposit or the payment of fees that has this reference
+    /// Show the payment that has this reference
     Payment { reference: String },
     /// Pay collected fees out of the venue
     PayFees {
@@ -139,9 +139,9 @@ fn show(session: &Session, answer: AdminAnswer) -> anyhow::Result<()> {
         AdminAnswer::Payment(payment) if !session.venue.json => facts(&[
             (
                 "what",
-                &payment
-                    .account
-                    .map_or("fees paid".into(), |account| format!("deposit to account {account}")),
+                &payment.account.map_or("fees paid, or insurance funded".into(), |account| {
+                    format!("deposit to account {account}")
+                }),
             ),
             ("amount", &payment.amount.to_decimal()),
             ("block", &payment.height),

@@ -18,7 +18,10 @@ pub fn hash_of(reference: &str) -> Digest {
 /// Money moves only at a seal. All else runs at its commit.
 pub(super) fn phase(admin: &Admin) -> Option<Phase> {
     match admin {
-        Admin::Enrol { .. } | Admin::OpenAccount { .. } | Admin::Credit { .. } => Some(Phase::Deposits),
+        Admin::Enrol { .. }
+        | Admin::OpenAccount { .. }
+        | Admin::Credit { .. }
+        | Admin::FundInsurance { .. } => Some(Phase::Deposits),
         Admin::Reverse { .. } | Admin::PayFees { .. } => Some(Phase::Last),
         Admin::ReplaceKey { .. }
         | Admin::Freeze { .. }
@@ -66,6 +69,11 @@ impl Engine {
             Admin::PayFees { amount, to_insurance, ref reference } => {
                 self.check_unpaid(reference)?;
                 self.accounts.treasury_mut().pay_fees(amount, to_insurance)?;
+                self.record_payment(reference, None, amount);
+            }
+            Admin::FundInsurance { amount, ref reference } => {
+                self.check_unpaid(reference)?;
+                self.accounts.treasury_mut().fund_insurance(amount)?;
                 self.record_payment(reference, None, amount);
             }
             Admin::Restrict { holder, per_second } => {

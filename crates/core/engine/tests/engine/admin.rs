@@ -220,3 +220,15 @@ fn fees_can_be_paid_out_or_into_the_fund_but_not_overdrawn() {
     assert_eq!((after.fees.0, after.insurance.0), (before.fees.0 - 17, before.insurance.0 + 7));
     assert_conserved(&venue.engine, venue.deposits - 10);
 }
+
+#[test]
+fn the_insurance_fund_is_credited_once_for_each_reference() {
+    let (mut venue, ..) = with_customer();
+    let before = audit(&venue.engine).insurance.0;
+    let fund = |amount| admin(Admin::FundInsurance { amount: Money(amount), reference: "a".into() });
+    assert_eq!(run(&mut venue, OPERATOR, fund(-1)), Effect::Rejected(OutOfRange));
+    assert_eq!(run(&mut venue, OPERATOR, fund(10)), Effect::Done);
+    assert_eq!(run(&mut venue, OPERATOR, fund(10)), Effect::Rejected(ReferenceUsed));
+    assert_eq!(audit(&venue.engine).insurance.0, before + 10);
+    assert_conserved(&venue.engine, venue.deposits + 10);
+}

@@ -102,7 +102,10 @@ impl Books {
         match (operation, effect) {
             (&Operation::OpenAccount { deposit: amount, .. }, Effect::Opened { account })
             | (&Operation::Deposit { account, amount }, _) => self.deposit(account, amount.0),
-            (Operation::FundInsurance { amount }, _) => self.deposited += amount.0,
+            (
+                Operation::FundInsurance { amount } | Operation::Admin(Admin::FundInsurance { amount, .. }),
+                _,
+            ) => self.deposited += amount.0,
             (
                 &Operation::Admin(
                     Admin::Enrol { deposit: amount, ref reference, .. }
