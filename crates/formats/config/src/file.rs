@@ -68,7 +68,7 @@ pub struct ClusterFile {
 pub struct Restore {
     pub epoch: Epoch,
     /// The hash of the one backup that hosts may restore in that epoch. A dash and a random tag follow, so that two
-    /// restores that chose one epoch never link. Programs built with commit 4d97630 would refuse another key.
+    /// restores that chose one epoch never link. Released programs would refuse another key.
     pub backup: String,
 }
 

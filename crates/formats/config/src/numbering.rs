@@ -82,13 +82,15 @@ impl HostList {
         let numbers = added_before.filter_map(|it| it.number).chain((unused..=u16::MAX).map(GatewayId));
         let mut regions = HashSet::new();
         let firsts = ReplicaId::all().filter(|&id| regions.insert(self.replica(id).region));
-        let added = firsts.zip(numbers).map(|(home, number)| self.private_gateway(home, number));
+        let added = firsts.zip(numbers).map(|(home, number)| GatewayHost {
+            number: Some(number),
+            home,
+            host: self.replica(home).host.clone(),
+            follower: None,
+            private: true,
+            names: Vec::new(),
+        });
         self.gateways.extend(added.collect::<Vec<_>>());
-    }
-
-    fn private_gateway(&self, home: ReplicaId, number: GatewayId) -> GatewayHost {
-        let host = self.replica(home).host.clone();
-        GatewayHost { number: Some(number), home, host, follower: None, private: true, names: Vec::new() }
     }
 
     /// A replica whose cluster file is old still trusts a private gateway's number, and a proxy may still lead to a public
@@ -110,9 +112,10 @@ impl HostList {
             }
         }
         if !self.gateways.iter().any(|it| it.private) {
-            let line = line(&self.private_gateway(ReplicaId(0), GatewayId(next)));
+            let private = Lines::of_venue(before).gateways.into_iter().filter(|it| it.private);
+            let lines: String = private.map(|it| format!("\n  {},", line(&it))).collect();
             return Err(format!(
-                "the operator and the oracle need a private gateway: add one such as {line}"
+                "the operator and the oracle need a private gateway. Add these, or another:\n{lines}"
             ));
         }
         Ok(())

@@ -96,7 +96,7 @@ fn a_number_that_is_missing_or_taken_is_refused_with_one_to_use() {
     }
     let public_only: Vec<&str> = EXAMPLE.lines().filter(|line| !line.contains("private = true")).collect();
     let error = refusal(&dir, &public_only.join("\n"));
-    assert!(error.ends_with(r#"{ number = 5, home = 0, host = "10.0.0.10", private = true }"#), "{error}");
+    assert!(error.ends_with(r#"{ number = 4, home = 3, host = "10.0.1.10", private = true },"#), "{error}");
 }
 
 #[test]
