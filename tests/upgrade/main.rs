@@ -4,6 +4,7 @@
 #[path = "../../crates/upgrade/upgrade/tests/folders/mod.rs"]
 mod folders;
 mod given;
+mod interrupted;
 mod power_cut;
 mod restored;
 #[path = "../room/mod.rs"]

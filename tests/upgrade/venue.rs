@@ -47,22 +47,24 @@ fn reports(file: &ClusterFile) -> Vec<Report> {
 }
 
 impl Venue {
-    /// As `tidewater up` starts it, with a cluster file and certificates made afresh.
-    pub async fn start(folder: &Path) -> Self {
+    /// As `tidewater up` starts it, with a cluster file and certificates made afresh. It does not wait.
+    pub fn spawn(folder: &Path) -> (LocalCluster, impl Any + use<>) {
         let (turn, executable) = (room_for_a_venue(), Some(BINARY.into()));
         let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
-        let cluster = LocalCluster::start(folder, &options).unwrap();
+        (LocalCluster::start(folder, &options).unwrap(), turn)
+    }
+
+    pub async fn start(folder: &Path) -> Self {
+        let (cluster, turn) = Self::spawn(folder);
         cluster.wait_ready(PATIENCE).unwrap();
         Self::connect(cluster.file().clone(), Box::new((cluster, turn))).await
     }
 
     /// Starts a venue that cannot get ready, and stops it once every replica names this cause.
     pub async fn await_cause(folder: &Path, cause: &str) {
-        let (_turn, executable) = (room_for_a_venue(), Some(BINARY.into()));
-        let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
-        let cluster = LocalCluster::start(folder, &options).unwrap();
+        let running = Self::spawn(folder);
         let names_it = |it: &Report| it.status.waiting_for.as_ref().is_some_and(|it| it.contains(cause));
-        let naming = || reports(cluster.file()).into_iter().filter(names_it).count();
+        let naming = || reports(running.0.file()).into_iter().filter(names_it).count();
         eventually(cause, async || (naming() == REPLICAS).then_some(())).await;
     }
 

@@ -56,3 +56,35 @@ impl BorshDeserialize for Upgrade {
         Ok(Self { goal: Rules(Rules::V2.0 + u16::from(byte / 2)), has_begun: byte % 2 == 1 })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::codec;
+
+    use super::*;
+
+    /// The rules of a term's first anchors, each negated if it must seal.
+    fn term(byte: u8, from: u16, index: u64) -> [i32; 4] {
+        let mut upgrade = Upgrade::try_from_slice(&[byte]).unwrap();
+        assert_eq!(codec::encode(&upgrade), [byte]);
+        let mut parent = Anchor { rules: Rules(from), ..Anchor::genesis(1) };
+        parent.id.index = index;
+        [(); 4].map(|()| {
+            let (rules, seals) = upgrade.next(&parent);
+            (parent.rules, parent.id.index) = (rules, parent.id.index + 1);
+            i32::from(rules.0) * if seals { -1 } else { 1 }
+        })
+    }
+
+    #[test]
+    fn the_terms_of_earlier_releases_are_worked_out_as_they_were() {
+        assert_eq!([term(0, 1, 9), term(1, 1, 9)], [[-1, 2, 2, 2], [2; 4]]);
+        assert_eq!([term(2, 1, 9), term(2, 2, 9), term(3, 2, 9)], [[-1, 3, 3, 3], [-2, 3, 3, 3], [3; 4]]);
+    }
+
+    #[test]
+    fn rules_4_follow_a_sealed_block_of_rules_3_wherever_a_term_begins() {
+        assert_eq!([1, 2].map(|from| term(4, from, 9)), [[-1, -3, 4, 4], [-2, -3, 4, 4]]);
+        assert_eq!([term(4, 3, 9), term(4, 4, 9), term(4, 3, 0)], [[-3, 4, 4, 4], [4; 4], [4; 4]]);
+    }
+}

@@ -47,6 +47,7 @@ mod access;
 mod accounts;
 mod block;
 mod books;
+mod changes;
 mod clock;
 mod controls;
 mod engine;
@@ -66,11 +67,13 @@ mod seal;
 mod snapshot;
 mod store;
 
+pub use changes::Watch;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use queries::FrozenAudit;
 pub use risk::Pledge;
 pub use snapshot::Snapshot;
+pub use store::{Change, Rows};
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.
 #[cfg(test)]

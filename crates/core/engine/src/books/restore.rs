@@ -11,7 +11,7 @@ use super::prefetch::Guesses;
 use super::{Books, Trading};
 use crate::limits::sized;
 use crate::pipeline::pipeline;
-use crate::store::{FrozenSection, Reader, Row, Section, Sum, Table, Visit, Whole};
+use crate::store::{Change, FrozenSection, Reader, Row, Section, Sum, Table, Visit, Whole};
 
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = sized(1024, 4);
@@ -35,6 +35,14 @@ impl Section for Orders<'_> {
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
         Vec::deserialize_reader(reader).map(|orders| *self.unplaced = orders)
+    }
+
+    fn watch(&mut self, is_on: bool) {
+        self.placed.watch(is_on);
+    }
+
+    fn changes(&mut self) -> Option<Change> {
+        self.placed.changes()
     }
 }
 

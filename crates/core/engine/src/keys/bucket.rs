@@ -10,7 +10,7 @@ use tidewater_types::{Fate, Height, Key, SenderId};
 
 use super::index::{KeyIndex, Vacancy};
 use super::row::{KeyRow, Name};
-use crate::store::{Frozen, FrozenSection, Pages, Reader, Section, Sum};
+use crate::store::{Change, Frozen, FrozenSection, Pages, Reader, Rows, Section, Sum};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
@@ -121,5 +121,15 @@ impl Section for Vec<Bucket> {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot's keys are out of order"));
         }
         Ok(())
+    }
+
+    fn watch(&mut self, is_on: bool) {
+        self.iter_mut().for_each(|bucket| bucket.rows.watch(is_on));
+    }
+
+    fn changes(&mut self) -> Option<Change> {
+        let take =
+            |it: &mut Bucket| ((it.number, it.first_height), Rows::take(&mut it.rows, |row| Some(row)));
+        Some(Change::Buckets(self.iter_mut().map(take).collect()))
     }
 }

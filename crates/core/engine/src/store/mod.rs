@@ -1,6 +1,7 @@
 //! Containers that grow without pausing, keep a running hash, and can be frozen for a snapshot.
 
 mod bits;
+mod change;
 mod heap;
 mod index;
 mod pages;
@@ -12,6 +13,7 @@ mod table;
 mod tally;
 
 pub use bits::Bits;
+pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
 #[cfg(test)]

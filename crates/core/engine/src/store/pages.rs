@@ -3,7 +3,10 @@
 //! Writes are spread over all pages, so copying a page on its first write would copy everything in the
 //! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a
 //! patch. Pages differ in how many they take before the whole page is copied, which spreads that out.
+//!
+//! Pages that are watched all count as shared, so that every write takes the slow path, which notes it.
 
+use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
@@ -17,7 +20,12 @@ pub struct Pages<T, const N: usize = 1024> {
     own: Vec<Option<Page<T, N>>>,
     shared: Vec<Option<Shared<T, N>>>,
     len: usize,
+    /// `None` unless the pages are watched.
+    overwritten: Option<Overwritten<T>>,
 }
+
+/// What each place held before it was first written. `None` for one that has been pushed since.
+pub type Overwritten<T> = BTreeMap<u32, Option<T>>;
 
 /// A page has at most 255 patches, numbered from 0.
 const UNPATCHED: u8 = u8::MAX;
@@ -32,6 +40,10 @@ struct Shared<T, const N: usize> {
 }
 
 impl<T, const N: usize> Shared<T, N> {
+    fn new(page: Page<T, N>, writes_left: u8) -> Self {
+        Self { base: Arc::new(page), patches: Vec::new(), patch_of: Vec::new(), writes_left }
+    }
+
     fn get(&self, at: usize) -> &T {
         match self.patch_of.get(at) {
             None | Some(&UNPATCHED) => &self.base[at],
@@ -72,7 +84,7 @@ fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
 
 impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
-        Self { own: Vec::new(), shared: Vec::new(), len: 0 }
+        Self { own: Vec::new(), shared: Vec::new(), len: 0, overwritten: None }
     }
 }
 
@@ -113,16 +125,19 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
             self.add_page();
         }
         let place = self.len as u32;
-        self.len += 1;
         let cell = &mut self[place];
         *cell = item;
         prefetch_beyond(std::slice::from_ref(cell));
+        self.len += 1;
         place
     }
 
     #[cold]
     fn add_page(&mut self) {
         self.own.push(Some(boxed(vec![T::default(); N])));
+        if self.overwritten.is_some() {
+            self.share(self.own.len() - 1);
+        }
     }
 }
 
@@ -130,31 +145,53 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     #[cold]
     fn get_shared_mut(&mut self, place: u32) -> &mut T {
         let (number, at) = (place as usize / N, place as usize % N);
+        if self.overwritten.is_some() {
+            return self.get_watched_mut(place);
+        }
         match self.shared[number].take_if(|shared| shared.is_worn()) {
             Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
             None => self.shared[number].as_mut().expect("the page is shared").patch(at),
         }
     }
 
+    fn get_watched_mut(&mut self, place: u32) -> &mut T {
+        let (number, at) = (place as usize / N, place as usize % N);
+        let before = ((place as usize) < self.len).then(|| self[place].clone());
+        self.overwritten.as_mut().expect("it is watched").entry(place).or_insert(before);
+        if let Some(worn) = self.shared[number].take_if(|shared| shared.writes_left == 0) {
+            self.shared[number] = Some(Shared::new(worn.into_page(), u8::MAX));
+        }
+        self.shared[number].as_mut().expect("the page is shared").patch(at)
+    }
+
+    /// Returns the page with all its patches.
+    fn share(&mut self, number: usize) -> Arc<Page<T, N>> {
+        self.shared.resize_with(self.own.len(), || None);
+        let (own, shared) = (&mut self.own[number], &mut self.shared[number]);
+        let patched = shared.take_if(|shared| !shared.patches.is_empty());
+        if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
+            // An odd step visits every value of a byte.
+            *shared = Some(Shared::new(page, (number * 159) as u8));
+        }
+        Arc::clone(&shared.as_ref().expect("the page is shared").base)
+    }
+
     /// The items as they are now, at a cost per page rather than per item.
     pub fn freeze(&mut self) -> Frozen<T, N> {
-        self.shared.resize_with(self.own.len(), || None);
-        let share = |(number, (own, shared)): (usize, (&mut Option<_>, &mut Option<Shared<T, N>>))| {
-            let patched = shared.take_if(|shared| !shared.patches.is_empty());
-            if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
-                // An odd step visits every value of a byte.
-                let writes_left = (number * 159) as u8;
-                *shared = Some(Shared {
-                    base: Arc::new(page),
-                    patches: Vec::new(),
-                    patch_of: Vec::new(),
-                    writes_left,
-                });
-            }
-            Arc::clone(&shared.as_ref().expect("the page is shared").base)
-        };
-        let pages = self.own.iter_mut().zip(&mut self.shared).enumerate().map(share).collect();
-        Frozen { pages, len: self.len }
+        Frozen { pages: (0..self.own.len()).map(|number| self.share(number)).collect(), len: self.len }
+    }
+
+    /// Begins to note what is overwritten from now on, or ends that.
+    pub fn watch(&mut self, is_on: bool) {
+        self.overwritten = is_on.then(BTreeMap::new);
+        if is_on {
+            self.freeze();
+        }
+    }
+
+    /// `None` unless the pages are watched.
+    pub fn take_overwritten(&mut self) -> Option<Overwritten<T>> {
+        self.overwritten.as_mut().map(std::mem::take)
     }
 }
 

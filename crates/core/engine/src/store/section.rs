@@ -1,11 +1,11 @@
-//! The parts in which state is hashed and stored. Each owner lists its own once, by name.
+//! The parts in which state is hashed and stored. Each owner lists its own once, by a name that is stored.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::{Row, Sum, Table};
+use super::{Change, Row, Rows, Sum, Table};
 
 pub type Reader<'a> = BufReader<&'a mut dyn Read>;
 pub type Writer<'a> = BufWriter<&'a mut dyn Write>;
@@ -20,6 +20,19 @@ pub trait Section {
 
     /// Takes in what a frozen one wrote. The bytes may be damaged, so nothing is derived from them yet.
     fn read(&mut self, reader: &mut Reader) -> io::Result<()>;
+
+    /// A section that can grow large lists its changes row by row, and has this and the next. See [`crate::Watch`].
+    fn watch(&mut self, _is_on: bool) {}
+
+    fn changes(&mut self) -> Option<Change> {
+        None
+    }
+
+    fn encode(&mut self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        self.freeze().write(&mut BufWriter::new(&mut bytes)).expect("writing to memory cannot fail");
+        bytes
+    }
 }
 
 pub trait FrozenSection: Send + Sync {
@@ -43,6 +56,14 @@ impl<T: Row + Send + Sync + 'static> Section for Table<T> {
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
         Self::deserialize_reader(reader).map(|table| *self = table)
+    }
+
+    fn watch(&mut self, is_on: bool) {
+        self.pages().watch(is_on);
+    }
+
+    fn changes(&mut self) -> Option<Change> {
+        Some(Change::Table(Rows::take(self.pages(), |slot| slot.as_ref().filter(|row| !row.is_blank()))))
     }
 }
 

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Address, Frozen, Keyed, NONE, Sighting, Slab, Slot};
+use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot};
 
 /// Rows that are read from a snapshot before any is indexed, so that their cache misses overlap.
 const READ_TOGETHER: u32 = 32;
@@ -164,6 +164,10 @@ impl<T: Row> Table<T> {
         T: Extended,
     {
         self.slab[at.slot()].derived_mut()
+    }
+
+    pub(super) fn pages(&mut self) -> &mut Pages<Option<T>> {
+        &mut self.slab.rows
     }
 
     pub fn freeze(&mut self) -> FrozenTable<T> {

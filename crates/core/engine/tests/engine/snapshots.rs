@@ -56,7 +56,34 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 6");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this program is too old, and reads 6");
+}
+
+fn place_of_section(stored: &[u8], name: &str) -> Option<usize> {
+    let tag = [&[name.len() as u8], name.as_bytes()].concat();
+    stored.windows(tag.len()).position(|it| it == tag)
+}
+
+#[test]
+fn an_unknown_section_is_named() {
+    let mut stored = bytes(&Engine::new(&genesis()).snapshot());
+    let place = place_of_section(&stored, "senders").unwrap();
+    stored[place + 1] = b'l';
+    let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
+    assert_eq!(error.to_string(), "this program is too old for the state's section \"lenders\"");
+}
+
+#[test]
+fn an_empty_section_is_not_stored() {
+    let mut venue = traded();
+    let has = |venue: &mut Venue, name| place_of_section(&bytes(&venue.engine.snapshot()), name).is_some();
+    assert_eq!(["orders", "labels", "epoch_ends"].map(|name| has(&mut venue, name)), [true, false, false]);
+    venue.send(
+        SenderId::OPERATOR,
+        Action::CancelAll { account: Some(AccountId(0)), market: None, agent: None },
+    );
+    venue.seal();
+    assert!(!has(&mut venue, "orders"));
 }
 
 fn traded() -> Venue {
@@ -79,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "8b5561d203fff4a0db42a288e8063dd3f86420e9aa9c697073c5888163befb9b"
+        "bdfe2cdec72dfd5899ced3c8e0643fcf9984f39c194619a6332bc1ed2014e47c"
     );
 }
 
