@@ -1,5 +1,7 @@
 # Changing the rules of a released engine
 
+Release 0.4.0 [undid this choice](frozen-rules.md).
+
 ## The problem
 
 Many fixes change what a block does, and the blocks of commit 4d97630 must still replay to the hashes that clients were

@@ -17,6 +17,5 @@ that its grants could have shown until one gives that hash, or reads them from t
 **Cost.** None under rules 3. From a header alone, the search is sure to succeed for up to about three such grants in one
 block, and gives up after some seconds.
 
-**Tests.** `a_narrower_grant_costs_the_same_on_a_replica_that_has_restarted` and
-`a_block_that_billed_for_tombstones_replays_to_its_hash`, in the engine's `snapshots/rules_2.rs`. The seeded
-`nothing_that_a_snapshot_leaves_out_reaches_a_block` fails without the fix too.
+**Tests.** The executor's `doubts.rs`. The seeded `nothing_that_a_snapshot_leaves_out_reaches_a_block` fails without the
+fix.

@@ -11,18 +11,17 @@ only to a header in the replica's own archive, and 4d97630 archives with each sn
 replica. Those with a later snapshot went on from the true block, and the others billed for no tombstones.
 
 **Fix.** A replica that comes to such a block without its header holds it back and asks the others (`doubt.rs`). It makes
-the block that any of them has, or takes a snapshot from one that is past it. If none has it, all seven agree on a
-guess from the tombstones that their replays met, and the block is archived at once.
+the block that any of them has, or takes a snapshot from one that is past it. If none has it, the venue waits until
+the operator restores it into a new epoch. Release 0.3.0 guessed instead, and a wrong guess changed hashes in silence.
 
-**Cost.** Two more messages between executors, and nothing under rules 3. If nobody in reach has the block, the start
-[waits for all seven](upgrade-waits-on-a-pausing-replica.md). A guess can be wrong.
+**Cost.** Two more messages between executors, and nothing under later rules. If nobody in reach has the block, the start
+[waits for all seven](upgrade-waits-on-a-pausing-replica.md).
 
-**Why that stays open.** The bill counted tombstones, which the release never wrote to a disk. Take two venues
+**Why the block cannot be worked out.** The bill counted tombstones, which the release never wrote to a disk. Take two venues
 whose agent had its orders in 39 markets or in one, and cancelled them before the last snapshot. Their states can be the
 same but for hashes, the grant's input is the same, and no header after the snapshot was stored. Yet the bills differed.
 A replay from an older snapshot would meet the cancels, but each replica's bill also turned on when it had last restarted,
 which nothing records. Only clients still hold the hash.
-`known_issue_a_block_that_billed_for_tombstones_replays_with_no_header_known` shows it.
 
-**Tests.** The executor's `doubts.rs`, and `a_replay_that_meets_the_cancels_guesses_what_was_billed` in the engine's
-`snapshots/rules_2.rs`.
+**Tests.** The executor's `doubts.rs`, and
+`a_block_whose_bill_no_node_stored_waits_for_a_restore_which_keeps_every_outcome`, on a folder that 0.2.0 wrote.
