@@ -91,8 +91,10 @@ async fn an_operator() {
     let public_key = ok("keygen carol").lines().next().unwrap().to_owned();
     assert_says(run(venue.path(), "whoami --as carol", 2), "not registered");
     assert_says(ok(&format!("operator onboard {public_key}")), "registered as sender 5");
-    assert_says(ok("operator open-account carol --deposit 100.5 --reference first"), "opened account 2");
-    for line in ["open-account carol --deposit 100.5", "deposit 2 1", "fund-insurance 1"] {
+    assert_says(ok("operator open-account carol --deposit 100.5"), "opened account 2");
+    assert_says(run(venue.path(), "operator open-account carol --deposit 100.50", 1), "reference");
+    ok("operator fund-insurance 1 --reference first");
+    for line in ["deposit 2 1", "fund-insurance 1"] {
         assert_says(run(venue.path(), &format!("operator {line}"), 2), "--reference");
         assert_says(run(venue.path(), &format!("operator {line} --reference first"), 1), "no money moved");
     }

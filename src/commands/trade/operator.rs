@@ -32,9 +32,9 @@ pub enum Command {
         /// A sender's number, or the name of its key file
         owner: String,
         /// Put this much in it
-        #[arg(long, requires = "reference")]
-        deposit: Option<String>,
-        /// Your own name for the deposit, such as the bank's. It is credited only once, and can be reversed
+        #[arg(long, default_value = "0")]
+        deposit: String,
+        /// Your own name for the deposit, which is credited only once [default: from the owner and the amount]
         #[arg(long)]
         reference: Option<String>,
     },
@@ -167,9 +167,10 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
             Action::Onboard { public_key: session.venue.dir.public_key(&public_key)?, weight }
         }
         Command::OpenAccount { owner, deposit, reference } => {
-            let owner = session.sender_number(&owner).await?;
-            let deposit = Decimal(deposit.unwrap_or_else(|| "0".into()));
-            match reference {
+            let (owner, deposit) = (session.sender_number(&owner).await?, Decimal(deposit));
+            let amount = deposit.money()?;
+            let usual = (amount.0 != 0).then(|| format!("open-account {owner} {}", amount.to_decimal()));
+            match reference.or(usual) {
                 Some(reference) => Action::Admin(Admin::OpenAccount { owner, deposit, reference }),
                 None => Action::OpenAccount { owner, deposit },
             }
