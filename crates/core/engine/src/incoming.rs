@@ -3,7 +3,7 @@
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::orders::{Placement, Predecessor};
-use tidewater_types::{Action, Entry, Order, TimeInForce, UnixMillis};
+use tidewater_types::{Action, Entry, Key, Order, TimeInForce, UnixMillis};
 
 use crate::block::name_of;
 
@@ -13,9 +13,11 @@ pub struct Incoming<'a> {
     pub name: OrderRef,
     pub terms: &'a Order,
     /// The order that it takes over from.
-    pub after: Option<Predecessor>,
+    pub after: Option<&'a Key>,
+    /// Its size includes all that that order has filled.
+    pub amends: bool,
     /// It is rejected if it has not run by this time.
-    pub deadline: Option<UnixMillis>,
+    pub deadline: Option<&'a UnixMillis>,
     /// Without one, it has that of the order that it takes over from.
     pub label: Option<&'a Label>,
 }
@@ -24,7 +26,7 @@ impl<'a> Incoming<'a> {
     /// With nothing but its terms, as a slot of a mass quote is.
     #[inline(always)]
     pub fn plain(name: OrderRef, terms: &'a Order) -> Self {
-        Self { name, terms, after: None, deadline: None, label: None }
+        Self { name, terms, after: None, amends: false, deadline: None, label: None }
     }
 
     /// `None` if the message is not one order.
@@ -34,13 +36,15 @@ impl<'a> Incoming<'a> {
         let (Placement { order: terms, after, deadline }, label) = match &entry.action {
             Action::Place(terms) => return Some(Self::plain(name, terms)),
             Action::Replace { old, order } => {
-                return Some(Self { after: Some(Predecessor::Replace(*old)), ..Self::plain(name, order) });
+                return Some(Self { after: Some(old), ..Self::plain(name, order) });
             }
             Action::PlaceWith(placement) => (&**placement, None),
             Action::PlaceLabelled(it) => (&it.placement, Some(&it.label)),
             _ => return None,
         };
-        Some(Self { name, terms, after: *after, deadline: *deadline, label })
+        let amends = matches!(after, Some(Predecessor::Amend(_)));
+        let after = after.as_ref().map(|(Predecessor::Replace(old) | Predecessor::Amend(old))| old);
+        Some(Self { name, terms, after, amends, deadline: deadline.as_ref(), label })
     }
 
     #[inline(always)]

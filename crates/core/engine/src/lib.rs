@@ -1,7 +1,7 @@
 //! The replicated state machine: books, margin, keys, blocks and the state hash.
 //!
 //! An [`Engine`] is a pure function of the calls made to it, in integers. The trading rules are in `docs/trading.md` and
-//! `docs/risk.md`. It runs only the newest rules. Older ones are frozen in `crates/rules`, and `import` takes over from them.
+//! `docs/risk.md`. It runs only the newest rules: `import` takes over from the frozen ones in `crates/rules`.
 //!
 //! # The owners
 //!

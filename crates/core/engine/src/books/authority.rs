@@ -25,7 +25,7 @@ impl Trading<'_> {
         {
             return Ok(slot);
         }
-        self.authorise_afresh(sender, account, market)
+        self.aside().authorise_afresh(sender, account, market)
     }
 
     #[inline(never)]

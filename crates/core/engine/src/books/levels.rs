@@ -225,7 +225,7 @@ impl Levels {
         })
     }
 
-    /// It may have been [passed](crate::sweeps) and left already.
+    /// It may have been [passed](super::sweeps) and left already.
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) {
         let (at, place) = order.place();

@@ -178,6 +178,13 @@ impl Books {
 }
 
 impl Trading<'_> {
+    /// For a rare call from code that is inlined. The view is then written to memory only on the way to that call.
+    #[inline(always)]
+    fn aside(&mut self) -> Trading<'_> {
+        let Self { now, controls, markets, accounts, access, fences, books, block } = self;
+        Trading { now: *now, controls, markets, accounts, access, fences, books, block }
+    }
+
     /// Clears a slice of the dead, and records the levels that the block has changed.
     pub fn end_block(&mut self, seal: &Seal) {
         self.clear_slice();

@@ -47,7 +47,7 @@ impl Trading<'_> {
         let (below, is_full) = self.books.tombstones.push(order, found.slot);
         self.books.orders.derived_mut(found.slot).entomb(below);
         if is_full {
-            self.reclaim(account);
+            self.aside().reclaim_excess(account);
         }
     }
 
@@ -78,7 +78,7 @@ impl Trading<'_> {
     pub fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
         let (found, &order) = self.books.orders.locate(id, sighting)?;
         self.unrest(found);
-        if self.books.sweeps.any() && self.bury(&{ order }) { None } else { Some(order) }
+        if self.books.sweeps.any() && self.aside().bury(&{ order }) { None } else { Some(order) }
     }
 
     /// Takes a filled part off an order.
@@ -130,8 +130,8 @@ impl Trading<'_> {
         orders.len()
     }
 
-    /// The quotes in an order list. Their keys are the least, so they come first. The dead are cleared, or each mass quote would
-    /// pass them again.
+    /// The quotes in an order list. Their keys are the least, so they come first. The dead are cleared, or each mass
+    /// quote would pass them again.
     pub fn quotes_of(&mut self, list: Slot) -> BTreeMap<QuoteSlot, Resting> {
         let (mut quotes, mut dead) = (BTreeMap::new(), Vec::new());
         for row in self.books.rows_of(list) {

@@ -126,6 +126,28 @@ impl Books {
         look_up(&self.orders, id);
     }
 
+    /// Loads what is read for an order list that is new, or whose authority must be checked again.
+    #[inline(never)]
+    fn prefetch_grant(
+        &self,
+        access: &Access,
+        accounts: &Accounts,
+        sender: SenderId,
+        &Order { account, market, .. }: &Order,
+        stage: usize,
+    ) {
+        let (grants, positions) = (&access.grants().table, accounts.positions());
+        let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
+        self.lists.scopes.prefetch(account, sender, stage == 3);
+        if stage == 2 {
+            accounts.prefetch_account(account);
+        } else if accounts.owner(account).is_ok() {
+            guess(grants, hashes.0);
+            guess(positions, hashes.1);
+            accounts.prefetch_appraisal(account, 2);
+        }
+    }
+
     /// Returns the row's order list.
     #[inline(always)]
     fn prefetch_detachment(&self, slot: Slot) -> Slot {
@@ -234,22 +256,7 @@ impl Loader<'_> {
             }
         }
         if stage >= 2 && *is_new {
-            self.prefetch_grant(name.sender, *order, stage);
-        }
-    }
-
-    /// Loads what is read for an order list that is new, or whose authority must be checked again.
-    #[inline(never)]
-    fn prefetch_grant(self, sender: SenderId, Order { account, market, .. }: Order, stage: usize) {
-        let (grants, positions) = (&self.access.grants().table, &self.accounts.positions());
-        let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
-        self.books.lists.scopes.prefetch(account, sender, stage == 3);
-        if stage == 2 {
-            self.accounts.prefetch_account(account);
-        } else if self.accounts.owner(account).is_ok() {
-            guess(grants, hashes.0);
-            guess(positions, hashes.1);
-            self.accounts.prefetch_appraisal(account, 2);
+            self.books.prefetch_grant(self.access, self.accounts, name.sender, order, stage);
         }
     }
 
@@ -271,6 +278,7 @@ impl Loader<'_> {
     }
 
     /// Loads what fills would change, for the taker and for the front of the book.
+    #[inline(always)]
     pub fn prefetch_take(self, order: &Order, stage: usize, Notes { list, .. }: &Notes) {
         if stage == 0 || self.markets.get(order.market).is_err() {
             return;

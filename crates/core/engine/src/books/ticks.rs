@@ -146,10 +146,11 @@ impl Ticks {
         }
     }
 
-    /// On a busy venue the numbers have no gaps, so a guess finds it.
+    /// On a busy venue the newest numbers have no gaps, so a guess finds it.
     #[inline(always)]
     fn place(&mut self, number: u64) -> usize {
-        let guess = (number - self.floor_number) as usize;
+        let after_last = self.open.last().map_or(0, |last| last.number + 1);
+        let guess = self.open.len().wrapping_sub(after_last.wrapping_sub(number) as usize);
         if self.open.get(guess).is_some_and(|tick| tick.number == number) {
             guess
         } else {

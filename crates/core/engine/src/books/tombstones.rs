@@ -108,7 +108,7 @@ impl Tombstones {
 
 impl Trading<'_> {
     /// Frees the account's newest tombstone. False if it has none.
-    #[inline]
+    #[inline(always)]
     pub(super) fn reclaim(&mut self, account: AccountId) -> bool {
         let Some(slot) = self.books.tombstones.top(account) else { return false };
         self.detach(slot);
@@ -116,6 +116,12 @@ impl Trading<'_> {
         (counts.top, counts.tombstones) = (self.books.orders[slot].below(), counts.tombstones - 1);
         self.books.orders.release(slot);
         true
+    }
+
+    /// For an account that has too many.
+    #[inline(never)]
+    pub(super) fn reclaim_excess(&mut self, account: AccountId) {
+        self.reclaim(account);
     }
 
     /// Makes the account's margin exact. False if it was already.

@@ -34,7 +34,8 @@ pub struct Candidate {
     pub market: MarketId,
     /// Only at its commit. A later cancel finds the order by its label, and marks its key.
     pub label: Option<Label>,
-    pub ticket: Ticket,
+    /// `None` if its key has just been claimed, and no cancel had named it.
+    pub ticket: Option<Ticket>,
     pub committed: Moment,
 }
 
@@ -89,7 +90,7 @@ impl Fences {
         let Candidate { name: OrderRef { sender, key }, account, market, label, ticket, committed } = order;
         if label.is_some_and(|label| self.by_label.stops(sender, label, key)) {
             Some(Barrier::CancelByLabel)
-        } else if keys.is_cancelled(ticket) {
+        } else if ticket.is_some_and(|ticket| keys.is_cancelled(ticket)) {
             Some(Barrier::Cancel)
         } else if access.senders().overdue_switch(sender).is_some_and(|at| key.created() < at) {
             Some(Barrier::DeadManSwitch)

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
-use tidewater_types::{Fate, Height, Key, SenderId};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId};
 
 use super::index::{KeyIndex, Vacancy};
 use super::row::{KeyRow, Name};
@@ -59,6 +59,15 @@ impl Bucket {
         let slot = self.rows.push(row);
         self.index.insert(vacancy, slot);
         slot
+    }
+
+    /// A queued row adds nothing to the sum.
+    #[inline(always)]
+    pub fn settle(&mut self, slot: u32, outcome: Outcome) {
+        let row = &mut self.rows[slot];
+        assert!(row.is_queued(), "a key has one outcome");
+        *row = row.ran(outcome.height.since(self.first_height), outcome.effect);
+        self.sum.add(row.sum());
     }
 
     #[inline(always)]

@@ -164,12 +164,7 @@ impl Keys {
     #[inline(always)]
     pub fn settle(&mut self, ticket: Ticket, outcome: Outcome) {
         let place = self.place_of(ticket);
-        let bucket = &mut self.buckets[place];
-        let blocks = outcome.height.since(bucket.first_height);
-        bucket.update(ticket.slot, |row| {
-            assert!(row.is_queued(), "a key has one outcome");
-            row.ran(blocks, outcome.effect)
-        });
+        self.buckets[place].settle(ticket.slot, outcome);
     }
 
     #[inline]

@@ -107,7 +107,7 @@ impl Claim {
 
     #[inline(always)]
     pub fn candidate(&self, name: OrderRef, account: AccountId, market: MarketId) -> Candidate {
-        Candidate { name, account, market, label: None, ticket: self.ticket, committed: self.committed }
+        Candidate { name, account, market, label: None, ticket: Some(self.ticket), committed: self.committed }
     }
 }
 

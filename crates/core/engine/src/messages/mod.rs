@@ -103,7 +103,7 @@ impl Engine {
             let (phase, account) = (Phase::of_order(order.terms), Some(order.terms.account));
             if phase == Phase::Makes && self.access.senders().check(entry.sender).is_ok() {
                 // Nothing trades before the seal, so the order can go on the book now.
-                match self.run_order(&order, claim) {
+                match self.run_order(&order, claim, is_cancelled.then_some(ticket)) {
                     Ok(effect) => return tell(self.conclude(entry, claim, account, effect)),
                     Err(rejection) if may_be_mended(rejection) => {}
                     Err(rejection) => {

@@ -31,8 +31,8 @@ impl Prefetch<Engine> for Routed {
             return engine.books.prefetch_cancel(&engine.keys, sender, order, stage, &mut notes.named);
         }
         let Some(order) = Incoming::of(&self.entry) else { return };
-        if let Some(old) = order.after {
-            engine.books.prefetch_cancel(&engine.keys, sender, old.key(), stage, &mut notes.named);
+        if let Some(&old) = order.after {
+            engine.books.prefetch_cancel(&engine.keys, sender, old, stage, &mut notes.named);
         }
         if stage < 2 {
             // Its cancel has most likely overtaken it, so it will not rest.

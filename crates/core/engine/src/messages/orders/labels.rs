@@ -2,7 +2,7 @@
 
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::label::Label;
-use tidewater_types::orders::{MAX_CANCELS, Predecessor};
+use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{AccountId, Entry, Rejection};
 
 use crate::Engine;
@@ -17,7 +17,7 @@ impl Engine {
         match order.label {
             Some(&label) => Some(label),
             None if self.books.labels().any() => {
-                self.books.labels().of(self.order_meant(order.name.sender, order.after?.key())?)
+                self.books.labels().of(self.order_meant(order.name.sender, *order.after?)?)
             }
             None => None,
         }
@@ -47,7 +47,7 @@ impl Engine {
     /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label
     /// of that one, and any that is merely held. A queued order that has been cancelled repeats nothing.
     fn repeats_label(&self, order: &Incoming, label: Label) -> bool {
-        let (sender, old) = (order.name.sender, order.after.map(Predecessor::key));
+        let (sender, old) = (order.name.sender, order.after.copied());
         let is_other = |key| Some(key) != old && !self.keys.is_queued_and_cancelled(sender, key);
         self.access.is_link(sender)
             && (self.books.labels().keys(sender, label).any(is_other)

@@ -9,7 +9,6 @@ mod replace;
 
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
-use tidewater_types::orders::Predecessor;
 use tidewater_types::{Effect, Order, Rejection, Size};
 
 use super::claim::{Claim, Phase};
@@ -18,6 +17,7 @@ use crate::block::name_of;
 use crate::books::Guesses;
 use crate::fences::{Barrier, Candidate};
 use crate::incoming::Incoming;
+use crate::keys::Ticket;
 use crate::store::{Sighting, Slot};
 
 impl Engine {
@@ -25,7 +25,7 @@ impl Engine {
     #[inline(always)]
     pub(super) fn receive_order(&mut self, order: &Incoming, replaced: Sighting, claim: &mut Claim) {
         let label = self.label_for(order);
-        if let Some(old) = order.after {
+        if let Some(&old) = order.after {
             self.succeed(order, old, replaced, claim);
         }
         if let Some(label) = label {
@@ -47,7 +47,7 @@ impl Engine {
     /// Runs an order that was queued.
     #[inline]
     pub(super) fn run_queued(&mut self, order: &Incoming, mut claim: Claim) -> Result<Effect, Rejection> {
-        if let Some(Predecessor::Amend(_)) = order.after {
+        if order.amends {
             claim.filled = self.books.take_inherited(order.name);
         }
         if order.after.is_some()
@@ -55,7 +55,7 @@ impl Engine {
         {
             claim.priority = kept;
         }
-        let result = self.run_order(order, claim);
+        let result = self.run_order(order, claim, Some(claim.ticket));
         if order.name.key.is_of_link_order() {
             self.access.forget_expiry(order.name);
         }
@@ -66,23 +66,34 @@ impl Engine {
         result
     }
 
+    /// `ticket` is as in a [`Candidate`].
     #[inline(always)]
-    pub(super) fn run_order(&mut self, order: &Incoming, claim: Claim) -> Result<Effect, Rejection> {
-        let list = self.check_standing(order, claim)?;
+    pub(super) fn run_order(
+        &mut self,
+        order: &Incoming,
+        claim: Claim,
+        ticket: Option<Ticket>,
+    ) -> Result<Effect, Rejection> {
+        let list = self.check_standing(order, claim, ticket)?;
         self.trading().place(order, Guesses { list, ..claim.guesses }, claim.priority, claim.filled)
     }
 
     /// The order's order list, if its sender may trade there and nothing has stopped it.
     #[inline(always)]
-    pub(crate) fn check_standing(&mut self, order: &Incoming, claim: Claim) -> Result<Slot, Rejection> {
+    pub(crate) fn check_standing(
+        &mut self,
+        order: &Incoming,
+        claim: Claim,
+        ticket: Option<Ticket>,
+    ) -> Result<Slot, Rejection> {
         let (name, &Order { account, market, .. }, now) = (order.name, order.terms, self.clock.now());
         let list = self.trading().authorise(name.sender, account, market, claim.guesses.list)?;
         claim.veto.map_or(Ok(()), Err)?;
-        self.check_uncancelled(claim.candidate(name, account, market))?;
+        self.check_uncancelled(Candidate { ticket, ..claim.candidate(name, account, market) })?;
         if order.is_post_only() {
             self.access.check_unprotected(name.sender)?;
         }
-        let is_late = order.deadline.is_some_and(|deadline| deadline < now)
+        let is_late = order.deadline.is_some_and(|&deadline| deadline < now)
             || name.key.is_of_link_order() && self.access.links().has_expired(name, now);
         if is_late { Err(Rejection::Late) } else { Ok(list) }
     }

@@ -1,7 +1,6 @@
 //! Replaces and amendments: the order that a new one takes over from, and the place in its level that it may keep.
 
 use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::orders::Predecessor;
 use tidewater_types::{Key, Order, Rejection, SenderId, Size};
 
 use crate::Engine;
@@ -26,27 +25,21 @@ impl Engine {
     /// The new order may run only if the old one was seen to end, after all before it. So at most one order of a
     /// chain is ever live, whichever links are lost or late.
     #[inline(always)]
-    pub(super) fn succeed(
-        &mut self,
-        order: &Incoming,
-        old: Predecessor,
-        sighting: Sighting,
-        claim: &mut Claim,
-    ) {
+    pub(super) fn succeed(&mut self, order: &Incoming, old: Key, sighting: Sighting, claim: &mut Claim) {
         let (name, cause) = (order.name, Removal::Replaced { by: order.name.key });
-        let own = OrderRef { key: old.key(), ..name };
-        if let Predecessor::Amend(key) = old {
-            claim.filled = self.order_meant(name.sender, key).map_or(Size(0), |old| self.books.filled(old));
+        let own = OrderRef { key: old, ..name };
+        if order.amends {
+            claim.filled = self.order_meant(name.sender, old).map_or(Size(0), |old| self.books.filled(old));
         }
-        let ended = match self.trading().take_alive(order_id(name.sender, old.key()), sighting) {
+        let ended = match self.trading().take_alive(order_id(name.sender, old), sighting) {
             Some(old) => {
                 old.record_removal(&mut self.block, cause);
                 Ok(Some(old))
             }
             None => {
-                let is_queued = self.is_queued(name.sender, old.key());
+                let is_queued = self.is_queued(name.sender, old);
                 let was_stopped = is_queued && self.was_stopped(own);
-                match self.cancel_absent(name, old.key(), cause) {
+                match self.cancel_absent(name, old, cause) {
                     Ok(None) if !is_queued => Err(Rejection::UnknownOrder),
                     Ok(None) if was_stopped => Err(Rejection::OrderGone),
                     ended => ended,
