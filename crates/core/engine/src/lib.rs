@@ -84,6 +84,8 @@ mod bounded_work;
 #[path = "../tests/engine/generate.rs"]
 mod generate;
 #[cfg(test)]
+mod layers;
+#[cfg(test)]
 mod twins;
 #[cfg(test)]
 #[expect(dead_code)]

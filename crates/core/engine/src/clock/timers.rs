@@ -7,7 +7,7 @@
 //! switches that are due together, with three orders each, take 40 blocks.
 //!
 //! Nothing trades past its timer meanwhile. An expired grant gives no authority, a due switch stops the
-//! orders created before its time, and the resting orders of either [have ended](crate::overdue).
+//! orders created before its time, and the resting orders of either have ended (see `books::overdue`).
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -131,7 +131,7 @@ impl RiskPass<'_> {
         self.accounts.standing(self.markets, account)
     }
 
-    /// See [`Swing::at_worst`](crate::frozen::Swing::at_worst).
+    /// See `Swing::at_worst`.
     fn worst_standing(&mut self, account: AccountId) -> Standing {
         self.accounts.swing(self.markets, account).at_worst(self.standing(account))
     }
