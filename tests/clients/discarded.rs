@@ -11,7 +11,7 @@ use tidewater_cluster::status::{fetch, metric};
 use tidewater_cluster::{Disk, Options, Target};
 use tidewater_config::Store;
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{Lines, Span};
+use tidewater_types::query::past::{Cursor, Lines, Span};
 use tidewater_types::retention::Retention;
 use tidewater_types::{Action, Fate, Height, MarketId, Money, NodeId, ReplicaId, Side, TimeInForce};
 
@@ -97,8 +97,9 @@ async fn no_read_of_blocks_that_only_the_store_holds_passes_for_whole() {
         assert!(alice.fill_history(ALICE, span).await.unwrap().incomplete);
         assert!(alice.order_history(ALICE, span).await.unwrap().incomplete);
         assert!(alice.trades(MarketId(0), span).await.unwrap().incomplete);
-        assert!(venue.operator.withdrawals(1, span).await.unwrap().incomplete);
-        assert_eq!(venue.operator.withdrawals(2, span).await.err(), too_old);
+        assert!(venue.operator.withdrawals(None, span).await.unwrap().incomplete);
+        let lost = Cursor { height: withdrawn.height, place: 0 };
+        assert!(venue.operator.withdrawals(Some(lost.into()), span).await.unwrap().incomplete);
         for lines in [Lines::All, Lines::Funding, Lines::Transfers] {
             assert!(alice.ledger(ALICE, lines, span).await.unwrap().incomplete);
         }
@@ -140,7 +141,7 @@ async fn no_read_of_blocks_that_only_the_store_holds_passes_for_whole() {
     }
     assert_says(run(venue.path(), "trades BTC-PERP", 0), "incomplete");
     assert_says(run(venue.path(), &format!("fate {key}"), 0), "older than the history");
-    for line in ["fills", "candles BTC-PERP", "volume", "history payouts --from-number 2"] {
+    for line in ["fills", "candles BTC-PERP", "volume"] {
         assert_says(run(venue.path(), line, 1), "older than the history");
     }
 

@@ -63,7 +63,8 @@ async fn fills_orders_and_withdrawals_outlive_a_disk() {
         ledger.iter().map(|row| row.item.amount.0).sum::<i128>(),
         alice.account(ALICE).await.unwrap().balance.0
     );
-    let payouts = venue.operator.withdrawals(2, Span::default()).await.unwrap().rows;
+    let paid = venue.operator.withdrawals(None, Span::default()).await.unwrap().rows[0].tagged_cursor();
+    let payouts = venue.operator.withdrawals(Some(paid), Span::default()).await.unwrap().rows;
     assert_eq!(
         payouts.iter().map(|row| (row.item.account, row.item.cause)).collect::<Vec<_>>(),
         [(BOB, Cause::Withdrawal { number: 2 })]
@@ -105,7 +106,13 @@ async fn fills_orders_and_withdrawals_outlive_a_disk() {
     assert_eq!(ok(&format!("history fills --since {}", fills[1].time)).matches("BTC-PERP").count(), 1);
     assert_says(ok("history orders --until 2200-01-01T00:00:00Z"), "filled");
     assert_says(ok("history transfers"), "withdrawal 1  -2.5");
-    assert_says(ok("history payouts --from-number 2"), "withdrawal 2");
+    assert_says(ok("history payouts --limit 1"), &format!("--after {paid}"));
+    assert_says(ok(&format!("history payouts --after {paid}")), "withdrawal 2");
+    let anothers = format!("history payouts --after {}-00000000", paid.cursor);
+    assert_says(run(venue.path(), &anothers, 2), "an epoch that has ended");
+    assert_says(run(venue.path(), "history payouts --from-number 2", 2), "`after` its cursor");
+    let (status, said) = http.get("/v1/withdrawals/from/2").await;
+    assert!(status == 400 && said.to_string().contains("`after` its cursor"), "{status} {said}");
     assert_says(ok(&format!("certificate {}", orders[0].item.name.key)), "lane orders");
     let tables = venue.path().join("tables").display().to_string();
     assert_says(

@@ -25,13 +25,13 @@ pub struct Args {
     until: Option<u64>,
     /// The cursor of the last row of the page before
     #[arg(long, value_name = "CURSOR")]
-    after: Option<past::Cursor>,
+    after: Option<past::TaggedCursor>,
     #[arg(long)]
     newest_first: bool,
     #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=past::MOST_ROWS as i64))]
     limit: u32,
-    /// With `payouts`: the number of the first withdrawal
-    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
+    /// Release 0.3.0's option. Any number above 1 is refused, with what to do instead
+    #[arg(long, hide = true, default_value_t = 1)]
     from_number: u64,
     #[command(flatten)]
     on: OnAccount,

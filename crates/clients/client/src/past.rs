@@ -2,7 +2,9 @@
 
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::query::certificate::{Certificate, KeyCertificate};
-use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastOrder, PastQuery, Span};
+use tidewater_types::query::past::{
+    Lines, Page, PastAnswer, PastFill, PastOrder, PastQuery, Span, TaggedCursor,
+};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{AccountId, Height, Key};
 
@@ -29,10 +31,16 @@ impl Sender {
         ask!(self, Query::Past(query), Answer::Past(PastAnswer::Ledger(page)) => page)
     }
 
-    /// Every account's withdrawals, from this number on. Operator only.
-    pub async fn withdrawals(&self, from_number: u64, span: Span) -> Result<Page<BalanceChange>, Error> {
-        let query = PastQuery::Withdrawals { from_number, span };
-        ask!(self, Query::Past(query), Answer::Past(PastAnswer::Ledger(page)) => page)
+    /// Every account's withdrawals that follow `after`, a row's [`tagged_cursor`](tidewater_types::query::past::Row::tagged_cursor),
+    /// which takes the place of the span's. Fails with `EpochEnded` if a restore has undone that one. Operator only.
+    pub async fn withdrawals(
+        &self,
+        after: Option<TaggedCursor>,
+        span: Span,
+    ) -> Result<Page<BalanceChange>, Error> {
+        let span = Span { after: after.map(|it| it.cursor).or(span.after), ..span };
+        let query = PastQuery::TaggedWithdrawals { tag: after.and_then(|it| it.tag), span };
+        ask!(self, Query::Past(query), Answer::Past(PastAnswer::TaggedWithdrawals(page)) => page)
     }
 
     /// For one of this sender's keys that ran: its batch, and the four replicas that had it on disk.

@@ -273,9 +273,8 @@ impl Index {
                         spot,
                         &row,
                     );
-                    if let Cause::Withdrawal { number } = item.cause {
+                    if matches!(item.cause, Cause::Withdrawal { .. }) {
                         lists.push(List::Withdrawals, spot, &row);
-                        lists.push(List::Withdrawal(number), spot, &spot);
                     }
                 }
                 Event::Placed(placed) => {

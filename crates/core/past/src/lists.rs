@@ -17,8 +17,6 @@ pub enum List {
     /// Each block's time.
     Clock,
     Withdrawals,
-    /// Where the withdrawal with this number is.
-    Withdrawal(u64),
     /// One value: the block in which the account was opened.
     Opened(AccountId),
     Fills(AccountId),
@@ -105,7 +103,7 @@ impl List {
             Self::Clock => (BULKY_BELOW, 0),
             Self::Progress => (17, 0),
             Self::Withdrawals => (18, 0),
-            Self::Withdrawal(number) => (19, number),
+            // Indexes of release 0.3.0 have lists under 19, which nothing reads.
             Self::Funding(account) => (20, of(account)),
             Self::Transfers(account) => (21, of(account)),
             Self::Candles(market, minutes) => (22, u64::from(market.0) << 32 | u64::from(minutes)),

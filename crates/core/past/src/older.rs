@@ -192,17 +192,6 @@ impl Index {
         }
         Ok(rows)
     }
-
-    /// Where the withdrawal with this number is.
-    pub(crate) fn withdrawal(&self, number: u64) -> Result<Option<Spot>, Failure> {
-        let (list, mut found) = (List::Withdrawal(number), None);
-        self.lists.each(list, |spot| found = Some(spot))?;
-        if let Some(older) = self.older.as_ref().filter(|_| found.is_none() && !self.inherited().is_empty()) {
-            older.lists.each(list, |spot| found = Some(spot)).map_err(unreadable)?;
-            found.take_if(|(number, _)| !self.inherited().iter().any(|it| (it.0..it.1).contains(number)));
-        }
-        Ok(found)
-    }
 }
 
 /// Another node may have a sound copy, and this index must not be made again for it.

@@ -7,13 +7,14 @@ use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::query::past::{
-    Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span, Which,
+    FROM_NUMBER_IS_GONE, Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span, TaggedCursor,
+    Which,
 };
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{AccountId, Height, Key};
 
 use crate::clock::block_from;
-use crate::lists::{EVERYWHERE, List, Spot};
+use crate::lists::{EVERYWHERE, List, Spot, spot};
 use crate::reach::{NEAR_BLOCKS, Reach};
 use crate::{Blocks, Event, Index};
 
@@ -80,8 +81,15 @@ impl Index {
             PastQuery::Certificate { .. } | PastQuery::Certificates { .. } => {
                 Err(QueryError::NotFound.into())
             }
-            PastQuery::Withdrawals { from_number, span } => {
-                index.withdrawals(from_number, index.reach(blocks, span)?).map(PastAnswer::Ledger)
+            PastQuery::Withdrawals { from_number: 2.., .. } => {
+                tracing::warn!("refusing the operator's query: {FROM_NUMBER_IS_GONE}");
+                Err(QueryError::Forbidden.into())
+            }
+            PastQuery::Withdrawals { span, .. } => {
+                index.withdrawals(blocks, None, span).map(PastAnswer::Ledger)
+            }
+            PastQuery::TaggedWithdrawals { tag, span } => {
+                index.withdrawals(blocks, tag, span).map(PastAnswer::TaggedWithdrawals)
             }
         })
     }
@@ -235,18 +243,34 @@ impl Index {
         (self.progress.last_without_ledger + 1, 0)
     }
 
-    fn withdrawals(&self, from_number: u64, mut reach: Reach) -> Result<Page<BalanceChange>, Failure> {
-        if from_number > 1 {
-            // It follows the one before, which a reader that is up to date has seen.
-            let start = match self.withdrawal(from_number - 1)? {
-                Some((number, place)) => Some((number, place + 1)),
-                None => self.withdrawal(from_number)?,
-            };
-            let unknown =
-                if self.unlisted().is_empty() { Ok(EVERYWHERE.end) } else { Err(QueryError::TooOld) };
-            reach = reach.within(start.map_or(unknown, Ok)?..EVERYWHERE.end);
+    fn withdrawals(
+        &self,
+        blocks: &dyn Blocks,
+        tag: Option<u32>,
+        span: Span,
+    ) -> Result<Page<BalanceChange>, Failure> {
+        let reach = self.reach(blocks, span)?;
+        if let Some(cursor) = span.after {
+            self.check_withdrawal(blocks, TaggedCursor { cursor, tag })?;
         }
         self.page(&reach, self.rows(List::Withdrawals, &reach)?)
+    }
+
+    /// Whoever has paid the withdrawal at `after` must hear if this history has no such one.
+    fn check_withdrawal(&self, blocks: &dyn Blocks, after: TaggedCursor) -> Result<(), Failure> {
+        let (number, place) = spot(after.cursor);
+        let rest_of_block = (number, place)..(number + 1, 0);
+        let rows: Vec<Row<BalanceChange>> =
+            self.rows_of_both(List::Withdrawals, &[rest_of_block], false, 1)?;
+        let is_named = |row: &Row<BalanceChange>| after == row.tagged_cursor() || after == row.cursor.into();
+        // The page then says that it is incomplete.
+        let is_lost = self.unlisted().into_iter().any(|(start, end)| (start..end).contains(&number));
+        if rows.first().is_some_and(is_named) || is_lost {
+            return Ok(());
+        }
+        // Another gateway's replica may be a little ahead of this one.
+        let may_come = (self.last() + 1..blocks.newest().height.number() + NEAR_BLOCKS).contains(&number);
+        Err(if may_come { QueryError::Unavailable } else { QueryError::EpochEnded }.into())
     }
 }
 

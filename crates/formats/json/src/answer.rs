@@ -296,6 +296,9 @@ impl Answer {
             A::Past(PastAnswer::Ledger(page)) => {
                 Self::Ledger { ledger: Page::describe(page, catalog, LedgerRow::describe)? }
             }
+            A::Past(PastAnswer::TaggedWithdrawals(page)) => {
+                Self::Ledger { ledger: Page::describe(page, catalog, LedgerRow::describe_tagged)? }
+            }
             A::Past(PastAnswer::Certificate(it)) => Self::Certificate { certificate: it.into() },
             A::Past(PastAnswer::Certificates(all)) => {
                 Self::Certificates { certificates: all.iter().map(Into::into).collect() }

@@ -164,7 +164,7 @@ impl TradeRow {
     fn describe(&Row { cursor, time, item }: &Row<market::Trade>, catalog: &Catalog) -> Result<Self> {
         let spec = catalog.spec(item.market)?;
         Ok(Self {
-            cursor: Cursor(cursor),
+            cursor: Cursor(cursor.into()),
             time_ms: time,
             market: spec.symbol.clone(),
             side: item.side.into(),

@@ -11,10 +11,10 @@ use crate::record::Removal;
 use crate::text::parse_string;
 use crate::{BalanceCause, Decimal, Label, Order, OrderName, Rejection, Result, Side, each};
 
-/// Names a row, alike at every gateway.
+/// Names a row, alike at every gateway. Among withdrawals it has a third part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
-#[schema(value_type = String, pattern = "^[0-9]+-[0-9]+$", example = "1042-17")]
-pub struct Cursor(pub past::Cursor);
+#[schema(value_type = String, pattern = "^[0-9]+-[0-9]+(-[0-9a-f]{8})?$", example = "1042-17")]
+pub struct Cursor(pub past::TaggedCursor);
 
 impl Serialize for Cursor {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
@@ -127,7 +127,7 @@ impl From<Span> for past::Span {
         Self {
             since: span.since_ms,
             until: span.until_ms,
-            after: span.after.map(|cursor| cursor.0),
+            after: span.after.map(|it| it.0.cursor),
             newest_first: span.newest_first.unwrap_or(false),
             limit: span.limit.map_or(Self::default().limit, |limit| limit.min(past::MOST_ROWS.into()) as u16),
         }
@@ -139,7 +139,7 @@ impl From<past::Span> for Span {
         Self {
             since_ms: span.since,
             until_ms: span.until,
-            after: span.after.map(Cursor),
+            after: span.after.map(|cursor| Cursor(cursor.into())),
             newest_first: Some(span.newest_first),
             limit: Some(span.limit.into()),
         }
@@ -179,7 +179,7 @@ impl FillRow {
     ) -> Result<Self> {
         let spec = catalog.spec(fill.market)?;
         Ok(Self {
-            cursor: Cursor(cursor),
+            cursor: Cursor(cursor.into()),
             time_ms: time,
             market: spec.symbol.clone(),
             side: fill.side.into(),
@@ -215,7 +215,7 @@ impl OrderRow {
             }
         };
         Ok(Self {
-            cursor: Cursor(cursor),
+            cursor: Cursor(cursor.into()),
             time_ms: time,
             name: item.name.into(),
             order,
@@ -226,12 +226,16 @@ impl OrderRow {
 }
 
 impl LedgerRow {
+    pub(crate) fn describe_tagged(row: &Row<BalanceChange>, catalog: &Catalog) -> Result<Self> {
+        Ok(Self { cursor: Cursor(row.tagged_cursor()), ..Self::describe(row, catalog)? })
+    }
+
     pub(crate) fn describe(
         &Row { cursor, time, item }: &Row<BalanceChange>,
         catalog: &Catalog,
     ) -> Result<Self> {
         Ok(Self {
-            cursor: Cursor(cursor),
+            cursor: Cursor(cursor.into()),
             time_ms: time,
             account: item.account.0,
             amount: item.amount.into(),

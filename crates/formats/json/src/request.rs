@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::market::MarketQuery;
-use tidewater_types::query::past::PastQuery;
+use tidewater_types::query::past::{FROM_NUMBER_IS_GONE, PastQuery, TaggedCursor};
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
 use utoipa::ToSchema;
@@ -126,7 +126,8 @@ pub enum Query {
     },
     /// Operator only. Answered with `ledger`.
     Withdrawals {
-        #[serde(default)]
+        /// Release 0.3.0's SDK sends 1. Any higher number is refused.
+        #[serde(default, skip_serializing)]
         from_number: u64,
         #[serde(default)]
         span: Span,
@@ -308,8 +309,12 @@ impl Query {
                 lines: lines.into(),
                 span: span.into(),
             }),
-            Self::Withdrawals { from_number, span } => {
-                Q::Past(PastQuery::Withdrawals { from_number, span: span.into() })
+            Self::Withdrawals { from_number: 2.., .. } => {
+                return Err(crate::Invalid::Shape(FROM_NUMBER_IS_GONE));
+            }
+            Self::Withdrawals { span, .. } => {
+                let tag = span.after.and_then(|after| after.0.tag);
+                Q::Past(PastQuery::TaggedWithdrawals { tag, span: span.into() })
             }
             Self::Admin(ref query) => Q::Admin(query.clone().into()),
         })
@@ -350,6 +355,7 @@ impl Query {
                 PastQuery::OrderStates { .. }
                 | PastQuery::OrderChanges { .. }
                 | PastQuery::LabelledFills { .. }
+                | PastQuery::Withdrawals { .. }
                 | PastQuery::OperatorBlocks { .. }
                 | PastQuery::KeyBlocks { .. },
             ) => return Err(crate::Invalid::Shape("only the binary protocol has this query")),
@@ -363,8 +369,9 @@ impl Query {
             Q::Past(PastQuery::Ledger { account, lines, span }) => {
                 Self::Ledger { account: account.0, lines: lines.into(), span: span.into() }
             }
-            Q::Past(PastQuery::Withdrawals { from_number, span }) => {
-                Self::Withdrawals { from_number, span: span.into() }
+            Q::Past(PastQuery::TaggedWithdrawals { tag, span }) => {
+                let after = span.after.map(|cursor| crate::Cursor(TaggedCursor { cursor, tag }));
+                Self::Withdrawals { from_number: 0, span: Span { after, ..span.into() } }
             }
             Q::Admin(ref query) => Self::Admin(query.clone().into()),
         })

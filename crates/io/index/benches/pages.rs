@@ -90,7 +90,7 @@ fn ask(index: &mut Index, blocks: &Archived, kind: &str, account: AccountId, spa
         "ledger" => ledger(Lines::All),
         "funding" => ledger(Lines::Funding),
         "transfers" => ledger(Lines::Transfers),
-        "payouts" => PastQuery::Withdrawals { from_number: 2, span },
+        "payouts" => PastQuery::TaggedWithdrawals { tag: None, span },
         "trades" => return drop(index.market_data(blocks, MarketQuery::Trades { market, span }).unwrap()),
         _ => {
             let Span { since, until, limit, .. } = span;

@@ -13,7 +13,7 @@ use tidewater_index::OnDisk;
 use tidewater_past::{Blocks, Index, Memory};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::market::MarketQuery;
-use tidewater_types::query::past::{Lines, PastAnswer, PastQuery, Span};
+use tidewater_types::query::past::{Lines, PastAnswer, PastQuery, Row, Span, TaggedCursor};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{AccountId, Height, MarketId};
 
@@ -50,9 +50,20 @@ fn open(folder: &Path, may_discard: bool) -> Index {
     Index::new(Box::new(OnDisk::new(folder.into()).discarding(may_discard)))
 }
 
+fn withdrawal_in(number: u64) -> TaggedCursor {
+    let (mut index, blocks) = (Index::new(Box::new(Memory::default())), MadeUp { newest: number, ..BLOCKS });
+    while index.advance(&blocks, usize::MAX) {}
+    let span = Span { newest_first: true, ..Span::default() };
+    match index.answer(&blocks, PastQuery::TaggedWithdrawals { tag: None, span }) {
+        Ok(PastAnswer::TaggedWithdrawals(page)) => page.rows.first().map(Row::tagged_cursor).unwrap(),
+        other => panic!("got {other:?}"),
+    }
+}
+
 fn answers(index: &mut Index, blocks: &dyn Blocks) -> Vec<Result<Answer, QueryError>> {
     while index.advance(blocks, usize::MAX) {}
     let (account, market, mut answers) = (AccountId(0), MarketId(0), Vec::new());
+    let TaggedCursor { cursor, tag } = withdrawal_in(2_799);
     let time = |number: u64| Some(START_MS + number * BLOCK_MS);
     for (since, until) in [(None, None), (time(700), time(2_900)), (time(2_950), None), (None, time(3_100))] {
         for newest_first in [false, true] {
@@ -60,8 +71,8 @@ fn answers(index: &mut Index, blocks: &dyn Blocks) -> Vec<Result<Answer, QueryEr
             let past = [
                 PastQuery::Fills { account, span },
                 PastQuery::Ledger { account, lines: Lines::All, span },
-                PastQuery::Withdrawals { from_number: 2_800, span },
-                PastQuery::Withdrawals { from_number: 9_999, span },
+                PastQuery::TaggedWithdrawals { tag: None, span },
+                PastQuery::TaggedWithdrawals { tag, span: Span { after: Some(cursor), ..span } },
             ];
             answers.extend(past.map(|query| index.answer(blocks, query).map(Answer::Past)));
             answers.push(index.market_data(blocks, MarketQuery::Trades { market, span }).map(Answer::Market));

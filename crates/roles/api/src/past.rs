@@ -19,7 +19,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(funding))
         .routes(routes!(transfers))
         .routes(routes!(withdrawals))
-        .routes(routes!(withdrawals_from))
+        .route("/v1/withdrawals/from/{number}", axum::routing::get(withdrawals_from))
         .routes(routes!(certificate))
         .routes(routes!(certificates))
 }
@@ -60,10 +60,9 @@ async fn withdrawals(caller: Caller, Params((), span): Params<(), Span>) -> Answ
     ask(caller, Query::Withdrawals { from_number: 0, span }).await
 }
 
-/// The withdrawals from this number on. Operator only
-#[utoipa::path(get, path = "/v1/withdrawals/from/{number}", params(("number" = u64, Path), Span), responses(Answers))]
-async fn withdrawals_from(caller: Caller, Params(from_number, span): Params<u64, Span>) -> Answered {
-    ask(caller, Query::Withdrawals { from_number, span }).await
+/// Release 0.3.0's route, which says what to do instead.
+async fn withdrawals_from(caller: Caller) -> Answered {
+    ask(caller, Query::Withdrawals { from_number: u64::MAX, span: Span::default() }).await
 }
 
 #[derive(serde::Deserialize, utoipa::IntoParams)]

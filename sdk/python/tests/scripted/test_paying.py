@@ -22,10 +22,10 @@ class Operator:
 
     cursors: list[str]
 
-    async def withdrawals(self, from_number: int = 1, after: str | None = None) -> SimpleNamespace:
+    async def withdrawals(self, after: str | None = None) -> SimpleNamespace:
         if after is not None and after not in self.cursors:
             raise EpochEndedError
-        first = max(from_number, 1 if after is None else self.cursors.index(after) + 2)
+        first = 1 if after is None else self.cursors.index(after) + 2
         rows = [
             SimpleNamespace(cause=SimpleNamespace(number=number), cursor=cursor, account=0, amount=-1)
             for number, cursor in enumerate(self.cursors, 1)

@@ -214,7 +214,7 @@ fn a_ledger_adds_up_to_the_balance() {
 #[test]
 fn a_payout_reader_gets_each_withdrawal_once_even_from_a_replica_that_lost_its_disk() {
     let mut world = World::with_venue(2, frequent());
-    let mut paid = Vec::new();
+    let mut paid: Vec<Row<BalanceChange>> = Vec::new();
     for round in 0..3 {
         (0..5).for_each(|turn| withdraw(&mut world, [ALICE, BOB][turn % 2], 1));
         if round == 1 {
@@ -225,12 +225,52 @@ fn a_payout_reader_gets_each_withdrawal_once_even_from_a_replica_that_lost_its_d
             world.run_ms(3_000);
         }
         for _ in 0..2 {
-            let (from_number, span) = (paid.len() as u64 + 1, Span { limit: 2, ..Span::default() });
-            let rows = lines(&mut world, span, |span| PastQuery::Withdrawals { from_number, span });
-            paid.extend(rows.into_iter().map(|row| row.item.cause));
+            // As release 0.3.0's programs ask.
+            let span = Span { limit: 2, after: paid.last().map(|row| row.cursor), ..Span::default() };
+            paid.extend(lines(&mut world, span, |span| PastQuery::Withdrawals { from_number: 1, span }));
         }
     }
+    let paid: Vec<_> = paid.into_iter().map(|row| row.item.cause).collect();
     assert_eq!(paid, (1..=15).map(|number| Cause::Withdrawal { number }).collect::<Vec<_>>());
+    let by_number = PastQuery::Withdrawals { from_number: 2, span: Span::default() };
+    assert_eq!(ask(&mut world, SenderId::OPERATOR, by_number), Err(QueryError::Forbidden));
+}
+
+fn withdrawals_after(
+    world: &mut World,
+    after: Option<TaggedCursor>,
+) -> Result<Vec<TaggedCursor>, QueryError> {
+    let span = Span { after: after.map(|it| it.cursor), ..Span::default() };
+    let query = PastQuery::TaggedWithdrawals { tag: after.and_then(|it| it.tag), span };
+    match ask(world, SenderId::OPERATOR, query)? {
+        PastAnswer::TaggedWithdrawals(page) => Ok(page.rows.iter().map(Row::tagged_cursor).collect()),
+        other => panic!("got {other:?}"),
+    }
+}
+
+#[test]
+fn a_withdrawals_cursor_of_another_history_of_the_same_epoch_is_refused() {
+    // After one withdrawal that all have, each history makes two, `delay_ms` later.
+    let history = |amount, delay_ms| {
+        let mut world = World::with_venue(1, frequent());
+        withdraw(&mut world, ALICE, 1);
+        world.trade_ms(delay_ms, 1);
+        (0..2).for_each(|_| withdraw(&mut world, BOB, amount));
+        let cursors = withdrawals_after(&mut world, None).unwrap();
+        (world, cursors)
+    };
+    let (_, paid) = history(2, 100);
+    let (mut same_places, theirs) = history(3, 100);
+    assert_eq!(theirs[1].cursor, paid[1].cursor);
+    assert_eq!(withdrawals_after(&mut same_places, Some(paid[1])), Err(QueryError::EpochEnded));
+    assert_eq!(withdrawals_after(&mut same_places, Some(paid[0])).unwrap(), theirs[1..]);
+
+    // Even with no tag, a cursor must be that of a withdrawal. One that may yet come gets no empty page.
+    let (mut shorter, _) = history(2, 20);
+    let untagged = Some(paid[1].cursor.into());
+    assert_eq!(withdrawals_after(&mut shorter, untagged), Err(QueryError::Unavailable));
+    shorter.trade_ms(200, 1);
+    assert_eq!(withdrawals_after(&mut shorter, untagged), Err(QueryError::EpochEnded));
 }
 
 #[test]
@@ -243,6 +283,7 @@ fn strangers_and_cursors_of_another_epoch_are_refused() {
         PastQuery::Orders { account: MINE, span },
         PastQuery::Ledger { account: MINE, lines: Lines::All, span },
         PastQuery::Withdrawals { from_number: 1, span },
+        PastQuery::TaggedWithdrawals { tag: None, span },
     ] {
         assert_eq!(ask(&mut world, BOB, query), Err(QueryError::Forbidden));
     }

@@ -119,7 +119,7 @@ fn the_past_is_too_old_only_if_it_is_at_every_node() {
     rig.run_ms(100);
     let readers: Vec<_> =
         rig.dialled.iter().copied().filter(|it| matches!(it, NodeId::Executor(_))).collect();
-    let query = Query::Past(PastQuery::Withdrawals { from_number: 3, span: Span::default() });
+    let query = Query::Past(PastQuery::Withdrawals { from_number: 1, span: Span::default() });
     let answer = Answer::Past(PastAnswer::Fills(Page { rows: Vec::new(), more: false, incomplete: false }));
     for &other in &readers {
         rig.forgetful = readers.iter().copied().filter(|&node| node != other).collect();

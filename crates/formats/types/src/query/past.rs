@@ -11,7 +11,8 @@ use crate::block::{OrderRef, Removal};
 use crate::label::Label;
 use crate::orders::Predecessor;
 use crate::{
-    AccountId, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size, UnixMillis,
+    AccountId, Digest, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size,
+    UnixMillis, codec,
 };
 
 pub const MOST_ROWS: u16 = 1_000;
@@ -31,7 +32,7 @@ impl fmt::Display for Cursor {
 }
 
 #[derive(Debug, thiserror::Error)]
-#[error("a cursor is two whole numbers, as in 1042-17")]
+#[error("a cursor looks like 1042-17, or like 1042-17-9f86d081 among withdrawals")]
 pub struct BadCursor;
 
 impl FromStr for Cursor {
@@ -43,6 +44,46 @@ impl FromStr for Cursor {
         numbers.map(|(height, place)| Self { height: Height(height), place }).ok_or(BadCursor)
     }
 }
+
+/// A cursor that also says which row it means, written `HEIGHT-PLACE-TAG`. Two histories may have one epoch, and so a
+/// withdrawal each at one cursor. Release 0.3.0 gave no tags.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct TaggedCursor {
+    pub cursor: Cursor,
+    pub tag: Option<u32>,
+}
+
+impl From<Cursor> for TaggedCursor {
+    fn from(cursor: Cursor) -> Self {
+        Self { cursor, tag: None }
+    }
+}
+
+impl fmt::Display for TaggedCursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.cursor)?;
+        self.tag.map_or(Ok(()), |tag| write!(f, "-{tag:08x}"))
+    }
+}
+
+impl FromStr for TaggedCursor {
+    type Err = BadCursor;
+
+    fn from_str(text: &str) -> Result<Self, BadCursor> {
+        match text.rsplit_once('-').filter(|(cursor, _)| cursor.contains('-')) {
+            None => text.parse::<Cursor>().map(Self::from),
+            Some((cursor, tag)) => {
+                let tag = u32::from_str_radix(tag, 16).ok().filter(|_| tag.len() == 8).ok_or(BadCursor)?;
+                Ok(Self { cursor: cursor.parse()?, tag: Some(tag) })
+            }
+        }
+    }
+}
+
+/// What a program that still asks for withdrawals by number is told.
+pub const FROM_NUMBER_IS_GONE: &str = "withdrawals can no longer be read from a number, since a restore gives numbers \
+    again. Read them from the start until you find the last that you paid, check its account and amount, and from then \
+    on ask for those `after` its cursor";
 
 /// Which rows to put on a page. The default is the first 100 that there ever were.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -81,7 +122,8 @@ pub enum PastQuery {
         lines: Lines,
         span: Span,
     },
-    /// Operator only: every account's, from this number on.
+    /// Release 0.3.0's form of `TaggedWithdrawals`, answered with `Ledger`. A `from_number` above 1 is `Forbidden`,
+    /// since a restore gives withdrawals' numbers again.
     Withdrawals {
         from_number: u64,
         span: Span,
@@ -124,6 +166,12 @@ pub enum PastQuery {
         account: AccountId,
         span: Span,
     },
+    /// Operator only: every account's withdrawals. Fails with `EpochEnded` unless the span's `after` is a withdrawal
+    /// of this history, with this [tag](Row::tagged_cursor).
+    TaggedWithdrawals {
+        tag: Option<u32>,
+        span: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -150,6 +198,7 @@ impl PastQuery {
             Self::OperatorBlocks { .. }
             | Self::KeyBlocks { .. }
             | Self::Withdrawals { .. }
+            | Self::TaggedWithdrawals { .. }
             | Self::Certificate { .. }
             | Self::Certificates { .. } => None,
         }
@@ -180,6 +229,7 @@ pub enum PastAnswer {
     Blocks(Page<()>),
     OrderNames(Page<OrderRef>),
     LabelledFills(Page<(PastFill, Option<Label>)>),
+    TaggedWithdrawals(Page<BalanceChange>),
 }
 
 impl PastAnswer {
@@ -192,6 +242,7 @@ impl PastAnswer {
             | Self::OrderStates(Page { incomplete, .. })
             | Self::OrderNames(Page { incomplete, .. })
             | Self::LabelledFills(Page { incomplete, .. })
+            | Self::TaggedWithdrawals(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
             Self::Certificate(_) | Self::Certificates(_) => false,
         }
@@ -213,6 +264,14 @@ pub struct Row<T> {
     /// When its block was sealed.
     pub time: UnixMillis,
     pub item: T,
+}
+
+impl Row<BalanceChange> {
+    /// The tag is the start of the row's digest, so it covers the block's time, the number, the account and the sums.
+    pub fn tagged_cursor(&self) -> TaggedCursor {
+        let Digest([a, b, c, d, ..]) = Digest::of(&codec::encode(self));
+        TaggedCursor { cursor: self.cursor, tag: Some(u32::from_be_bytes([a, b, c, d])) }
+    }
 }
 
 impl<T> Page<T> {
