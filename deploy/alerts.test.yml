@@ -168,6 +168,12 @@ tests:
       - { eval_time: 7m, expr: 'count(ALERTS{alertname="ArchiveDamaged", alertstate="firing"})', exp_samples: [value: 1] }
   - interval: 1m
     input_series:
+      - { series: 'tidewater_archive_store_failed_deletes_total{node="executor-0"}', values: 0x5 1x5 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'count(ALERTS{alertname="ArchiveStoreDamaged", alertstate="firing"})' }
+      - { eval_time: 7m, expr: 'count(ALERTS{alertname="ArchiveStoreDamaged", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
       - { series: 'tidewater_index_lag_blocks{node="executor-0"}', values: 9000x20 }
     promql_expr_test:
       - { eval_time: 5m, expr: 'count(ALERTS{alertname="IndexBehind", alertstate="firing"})' }

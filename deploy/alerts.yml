@@ -201,6 +201,14 @@ groups:
         annotations:
           summary: "{{ $labels.node }} is not getting its archive to the store, so it waits on its disk."
 
+      - alert: ArchiveStoreDamaged
+        expr: >-
+          increase(tidewater_archive_store_damage_found_total[1h]) > 0
+          or increase(tidewater_archive_store_failed_deletes_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has found a bad file in the store. Its log says if that could not be deleted."
+
       - alert: ArchiveHasGaps
         expr: tidewater_archive_gaps > 0
         for: 15m

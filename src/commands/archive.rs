@@ -1,11 +1,13 @@
 //! The options of the commands that read an archive.
 
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::bail;
 use tidewater_archive::Archive;
+use tidewater_archivist::{Named, join_epochs};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
-use tidewater_config::Store;
+use tidewater_config::{ClusterFile, Store};
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
@@ -20,12 +22,15 @@ pub struct Blocks {
     /// The last block [default: the newest in the archive]
     #[arg(long, value_name = "HEIGHT")]
     to: Option<u64>,
+    /// A folder with the venue's cluster file, which says which of a store's epochs is the venue's
+    #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
+    dir: PathBuf,
 }
 
 impl Blocks {
     /// Refuses a height that a new epoch has replaced.
     pub fn open(&self) -> anyhow::Result<Archive> {
-        let archive = Archive::open(open(&self.source)?)?;
+        let archive = Archive::open(open(&self.source, &self.dir)?)?;
         for (given, is_first) in
             self.from().map(|it| (it, true)).into_iter().chain(self.to().zip(Some(false)))
         {
@@ -49,13 +54,18 @@ pub fn is_store(source: &str) -> bool {
     source.starts_with("s3://")
 }
 
-/// The archive in a folder or a store.
-pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
+/// The archive in a folder or a store. `dir` need have no cluster file.
+pub fn open(source: &str, dir: &Path) -> anyhow::Result<Arc<dyn Files>> {
     if !is_store(source) {
         return Ok(Arc::new(Folder(source.into())));
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
     let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;
-    let now = std::time::UNIX_EPOCH.elapsed()?.as_millis() as u64;
-    Ok(tidewater_archivist::join_epochs(&stored.folders, stored.is_named, now)?)
+    if stored.is_named {
+        return Ok(join_epochs(&stored.folders, Named::ByPath)?);
+    }
+    let path = tidewater_config::Folder::new(dir).cluster_file();
+    let cluster = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
+    let restore = cluster.filter(|it| stored.is_of(&it.genesis())).and_then(|it| it.restore);
+    Ok(join_epochs(&stored.folders, Named::ByClusterFile(restore.map(|it| it.epoch).unwrap_or_default()))?)
 }

@@ -11,7 +11,7 @@ use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName, Store};
 use tidewater_node::backup::{self, Manifest, Restored};
-use tidewater_types::{Epoch, Height, NodeId, ReplicaId};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
 use tidewater_verify::{VerifyError, check_span};
 
 use super::table::{print, remark};
@@ -48,25 +48,27 @@ pub struct RestoreArgs {
     /// Go on with this many workers a replica. Give it in the operator's folder
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_SHARDS)))]
     shards: Option<u8>,
-    /// Choose an epoch above this one, the highest that the venue has been in. For a cluster file that may be old
+    /// The highest epoch that the venue has been in: its last height without the last 12 digits, or 0. Needed in the
+    /// operator's folder, unless the store can say
     #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u16).range(..i64::from(Epoch::LAST.0)))]
     after_epoch: Option<u16>,
 }
 
 pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
-    let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
+    let cluster = ClusterFile::load(&Folder::new(&dir).cluster_file())?;
     if let Some(from) = from {
         Manifest::check_finished(Path::new(&from))?;
         // The store may be all that is left of the venue.
         let mut has_left_out = false;
-        let manifest = backup::back_up_archive(&cluster, &*super::archive::open(&from)?, &to, |damage| {
-            if !super::archive::is_store(&from) {
-                return Err(damage);
-            }
-            has_left_out = true;
-            remark(format_args!("{damage:#}. It is left out."));
-            Ok(())
-        })?;
+        let manifest =
+            backup::back_up_archive(&cluster, &*super::archive::open(&from, &dir)?, &to, |damage| {
+                if !super::archive::is_store(&from) {
+                    return Err(damage);
+                }
+                has_left_out = true;
+                remark(format_args!("{damage:#}. It is left out."));
+                Ok(())
+            })?;
         print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
         let verdict = report_gaps(&to);
         return Ok(if has_left_out { ExitCode::FAILURE } else { verdict });
@@ -152,14 +154,25 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     }
 }
 
-/// A saved cluster file knows nothing of the restores since, and the store does.
-fn newest_stored_epoch(cluster: &ClusterFile) -> std::io::Result<Epoch> {
-    let Some(Store { url, endpoint, region }) =
-        cluster.store.as_ref().filter(|_| backup::plans_here(cluster))
-    else {
-        return Ok(Epoch(0));
-    };
-    Bucket::open(url, endpoint, region, Credentials::from_env()?)?.of_venue(&cluster.genesis()).newest_epoch()
+fn newest_stored_epoch(cluster: &ClusterFile) -> Result<Epoch> {
+    let Store { url, endpoint, region } = cluster.store.as_ref().context("the venue has no store")?;
+    let bucket = Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
+    let newest = bucket.and_then(|it| it.of_venue(&cluster.genesis()).newest_epoch());
+    newest.context("the store cannot be read")?.context("the store holds nothing of this venue")
+}
+
+/// The highest epoch that is taken. A cluster file or a backup cannot say, since it may be an old copy.
+fn highest_epoch(cluster: &ClusterFile, given: Option<Epoch>) -> Result<Epoch> {
+    match newest_stored_epoch(cluster) {
+        Ok(stored) => Ok(stored.max(given.unwrap_or_default())),
+        Err(_) if given.is_some() || backup::has_run_here(cluster) => Ok(given.unwrap_or_default()),
+        Err(cause) => anyhow::bail!(
+            "{cause:#}, so nothing here knows which epochs are taken. Add `--after-epoch N`, where N is the highest \
+             height that any client or node has seen, without its last 12 digits. It is {} if this cluster file is \
+             current and no start has been forced",
+            cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default()
+        ),
+    }
 }
 
 pub fn restore(
@@ -170,12 +183,12 @@ pub fn restore(
         after_epoch.is_none() || backup::plans_here(&cluster),
         "`--after-epoch` is for the operator's folder. Copy its cluster.toml here"
     );
-    let used = newest_stored_epoch(&cluster).unwrap_or_else(|error| {
-        remark(format_args!("The store cannot say which epochs are taken: {error}"));
-        Epoch(0)
-    });
+    let used = match backup::plans_here(&cluster) {
+        true => highest_epoch(&cluster, after_epoch.map(Epoch))?,
+        false => Epoch(0),
+    };
     let Restored { epoch, height, is_cut, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only, shards, used.max(Epoch(after_epoch.unwrap_or(0))))?;
+        backup::restore(&cluster, &backup, archive_only, shards, used)?;
     print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;
     if is_cut {
         print("Its logs hold no more than that in full, so later commits are left out.")?;
@@ -192,13 +205,6 @@ pub fn restore(
         let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
         print(format_args!("Restored {}. Start them again.", names.join(" ")))?;
     } else if planned {
-        if cluster.store.is_none() && after_epoch.is_none() {
-            remark(format_args!(
-                "If this cluster file is an old copy, and clients have seen heights from {} on, run this again with \
-                 `--after-epoch`.",
-                Height(0).in_epoch(epoch)
-            ));
-        }
         let path = cluster.folder.cluster_file();
         print(format_args!(
             "Copy {} and the backup to each host, and run `tidewater restore` there.",

@@ -56,7 +56,7 @@ impl Deployment {
     fn restore_everywhere(&mut self, backup: &Path) {
         self.stop(|_| true);
         let words = format!("restore {}", backup.display());
-        succeed(self.dir.path(), &words);
+        succeed(self.dir.path(), &format!("{words} --after-epoch 0"));
         for host in self.cluster.nodes_by_host().into_keys() {
             succeed(self.cluster.folder.host(host).path(), &words);
         }
@@ -115,7 +115,8 @@ fn with_any_one_file_damaged_or_gone_a_backup_is_refused_or_restores_all_that_ve
             let (verdict, verified) = run(&dir, "verify backup");
             assert!(code == Some(0) || verdict != Some(0), "{case}: {said}");
             if verdict == Some(0) {
-                let reached = number_after("reaches block ", &succeed(&dir, "restore backup"));
+                let reached =
+                    number_after("reaches block ", &succeed(&dir, "restore backup --after-epoch 0"));
                 assert!(reached >= number_after("blocks 1 to ", &verified), "{case}");
                 succeed(&target, &format!("restore {}", backup.display()));
                 let hashes =
@@ -145,17 +146,17 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
     };
     fs::remove_file(copy(&dir.join("whole"), "part").join("backup.toml")).unwrap();
     assert_eq!(run(&dir, "verify part").0, Some(1));
-    assert!(fail(&dir, "restore part").contains("interrupted"));
+    assert!(fail(&dir, "restore part --after-epoch 0").contains("interrupted"));
     fs::remove_dir_all(dir.join("part/logs")).unwrap();
     fs::write(dir.join("part/unfinished"), "").unwrap();
-    assert!(fail(&dir, "restore part").contains("interrupted"));
+    assert!(fail(&dir, "restore part --after-epoch 0").contains("interrupted"));
 
     let useless = copy(&host.join("data/executor-4"), "useless");
     for snapshot in files_in(&useless).iter().filter(|file| file.to_str().unwrap().contains("snapshot-")) {
         fs::write(snapshot, "damaged").unwrap();
     }
     let plan = fs::read(dir.join("cluster.toml")).unwrap();
-    assert!(fail(&dir, "restore useless").contains("no sound snapshot"));
+    assert!(fail(&dir, "restore useless --after-epoch 0").contains("no sound snapshot"));
     assert!(fs::read(dir.join("cluster.toml")).unwrap() == plan);
 }
 
@@ -181,7 +182,7 @@ fn a_store_with_a_damaged_file_still_gives_a_backup() {
     };
     back_up("rest");
     assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify rest")), whole);
-    assert_eq!(number_after("reaches block ", &succeed(&dir, "restore rest")), whole);
+    assert_eq!(number_after("reaches block ", &succeed(&dir, "restore rest --after-epoch 0")), whole);
 
     // Input after the newest snapshot cannot be made again, so the backup ends before it.
     let stored = dir.join("stored");
@@ -208,6 +209,9 @@ fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
     let host = venue.folder_of(PRIMARY);
     restores.map(|words| {
         fs::write(dir.join("cluster.toml"), &saved).unwrap();
+        let refusal = fail(&dir, "restore copy");
+        assert!(refusal.contains("has no store") && refusal.contains("--after-epoch"), "{refusal}");
+        assert!(fs::read(dir.join("cluster.toml")).unwrap() == saved);
         let epoch = number_after("Epoch ", &succeed(&dir, words));
         fs::remove_dir_all(host.path().join("data"))
             .and(fs::remove_dir_all(host.path().join("marks")))
@@ -223,16 +227,10 @@ fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
 }
 
 #[test]
-fn a_restore_from_a_saved_cluster_file_takes_a_new_epoch() {
-    let restores = ["restore monday", "restore monday", "restore copy --after-epoch 21"];
+fn old_copies_of_both_the_cluster_file_and_the_backup_are_restored_only_after_a_named_epoch() {
+    let restores =
+        ["restore monday --after-epoch 0", "restore monday --after-epoch 0", "restore copy --after-epoch 21"];
     assert_eq!(epochs_from_a_saved_file(restores), [10, 20, 30]);
-}
-
-#[test]
-#[should_panic(expected = "known issue: nothing is left that knows of the first restore")]
-fn known_issue_old_copies_of_both_the_cluster_file_and_the_backup_take_a_new_epoch() {
-    let [first, second] = epochs_from_a_saved_file(["restore monday", "restore copy"]);
-    assert!(second > first, "known issue: nothing is left that knows of the first restore");
 }
 
 #[test]

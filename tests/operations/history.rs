@@ -214,7 +214,7 @@ fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them()
     let log = fs::read_dir(dir.join("monday/logs/primary")).unwrap().next().unwrap().unwrap().path();
     fs::write(log, "damaged").unwrap();
     assert_eq!(command(&dir, "verify monday").output().unwrap().status.code(), Some(1));
-    assert!(fail(&dir, "restore monday").contains("has changed since it was backed up"));
+    assert!(fail(&dir, "restore monday --after-epoch 20").contains("has changed since it was backed up"));
 }
 
 /// In one region, this edit is also that of deleting the first line and adding its successor, so `init` takes it.

@@ -23,7 +23,7 @@ fn change_shards(venue: &mut Deployment, shards: u8, absent: Option<NodeId>) {
     let list = list.replace(&format!("shards = {}", venue.cluster.shards), &format!("shards = {shards}"));
     fs::write(dir.join("hosts.toml"), list).unwrap();
     assert!(fail(&dir, "init hosts.toml --dir .").contains("restore --shards"));
-    succeed(&dir, &format!("restore {backup} --shards {shards}"));
+    succeed(&dir, &format!("restore {backup} --shards {shards} --after-epoch 0"));
     succeed(&dir, "init hosts.toml --dir .");
     venue.cluster = ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap();
     assert_eq!(venue.cluster.shards, shards);
@@ -65,6 +65,8 @@ fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
 
     venue.stop(|_| true);
     succeed(venue.folder_of(FIRST).path(), "backup ../../stopped");
-    assert!(fail(&dir, "restore stopped --shards 2").contains("holds the logs of 3 workers"));
+    assert!(
+        fail(&dir, "restore stopped --shards 2 --after-epoch 30").contains("holds the logs of 3 workers")
+    );
     assert_eq!(ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap().shards, 3);
 }

@@ -10,7 +10,7 @@ pub mod snapshot;
 pub mod space;
 mod task;
 
-pub use epochs::{SetAside, join_epochs};
+pub use epochs::{Named, SetAside, join_epochs};
 pub use history::Backlog;
 pub use question::{Question, header_at};
 pub use reader::{ArchiveReader, Loaded};

@@ -25,8 +25,13 @@ impl Store {
 
     /// The store at `url`, with the endpoint and the region of `AWS_ENDPOINT_URL` and `AWS_REGION`.
     pub fn from_env(url: String) -> Result<Self, String> {
-        let endpoint = env::var("AWS_ENDPOINT_URL").map_err(|_| "AWS_ENDPOINT_URL is not set".to_owned())?;
-        Ok(Self { url, endpoint, region: env::var("AWS_REGION").unwrap_or_else(|_| Self::default_region()) })
+        let endpoint = Self::variable("AWS_ENDPOINT_URL").ok_or("AWS_ENDPOINT_URL is not set")?;
+        Ok(Self { url, endpoint, region: Self::variable("AWS_REGION").unwrap_or_else(Self::default_region) })
+    }
+
+    /// An empty variable counts as not set, since that is how Compose and environment files leave one out.
+    pub fn variable(name: &str) -> Option<String> {
+        env::var(name).ok().map(|value| value.trim().to_owned()).filter(|value| !value.is_empty())
     }
 
     pub(crate) fn check(&self) -> Result<(), Mistake> {

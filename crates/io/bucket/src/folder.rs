@@ -10,8 +10,9 @@ use object_store::path::Path;
 use tidewater_archive::{Kind, attempt_prefix};
 use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
+use tidewater_types::venue::Genesis;
 
-use crate::Bucket;
+use crate::{Bucket, venue_folder};
 
 /// A reader goes through input and records side by side, in many small reads.
 const CACHED_FILES: usize = 4;
@@ -30,16 +31,21 @@ pub struct StoredEpochs {
     pub folders: Vec<(Epoch, Arc<dyn Files>)>,
     /// Whether the path named the first of them.
     pub is_named: bool,
+    venue: Path,
 }
 
 fn epoch_of(folder: &Path) -> Option<Epoch> {
     folder.filename()?.strip_prefix("epoch-")?.parse().ok().map(Epoch)
 }
 
+fn attempt_of(name: &str) -> Option<usize> {
+    name.strip_prefix("attempt-")?.parse().ok()
+}
+
 impl Bucket {
-    /// The highest that has a folder right below the prefix, or 0.
-    pub fn newest_epoch(&self) -> io::Result<Epoch> {
-        Ok(self.folders_in(&self.root)?.iter().filter_map(epoch_of).max().unwrap_or_default())
+    /// The highest that has a folder right below the prefix.
+    pub fn newest_epoch(&self) -> io::Result<Option<Epoch>> {
+        Ok(self.folders_in(&self.root)?.iter().filter_map(epoch_of).max())
     }
 
     fn folders_in(&self, path: &Path) -> io::Result<Vec<Path>> {
@@ -48,18 +54,28 @@ impl Bucket {
 }
 
 impl StoredEpochs {
-    /// Goes down from the bucket's prefix to its only venue. A prefix that ends in an epoch leaves later ones out.
+    pub fn is_of(&self, genesis: &Genesis) -> bool {
+        self.venue.filename() == Some(&venue_folder(genesis))
+    }
+
+    /// Goes down from the bucket's prefix to its only venue. A prefix that ends in an epoch leaves later ones out, and
+    /// `/attempt-N` after that chooses among its histories.
     pub fn find(bucket: Bucket) -> io::Result<Self> {
-        let (named, bucket) = (epoch_of(&bucket.root), Arc::new(bucket));
-        let parts: Vec<_> = bucket.root.parts().collect();
-        let mut venue: Path = parts[..parts.len() - usize::from(named.is_some())].iter().cloned().collect();
+        let bucket = Arc::new(bucket);
+        let mut parts: Vec<_> = bucket.root.parts().collect();
+        let attempt = parts.last().and_then(|last| attempt_of(last.as_ref()));
+        parts.pop_if(|_| attempt.is_some());
+        let named = epoch_of(&parts.iter().cloned().collect());
+        parts.pop_if(|_| named.is_some());
+        let mut venue: Path = parts.into_iter().collect();
         loop {
             let inside = bucket.folders_in(&venue)?;
             let is_wanted = |epoch: &Epoch| named.is_none_or(|named| *epoch <= named);
             let mut epochs: Vec<_> =
                 inside.iter().filter_map(|it| Some((epoch_of(it).filter(is_wanted)?, it))).collect();
             epochs.sort_unstable();
-            if epochs.last().is_some_and(|(newest, _)| named.is_none_or(|named| named == *newest)) {
+            if let Some(&(newest, _)) = epochs.last().filter(|(it, _)| named.is_none_or(|named| named == *it))
+            {
                 let mut folders: Vec<(Epoch, Arc<dyn Files>)> = Vec::new();
                 for (epoch, folder) in epochs {
                     for prefix in (0..).map(attempt_prefix) {
@@ -70,8 +86,19 @@ impl StoredEpochs {
                         folders.push((epoch, Arc::new(StoredFolder { bucket, folder, prefix, cache })));
                     }
                 }
+                let histories = folders.iter().filter(|(epoch, _)| *epoch == newest).count();
+                let Some(attempt) = attempt.or((histories == 1).then_some(0)).filter(|&it| it < histories)
+                else {
+                    return Err(io::Error::other(format!(
+                        "epoch {newest} has had {histories} histories. End the path with the venue's, from \
+                         venue-ID/epoch-{:04}/attempt-0 for the first to attempt-{} for the last",
+                        newest.0,
+                        histories - 1
+                    )));
+                };
+                folders.truncate(folders.len() - histories + attempt + 1);
                 folders.reverse();
-                return Ok(Self { folders, is_named: named.is_some() });
+                return Ok(Self { folders, is_named: named.is_some(), venue });
             }
             let venues =
                 inside.iter().filter_map(|path| path.filename()).filter(|name| name.starts_with("venue-"));

@@ -2,9 +2,9 @@
 
 mod folder;
 
+use std::future;
 use std::io::{self, Read};
 use std::time::Duration;
-use std::{env, future};
 
 use bytes::{Buf, Bytes};
 use futures_util::TryStreamExt;
@@ -36,9 +36,10 @@ pub struct Credentials {
 
 impl Credentials {
     pub fn from_env() -> io::Result<Self> {
-        let need = |name| env::var(name).map_err(|_| io::Error::other(format!("{name} is not set")));
+        let variable = tidewater_config::Store::variable;
+        let need = |name| variable(name).ok_or_else(|| io::Error::other(format!("{name} is not set")));
         let (key_id, secret) = (need("AWS_ACCESS_KEY_ID")?, need("AWS_SECRET_ACCESS_KEY")?);
-        Ok(Self { key_id, secret, token: env::var("AWS_SESSION_TOKEN").ok() })
+        Ok(Self { key_id, secret, token: variable("AWS_SESSION_TOKEN") })
     }
 }
 
@@ -61,6 +62,8 @@ impl Bucket {
             .with_endpoint(endpoint)
             .with_region(region)
             .with_client_options(options)
+            // Files are deleted one at a time, and some stores lack `DeleteObjects`.
+            .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
             .with_access_key_id(credentials.key_id)
             .with_secret_access_key(credentials.secret);
@@ -73,8 +76,7 @@ impl Bucket {
 
     /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
     pub fn of_venue(self, genesis: &Genesis) -> Self {
-        let name = format!("venue-{:.16}", Digest::of(&codec::encode(genesis)));
-        Self { root: self.root.join(name), ..self }
+        Self { root: self.root.join(venue_folder(genesis)), ..self }
     }
 
     fn folder(&self, epoch: Epoch) -> Path {
@@ -96,6 +98,10 @@ impl Bucket {
     fn get_at(&self, path: &Path) -> io::Result<Bytes> {
         Ok(self.runtime.block_on(async { self.client.get(path).await?.bytes().await })?)
     }
+}
+
+fn venue_folder(genesis: &Genesis) -> String {
+    format!("venue-{:.16}", Digest::of(&codec::encode(genesis)))
 }
 
 impl Store for Bucket {

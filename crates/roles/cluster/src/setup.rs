@@ -77,9 +77,9 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
     let homes = (0..options.gateways_per_replica).flat_map(|_| ReplicaId::all());
     let homes = homes.chain(ReplicaId::all().last().filter(|_| options.spare_gateway));
     let regions = (0..options.followers).map(|follower| (follower % 3) as u8);
-    let store = match std::env::var("TIDEWATER_STORE") {
-        Ok(url) => Some(tidewater_config::Store::from_env(url).map_err(anyhow::Error::msg)?),
-        Err(_) => before.as_ref().and_then(|before| before.store.clone()),
+    let store = match tidewater_config::Store::variable("TIDEWATER_STORE") {
+        Some(url) => Some(tidewater_config::Store::from_env(url).map_err(anyhow::Error::msg)?),
+        None => before.as_ref().and_then(|before| before.store.clone()),
     };
     let hosts = HostList {
         store,

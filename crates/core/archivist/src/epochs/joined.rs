@@ -1,62 +1,66 @@
 //! The store's folders, one for each epoch, read as the archive of the newest.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Whole};
+use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
-use tidewater_types::{Epoch, UnixMillis};
 
 use super::Former;
 
-/// How far the reader's clock may be behind that of a venue that is still running.
-const CLOCK_ERROR_MS: u64 = 60_000;
+/// Who says which epoch is the venue's. The store cannot: a drill's folder looks like a restored venue's.
+#[derive(Clone, Copy)]
+pub enum Named {
+    /// The path names the newest of the folders.
+    ByPath,
+    /// The epoch of the last restore that the cluster file knows of, or else 0.
+    ByClusterFile(Epoch),
+}
 
 /// Each file's folder and length.
 #[derive(Clone, Default)]
 struct Joined(BTreeMap<String, (Arc<dyn Files>, u64)>);
 
-/// `folders` come newest first. Unless the caller `has_named` the newest, it must be clear that it is the venue's
-/// present: it has a block of its own epoch, and those that it overrules have none that are later. Blocks that are dated
-/// well after `now` were made on a wrong clock, and do not count.
-pub fn join_epochs(
-    folders: &[(Epoch, Arc<dyn Files>)],
-    has_named: bool,
-    now: UnixMillis,
-) -> io::Result<Arc<dyn Files>> {
+/// `folders` come newest first. An epoch that is not `named` is read only if it carries the named one on, as a forced
+/// start does that undoes no stored block.
+pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], named: Named) -> io::Result<Arc<dyn Files>> {
     let ((epoch, newest), older) =
         folders.split_first().ok_or_else(|| io::Error::other("it holds no archive"))?;
+    let refuse = |doubt: String| {
+        let paths: BTreeSet<_> = folders.iter().map(|(it, _)| format!("epoch-{:04}", it.0)).collect();
+        let paths = Vec::from_iter(paths).join(", ");
+        Err(io::Error::other(format!("{doubt}. Or end the path with venue-ID and the one to read: {paths}")))
+    };
     let listing = newest.list()?.into_iter().map(|(name, length)| (name, (newest.clone(), length)));
     let mut joined = Joined(listing.collect());
-    let newest_block = joined.archive()?.newest_header().map_err(io::Error::other)?;
-    let has_begun = newest_block.is_some_and(|header| header.height.epoch() == *epoch);
-    // Beyond an epoch that was inherited whole, the clock may have been set back.
-    let mut is_comparable = true;
+    if let Named::ByClusterFile(restored) = named {
+        let reached = joined.archive()?.newest_header().map_err(io::Error::other)?;
+        let awaited = restored.max(*epoch);
+        if *epoch >= restored.after_restore() {
+            return refuse(format!(
+                "a restore began epoch {epoch}, and only the cluster file can show that it was no drill. Give \
+                 `--dir` a folder with the venue's present one"
+            ));
+        } else if reached.map(|it| it.height.epoch()).unwrap_or_default() < awaited {
+            return refuse(format!(
+                "it has no block of epoch {awaited} yet, so it cannot say what that epoch undid. Wait for the upload"
+            ));
+        }
+    }
     for (ended, files) in older {
         let (chain, former) = (joined.archive()?, Former::open(files.clone())?);
         let last = chain.last_shared_with(&former.archive).map_err(io::Error::other)?;
-        let other_end =
-            former.archive.newest_header().map_err(io::Error::other)?.filter(|it| it.height.number() > last);
-        let went_on = is_comparable
-            && other_end.zip(newest_block).is_some_and(|(other, newest)| {
-                other.time > newest.time && other.time <= now.saturating_add(CLOCK_ERROR_MS)
-            });
-        if !has_named && other_end.is_some() && (!has_begun || went_on) {
-            let doubt = match has_begun {
-                true => format!("epoch {ended} has later blocks than epoch {epoch}, which may be a drill's"),
-                false => {
-                    format!("it has no block of epoch {epoch} yet, so it cannot say what that epoch undid")
-                }
-            };
-            let advice = format!(
-                "Wait for the upload, or end the path with the one to read: venue-ID/epoch-{:04} if the venue has \
-                 gone on in that, or venue-ID/epoch-{:04} if it has not",
+        if matches!(named, Named::ByClusterFile(restored) if restored <= *ended)
+            && last < former.last_number()
+        {
+            return Err(io::Error::other(format!(
+                "epoch {epoch} overrules blocks of epoch {ended}, and may be a drill's. End the path with \
+                 venue-ID/epoch-{:04} if the venue has gone on in that, or with venue-ID/epoch-{:04} if it has not",
                 epoch.0, ended.0
-            );
-            return Err(io::Error::other(format!("{doubt}. {advice}")));
+            )));
         }
-        is_comparable &= other_end.is_some();
         let inherited = former.up_to(last, |piece| !chain.catalog.covers(piece))?;
         let pieces = inherited.pieces.into_iter().map(|(piece, length)| (piece.name(), length));
         let snapshots = inherited.snapshots.into_iter().map(|(name, length)| (name.file(), length));

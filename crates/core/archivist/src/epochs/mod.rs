@@ -23,7 +23,7 @@ use tidewater_rules::AnyEngine;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
-pub use self::joined::join_epochs;
+pub use self::joined::{Named, join_epochs};
 pub use self::set_aside::{Reclaim, SetAside};
 pub use self::stored::{EndedEpochs, Sought};
 pub use self::undone::set_aside_undone;

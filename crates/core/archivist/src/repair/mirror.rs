@@ -14,7 +14,7 @@ use tidewater_types::epoch::Epoch;
 use tidewater_types::machine::Status;
 
 use super::attempt::Attempt;
-use super::remote::{Remote, Turn};
+use super::remote::{Remote, Troubles, Turn};
 use crate::epochs::Sought;
 use crate::history::History;
 use crate::snapshot::Snapshots;
@@ -42,6 +42,7 @@ pub struct Mirror {
     is_reachable: Option<bool>,
     warned_us: Micros,
     lag_us: Micros,
+    troubles: Troubles,
 }
 
 impl Mirror {
@@ -61,6 +62,7 @@ impl Mirror {
             is_reachable: None,
             warned_us: 0,
             lag_us: 0,
+            troubles: Troubles::default(),
         }
     }
 
@@ -104,6 +106,9 @@ impl Mirror {
             for (piece, error) in remote.unreadable.drain(..).filter_map(Arc::into_inner) {
                 history.note_failed_read((piece, error));
             }
+            let Troubles { damaged_files, failed_deletes } = std::mem::take(&mut remote.troubles);
+            self.troubles.damaged_files += damaged_files;
+            self.troubles.failed_deletes += failed_deletes;
             self.fetched = remote.fetched.take();
             self.wanted.take_if(|wanted| self.fetched.as_ref().is_some_and(|(piece, _)| piece == wanted));
             self.sought.take_if(|sought| {
@@ -145,5 +150,7 @@ impl Mirror {
     pub fn describe(&self, status: &mut Status) {
         status.add("archive_store_up", &[], f64::from(u8::from(!self.is_down())));
         status.add("archive_store_lag_seconds", &[], self.lag_us as f64 / 1e6);
+        status.add("archive_store_damage_found_total", &[], self.troubles.damaged_files as f64);
+        status.add("archive_store_failed_deletes_total", &[], self.troubles.failed_deletes as f64);
     }
 }

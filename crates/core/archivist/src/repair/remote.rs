@@ -36,6 +36,10 @@ pub struct Remote {
     pub snapshots: BTreeSet<Name>,
     /// Found damaged there, and not uploaded again since.
     damaged: BTreeSet<Piece>,
+    /// Since the last whole listing. The store may have refused to delete them.
+    damaged_snapshots: BTreeSet<Name>,
+    /// In this turn.
+    pub troubles: Troubles,
     /// They are neither fetched nor replaced.
     pub of_other_version: BTreeSet<Piece>,
     /// Where this node's first piece of input with a block of the epoch starts.
@@ -61,6 +65,13 @@ pub struct Remote {
     /// Of this node's pieces.
     pub unreadable: Vec<Arc<FailedRead>>,
     pub has_more: bool,
+}
+
+/// What goes wrong in the store without ending a turn.
+#[derive(Clone, Copy, Default)]
+pub struct Troubles {
+    pub damaged_files: u64,
+    pub failed_deletes: u64,
 }
 
 pub struct Turn {
@@ -170,11 +181,12 @@ impl Remote {
             for name in
                 self.snapshots.clone().into_iter().filter(|it| piece.range().contains(&it.height.number()))
             {
-                turn.store.delete(self.epoch, &name.file())?;
-                self.snapshots.remove(&name);
+                self.delete_snapshot(turn, name);
             }
             turn.store.put(self.epoch, &format!("abandoned-{piece}"), &mut &file[..])?;
-            turn.store.delete(self.epoch, &piece.name())?;
+            if !self.delete(turn, &piece.name()) {
+                self.damaged.insert(piece);
+            }
             self.catalog.remove(piece);
             let around =
                 [Kind::Input, Kind::Records].map(|kind| Piece::new(kind, piece.start - 1..piece.end + 1));
@@ -253,16 +265,35 @@ impl Remote {
         self.scrubbed_snapshot = next.or(self.snapshots.first()).copied();
         let Some(name) = self.scrubbed_snapshot else { return Ok(()) };
         match turn.store.open(self.epoch, &name.file()).and_then(check_snapshot) {
-            Ok(Ok(_)) => return Ok(()),
+            Ok(Ok(_)) => {}
             Ok(Err(cause)) => {
                 tracing::warn!(file = name.file(), %cause, "the store's copy of a snapshot is damaged");
-                turn.store.delete(self.epoch, &name.file())?;
+                self.troubles.damaged_files += 1;
+                self.delete_snapshot(turn, name);
             }
-            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound => _ = self.snapshots.remove(&name),
             Err(error) => return Err(error),
         }
-        self.snapshots.remove(&name);
         Ok(())
+    }
+
+    fn delete_snapshot(&mut self, turn: &Turn, name: Name) {
+        self.snapshots.remove(&name);
+        if !self.delete(turn, &name.file()) {
+            self.damaged_snapshots.insert(name);
+        }
+    }
+
+    /// Says whether the file is gone. Keys that may only add files must not stop the uploads.
+    fn delete(&mut self, turn: &Turn, file: &str) -> bool {
+        match turn.store.delete(self.epoch, file) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                tracing::warn!(file, %error, "cannot delete a bad file from the store");
+                self.troubles.failed_deletes += 1;
+                false
+            }
+            _ => true,
+        }
     }
 
     fn find_lacking(&mut self, turn: &Turn) {
@@ -279,7 +310,7 @@ impl Remote {
 
     fn note(&mut self, listing: Vec<(String, u64)>) {
         for (name, bytes) in listing {
-            self.snapshots.extend(Name::parse(&name));
+            self.snapshots.extend(Name::parse(&name).filter(|name| !self.damaged_snapshots.contains(name)));
             if let Some(piece) = Piece::parse(&name).filter(|piece| !self.damaged.contains(piece)) {
                 self.catalog.insert(piece, bytes);
             }
@@ -291,6 +322,7 @@ impl Remote {
         (self.catalog, self.snapshots, self.listed_us) =
             (Catalog::default(), BTreeSet::new(), Some(turn.now_us));
         self.ended.sought_in_vain = None;
+        self.damaged_snapshots.clear();
         self.note(listing);
         Ok(())
     }
@@ -322,6 +354,7 @@ impl Remote {
             Err(error) => return Err(error),
         };
         tracing::warn!(%piece, %cause, "the store's copy of a piece is damaged or gone");
+        self.troubles.damaged_files += u64::from(cause.kind() != io::ErrorKind::NotFound);
         self.catalog.remove(piece);
         self.damaged.insert(piece);
         Ok(None)
@@ -344,7 +377,7 @@ impl Remote {
         for replaced in
             self.damaged.iter().copied().filter(|&old| self.catalog.covers(old)).collect::<Vec<_>>()
         {
-            turn.store.delete(self.epoch, &replaced.name())?;
+            self.delete(turn, &replaced.name());
             self.damaged.remove(&replaced);
         }
         Ok(())
@@ -372,6 +405,7 @@ impl Remote {
             {
                 turn.store.put(self.epoch, &name.file(), &mut Exact(file.take(length)))?;
                 self.snapshots.insert(name);
+                self.damaged_snapshots.remove(&name);
             }
         }
         Ok(())

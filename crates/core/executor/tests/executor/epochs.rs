@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Piece};
-use tidewater_archivist::{SetAside, join_epochs};
+use tidewater_archivist::{Named, SetAside, join_epochs};
 use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::disk::Files;
@@ -208,67 +208,60 @@ fn the_stores_folders_are_read_as_one_archive_without_what_was_undone() {
     let backup = back_up(&mut world);
     world.trade_ms(2_000, 1);
     let older: Arc<dyn Files> = Arc::new(world.kill(ARCHIVE));
-    let join = |newer: FakeDisk, has_named| {
-        join_epochs(&[(Epoch(10), Arc::new(newer)), (Epoch(0), older.clone())], has_named, u64::MAX)
+    let join = |newer: FakeDisk, named| {
+        join_epochs(&[(Epoch(10), Arc::new(newer)), (Epoch(0), older.clone())], named)
     };
-    let error = join(backup.0.copy(), false).err().unwrap();
-    assert!(error.to_string().contains("no block of epoch 10"), "{error}");
-    assert_all_verifies(join(backup.0.copy(), true).unwrap(), 0);
+    let restored = Named::ByClusterFile(Epoch(10));
+    for early in [join(backup.0.copy(), restored), join_epochs(&[(Epoch(0), older.clone())], restored)] {
+        assert!(early.err().unwrap().to_string().contains("no block of epoch 10"));
+    }
+    assert_all_verifies(join(backup.0.copy(), Named::ByPath).unwrap(), 0);
 
     restore(&mut world, discarding(), backup);
     world.run_ms(2_000);
-    let newer = world.kill(NODE);
-    assert_all_verifies(join(newer.copy(), false).unwrap(), 10);
-    let drill = join_epochs(&[(Epoch(0), older.clone()), (Epoch(0), Arc::new(newer))], false, u64::MAX);
-    assert!(drill.err().unwrap().to_string().contains("has later blocks"));
+    assert_all_verifies(join(world.kill(NODE), restored).unwrap(), 10);
+}
+
+/// The store's folder of a history that enters `epoch` after 2 s, and then trades for `ms`.
+fn stored_folder(epoch: u16, ms: u64) -> (Epoch, Arc<dyn Files>) {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_000, 1);
+    if epoch > 0 {
+        let (backup, index) = back_up(&mut world);
+        world.kill(NODE);
+        world.begin_epoch(index, epoch);
+        world.start_replica(0, frequent(), backup);
+    }
+    world.trade_ms(ms, 1);
+    (Epoch(epoch), Arc::new(world.kill(NODE)))
 }
 
 #[test]
-fn a_second_drill_in_the_store_is_not_taken_for_the_venue_either() {
-    let folder = |epoch: u16, ms| -> (Epoch, Arc<dyn Files>) {
-        let mut world = World::with_venue(1, frequent());
-        world.trade_ms(2_000, 1);
-        if epoch > 0 {
-            let (backup, index) = back_up(&mut world);
-            world.kill(NODE);
-            world.begin_epoch(index, epoch);
-            world.start_replica(0, frequent(), backup);
-        }
-        world.trade_ms(ms, 1);
-        (Epoch(epoch), Arc::new(world.kill(NODE)))
+fn a_drill_in_the_store_is_not_taken_for_the_venue_whichever_ran_last() {
+    let refusal = |folders: &[_], restored| {
+        join_epochs(folders, Named::ByClusterFile(Epoch(restored)))
+            .err()
+            .expect("a drill was read")
+            .to_string()
     };
-    let join_at =
-        |venue_ms, now| join_epochs(&[folder(20, 4_000), folder(10, 2_000), folder(0, venue_ms)], false, now);
-    let join = |venue_ms| join_at(venue_ms, u64::MAX);
-    // Blocks from the future show only that the clock was wrong.
-    assert_all_verifies(join_at(7_000, 0).unwrap(), 20);
-    assert_all_verifies(join(1_000).unwrap(), 20);
-    let error = join(7_000).err().expect("a drill was taken for the venue");
-    assert!(error.to_string().contains("epoch 0 has later blocks"), "{error}");
+    for venue_ms in [1_000, 7_000] {
+        let folders = [stored_folder(20, 4_000), stored_folder(10, 2_000), stored_folder(0, venue_ms)];
+        assert!(refusal(&folders, 0).contains("no drill"));
+        assert!(refusal(&folders, 10).contains("no drill"));
+        let forced = [stored_folder(1, 4_000), stored_folder(0, venue_ms)];
+        assert!(refusal(&forced, 0).contains("epoch 1 overrules blocks of epoch 0"));
+        assert_all_verifies(join_epochs(&forced, Named::ByPath).unwrap(), 1);
+    }
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restored venue is taken for a drill")]
-fn known_issue_the_store_is_read_at_once_after_undoing_blocks_that_were_dated_ahead() {
-    let folder = |epoch: u16, ms| -> (Epoch, Arc<dyn Files>) {
-        let mut world = World::with_venue(1, frequent());
-        world.trade_ms(2_000, 1);
-        if epoch > 0 {
-            let backup = back_up(&mut world);
-            restore(&mut world, frequent(), backup);
-        }
-        world.trade_ms(ms, 1);
-        (Epoch(epoch), Arc::new(world.kill(NODE)))
-    };
-    let folders = [folder(10, 2_000), folder(0, 7_000)];
+fn the_store_is_read_at_once_after_undoing_blocks_that_were_dated_ahead() {
+    let folders = [stored_folder(10, 2_000), stored_folder(0, 7_000)];
     let [now, undone] = folders
         .clone()
         .map(|(_, files)| Archive::open(files).unwrap().newest_header().unwrap().unwrap().time);
     assert!(undone > now + 1_000);
-    assert_all_verifies(join_epochs(&folders, true, now).unwrap(), 10);
-    let joined =
-        join_epochs(&folders, false, now).expect("known issue: a restored venue is taken for a drill");
-    assert_all_verifies(joined, 10);
+    assert_all_verifies(join_epochs(&folders, Named::ByClusterFile(Epoch(10))).unwrap(), 10);
 }
 
 #[test]
@@ -426,29 +419,28 @@ fn a_folder_that_holds_two_histories_gives_back_only_the_true_one() {
     }
 }
 
-/// An archive that stayed away after a restore under rules 2, until no node had the blocks around the fork.
-fn long_away_under_rules_2() -> Forked {
-    let mut forked = forked(Rules::V2, 40_000);
-    assert!(oldest_input(&forked.world, NODE) > forked.fork + 1_500);
-    start_archive(&mut forked.world, Some(forked.former.clone()));
-    forked.world.run_ms(3_000);
-    forked.world.upgrade();
-    forked
-}
-
+/// Release 0.2.0 recorded no forks. Only the blocks around one can show where it was.
 #[test]
-fn what_cannot_be_shown_to_be_true_stays_aside() {
-    let Forked { mut world, undone, fork, .. } = long_away_under_rules_2();
+fn an_archive_that_was_long_away_under_rules_2_keeps_its_files_aside_until_it_gets_the_blocks_at_the_fork() {
+    let Forked { mut world, former, old, undone, fork } = forked(Rules::V2, 2_000);
+    let (at_the_fork, before) = (world.node(NODE).disk.copy(), former.list().unwrap());
+    world.trade_ms(40_000, 20);
+    start_archive(&mut world, Some(former.clone()));
+    world.run_ms(3_000);
+    world.upgrade();
     assert!(oldest_input(&world, ARCHIVE) > fork + 1_500);
-    assert_eq!(world.fate(ARCHIVE, undone), Fate::TooOld);
-    assert_eq!(served_epochs(&mut world, (fork..fork + 1_300).step_by(50)), []);
-}
+    assert_eq!([old, undone].map(|key| world.fate(ARCHIVE, key)), [Fate::TooOld; 2]);
+    assert_eq!(served_epochs(&mut world, [1].into_iter().chain((fork..fork + 1_300).step_by(50))), []);
+    assert_eq!(former.list().unwrap(), before);
 
-#[test]
-#[should_panic(expected = "known issue: nothing records where a restore under rules 2 forked")]
-fn known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone() {
-    let oldest = oldest_input(&long_away_under_rules_2().world, ARCHIVE);
-    assert_eq!(oldest, 1, "known issue: nothing records where a restore under rules 2 forked");
+    let own = world.kill(ARCHIVE);
+    copy_files(&at_the_fork, &former);
+    world.set_aside = Some(Box::new(Aside { former, own: own.clone() }));
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.run_ms(3_000);
+    assert_eq!(served_epochs(&mut world, [1, fork].into_iter()), [Epoch(0), Epoch(10)]);
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
 }
 
 /// Restarts an archive that has lost the blocks just after a restore under rules 2, and none before it. The
@@ -479,11 +471,15 @@ fn a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_b
     assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
 }
 
+/// The test before this one has the remedy.
 #[test]
-#[should_panic(expected = "known issue: true blocks before the hole are not served")]
-fn known_issue_an_archive_with_a_hole_at_a_fork_under_rules_2_serves_what_lies_before() {
-    let served = served_epochs(&mut restart_with_a_hole_at_the_fork(false).world, [1].into_iter());
-    assert_eq!(served, [Epoch(0)], "known issue: true blocks before the hole are not served");
+fn an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_serves_none_of_it() {
+    let Forked { mut world, old, undone, fork, .. } = restart_with_a_hole_at_the_fork(false);
+    assert_eq!(served_epochs(&mut world, [1, fork - 500, fork].into_iter()), []);
+    assert_eq!([old, undone].map(|key| world.fate(ARCHIVE, key)), [Fate::TooOld; 2]);
+    let kept = Archive::open(Arc::new(world.node(ARCHIVE).disk.copy())).unwrap();
+    assert!(kept.catalog.covers(Piece::new(tidewater_archive::Kind::Input, 1..fork - 500)));
+    assert!(world.metric(ARCHIVE, "archive_whole_from_block") > fork as f64);
 }
 
 #[test]

@@ -41,6 +41,7 @@ impl Store for ByEpoch {
 struct InMemory {
     files: Mutex<BTreeMap<String, Vec<u8>>>,
     is_down: AtomicBool,
+    refuses_deletes: AtomicBool,
 }
 
 impl InMemory {
@@ -81,6 +82,9 @@ impl Store for InMemory {
     }
 
     fn delete(&self, _: Epoch, name: &str) -> io::Result<()> {
+        if self.refuses_deletes.load(Ordering::Relaxed) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         self.reach().map(|mut files| drop(files.remove(name)))
     }
 }
@@ -173,6 +177,35 @@ fn a_damaged_snapshot_in_the_store_is_found_and_replaced() {
     world.start_replica(0, frequent(), disk);
     world.run_ms(3_000);
     assert!(store.reach().unwrap()[&first] == sound);
+}
+
+#[test]
+fn a_store_that_refuses_deletes_has_its_damaged_snapshot_written_over_and_that_is_counted() {
+    let (mut world, store) = venue(1, frequent());
+    store.refuses_deletes.store(true, Ordering::Relaxed);
+    world.trade_ms(3_000, 1);
+    let first = world.files(executor(0), "snapshot").remove(0);
+    let sound = store.reach().unwrap()[&first].clone();
+    store.reach().unwrap().get_mut(&first).unwrap()[20] ^= 1;
+    let disk = world.kill(executor(0));
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(3_000);
+    assert!(store.reach().unwrap()[&first] == sound);
+    assert_eq!(world.metric(executor(0), "archive_store_damage_found_total"), 1.0);
+    assert_eq!(world.metric(executor(0), "archive_store_failed_deletes_total"), 1.0);
+}
+
+#[test]
+fn abandoned_blocks_that_the_store_will_not_delete_stop_no_upload() {
+    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
+    world.trade_ms(7_000, 2);
+    mix_in_abandoned(&store);
+    store.refuses_deletes.store(true, Ordering::Relaxed);
+    world.trade_ms(25_000, 20);
+    assert_eq!(world.metric(executor(0), "archive_store_up"), 1.0);
+    assert!(world.metric(executor(0), "archive_store_failed_deletes_total") > 0.0);
+    let stored = store.reach().unwrap().keys().filter_map(|name| Piece::parse(name)).collect::<Vec<_>>();
+    assert!(stored.iter().any(|piece| piece.kind == Kind::Input && piece.end > 3_000));
 }
 
 #[test]

@@ -26,7 +26,7 @@ use tidewater_verify::RolledForward;
 pub(crate) use self::logs::shards_of;
 pub use self::manifest::Manifest;
 pub(crate) use self::restore::lineage_of;
-pub use self::restore::{Restored, plans_here, restore};
+pub use self::restore::{Restored, has_run_here, plans_here, restore};
 pub use self::take::{back_up, back_up_archive, is_running, source_node};
 
 /// The nodes whose certificates are in the cluster file's folder.

@@ -11,7 +11,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::tls::Authority;
 use tidewater_config::{ClusterFile, Restore};
 use tidewater_types::epoch::Lineage;
-use tidewater_types::{Epoch, Height, NodeId};
+use tidewater_types::{Epoch, Height, NodeId, QUORUM};
 
 use super::nodes_here;
 use super::source::Source;
@@ -39,6 +39,15 @@ pub struct Restored {
 /// Whether this is the operator's folder, where a restore chooses its epoch.
 pub fn plans_here(cluster: &ClusterFile) -> bool {
     cluster.folder.ca_key().exists() || nodes_here(cluster).next().is_none()
+}
+
+/// Whether most replicas have run in this folder, as in that of `tidewater up`. One of them then knows of each epoch.
+pub fn has_run_here(cluster: &ClusterFile) -> bool {
+    let has_run = |&node: &NodeId| {
+        Marks::of(&cluster.folder, node).lineage().is_ok_and(Lineage::is_born)
+            || crate::data::contents(&cluster.folder.data(node)).is_ok_and(|files| !files.is_empty())
+    };
+    nodes_here(cluster).filter(|node| matches!(node, NodeId::Primary(_))).filter(has_run).count() >= QUORUM
 }
 
 /// `shards` is the number of workers a replica from now on, if that is to change. Epochs up to `used` are known to

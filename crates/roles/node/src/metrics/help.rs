@@ -23,6 +23,8 @@ archive_lag_seconds          The span of executed blocks that are not archived y
 archive_oldest_block         The number of the oldest block that the archive has
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
+archive_store_damage_found   Files in the object store that failed their checksum
+archive_store_failed_deletes Bad files that the object store would not delete
 archive_store_lag_seconds    How far the copy in the object store trails the archive
 archive_store_up             1 unless the last call to the object store failed
 archive_whole_from_block     The number of the block from which the archive has every one
