@@ -493,6 +493,12 @@ fn all_settles_soon_after_hedges_in_a_halt() {
     assert_eq!(Search::new(&FEW, 47_598).run_hedges_in_a_halt(), Ok(()));
 }
 
+/// Three accounts with next to nothing are all that is left of two markets' winners.
+#[test]
+fn a_closed_ring_s_members_keep_no_more_than_their_deficits() {
+    assert_eq!(Search::new(&FEW, 15_118).run_paths_in_a_halt(), Ok(()));
+}
+
 #[test]
 fn one_lot_changes_no_other_account_s_ending() {
     for seed in [78_468, 97_037] {
