@@ -84,10 +84,13 @@ impl RiskPass<'_> {
         let (mut spare, mut is_ring) = (0, false);
         while let Some(debtor) = debtors.pop() {
             *steps += self.accounts.open_positions(debtor).count().max(1);
-            if self.accounts.open_positions(debtor).any(|(_, it)| waits(it.market)) {
+            let own = self.spare(debtor).max(0);
+            // Nothing returns to one that backs nobody, so it keeps no dust.
+            let can_pay = own > 0 && !self.risk.pledges.is_backer(debtor);
+            if can_pay || self.accounts.open_positions(debtor).any(|(_, it)| waits(it.market)) {
                 return None;
             }
-            spare += self.spare(debtor).max(0);
+            spare += own;
             for pledge in self.risk.pledges.by(debtor) {
                 *steps += 1;
                 is_ring |= pledge.debtor == first;

@@ -499,6 +499,12 @@ fn a_closed_ring_s_members_keep_no_more_than_their_deficits() {
     assert_eq!(Search::new(&FEW, 15_118).run_paths_in_a_halt(), Ok(()));
 }
 
+/// It has 0.000221, and owes a member of a ring.
+#[test]
+fn a_debtor_outside_a_ring_keeps_nothing_of_a_pledge() {
+    assert_eq!(Search::new(&FEW, 52_681).run(), Ok(()));
+}
+
 #[test]
 fn one_lot_changes_no_other_account_s_ending() {
     for seed in [78_468, 97_037] {
