@@ -25,8 +25,8 @@ triggers of many sound accounts, and a bankrupt one in a later market waited beh
 An account that is sound only through a hedge in another market looks like a bankrupt one until it is reviewed, so many
 of those can still delay it.
 
-Deleveraging ranks by entry price rather than by profit times leverage, as other venues do. That order does not
-change with the mark, so it can be kept in a tree.
+Deleveraging at first ranked by entry price, since that order does not change with the mark. It now
+[shares in proportion](deficits.md#sharing-among-the-winners).
 
 ## How it is checked
 

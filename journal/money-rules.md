@@ -1,5 +1,8 @@
 # Rules that leave colluding accounts nothing to win
 
+This is the design of release 0.2.0. Its cover, its checks of makers and its funding still stand. Its rules for deficits were
+[replaced](deficits.md), and so was its [guard on prices](price-guard.md).
+
 ## The problem
 
 The first rules paid any deficit from the whole fund, checked a resting order only against maintenance margin, spread
@@ -18,7 +21,7 @@ beside an honest account in a market that never moves. On the first rules (0c6eb
 | A jump elsewhere costs the honest account | 40 | 57 |
 | Negative equity at the end | 25 | 10 |
 
-On today's rules 20,000 seeds find nothing. My first version always had a fund of a million, which paid every deficit,
+On the rules below 20,000 seeds find nothing. My first version always had a fund of a million, which paid every deficit,
 so it never reached deleveraging's fault. Half of the seeds now have no fund.
 
 ## What other venues do, and what was chosen

@@ -18,8 +18,10 @@
 | One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](halt-stalls-every-block.md) |
 | One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](halted-market-pays-for-an-uptick.md) |
 | A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](hedged-backer-is-sold.md) |
+| A hedger gave its winning leg to a friend while a price was pending | [hedger-hands-over-its-winning-leg](hedger-hands-over-its-winning-leg.md) |
 | Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
+| A pair traded with itself to put its part of a deficit on an outsider | [pair-trades-to-go-last](pair-trades-to-go-last.md) |
 | Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](path-of-prices-in-a-halt.md) |
 | A pledge outlives its loss, and pays for markets where a group is alone | [pledge-outlives-its-loss](pledge-outlives-its-loss.md) |
 | Each paid pledge finds a new quarter of the fund | [pledges-pass-the-quarter](pledges-pass-the-quarter.md) |
@@ -31,6 +33,8 @@
 | A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
 | A slow fall in a halt used up the pledges with 3,000 bankrupt accounts | [slow-fall-uses-up-the-pledges](slow-fall-uses-up-the-pledges.md) |
 | Two accounts worth 53 stopped opening trades in an open market, for as long as another was halted | [small-account-freezes-open-markets](small-account-freezes-open-markets.md) |
-| A small deficit goes back and forth between two hedged accounts, and holds their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
+| A small deficit went back and forth between two hedged accounts, and held their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
+| Ten small prices in 5 ms moved the mark by 11%, and liquidated a sound account | [small-steps-pass-the-price-guard](small-steps-pass-the-price-guard.md) |
+| A transfer that added margin ran after the liquidation that it was to prevent | [top-up-ran-after-liquidation](top-up-ran-after-liquidation.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](two-owners-on-opposite-sides.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |

@@ -1,6 +1,6 @@
 # A hedged winner is liquidated while its pledge is out
 
-**Found by** an independent test of the engine, by a model that had not written it. It is still open.
+**Found by** an independent test of the engine, by a model that had not written it. It is a limit.
 
 **How it shows.** Wes has 42,000, and is short one open market and long another. Tom is his other side in the first, and is hedged in
 a halted one. All fall by 8%, and everybody is solvent at the marks. Wes pledges 38,000 for Tom, and is liquidated in his other market.
@@ -22,5 +22,6 @@ open, and the cover pays for a market that only drifted. A group that holds the 
 
 So the loss stays with Wes. It is bounded like any liquidation's, by his lots' share of equity, and enough margin for that leg alone prevents it.
 
-**Test.** In `money::pledges`, `known_issue_a_hedged_backer_keeps_its_deposit` shows the first course.
-`a_pledge_is_no_margin_for_its_backer` is the second, and failed with the rule that was tried.
+With no halt, a hedged winner bears its share of a plain deficit for good, which can be all that it has: 420, for a deficit of 600.
+
+**Test.** `money::limits` asserts both bounds. `money::pledges::a_pledge_is_no_margin_for_its_backer` is the second course, and failed with the rule that was tried.

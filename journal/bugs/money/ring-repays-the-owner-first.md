@@ -15,7 +15,8 @@ reach their debtor, from its own markets or through those who owe it, so a ring 
 Setting a ring off once its markets have settled would not do: its money may then still be with a member that owes only to the ring.
 
 **Cost.** A block may read 65,536 more pledges while money is in a ring. Past that, it goes round once in a block. A ring's pledges
-count towards initial margin until none of its members can recover. Its members may keep 0.001 in all.
+count towards initial margin until none of its members can recover. Its members may keep 0.001 in all. At first a debtor that only owed
+to a ring could keep that too (seed 52,681 of the search).
 
 **Test.** `money::rings::a_halt_moves_no_deficit_from_an_owner_to_an_outsider_or_the_cover`, in the engine's tests. After every block
 the money search checks the order and proportions of what was given back, and that no pledge was dropped whose debtor could pay or

@@ -1,4 +1,4 @@
-# A small deficit goes back and forth between two hedged accounts, and holds their markets for hundreds of blocks
+# A small deficit went back and forth between two hedged accounts, and held their markets for hundreds of blocks
 
 **Found by** the money search, at seed 47,598 of its hedges in a halt, alone among 50,000.
 
@@ -10,12 +10,12 @@ next to no equity took 3 blocks for 10,000 lots and 366 for a million.
 **Cause.** Each account has profit in doubt, so deleveraging closes only the two lots that make up the deficit. That
 bankrupts the other by as much, which passes it back in the other market. No pledge is involved.
 
-**Open.** Each round closes only as many lots as the deficit and the pair's equity at the settled values pay for. Three rules were
-set aside on paper, and none was built:
+**Fix.** A deficit that [comes back](../../deficits.md#a-deficit-that-comes-back) goes last to accounts that it has emptied, and a closed ring closes at
+once. Three rules had been set aside on paper:
 
 - Netting the pair's positions in both markets at once does nothing for a ring of three.
 - Passing over a winner that has no equity lets a hedged group put its share on outsiders, and needs a search with no bound.
 - Closing all losing lots at once, against a pledge, takes far more than the deficit. That bankrupts sound hedged accounts, which
   was [a worse bug](doubt-taken-for-a-deficit.md).
 
-**Test.** `money::search::known_issue_all_settles_soon_after_hedges_in_a_halt`, in the engine's tests, is expected to fail.
+**Test.** `money::search::all_settles_soon_after_hedges_in_a_halt`, and the rings of 2 to 40 accounts in `money::sharing`, in the engine's tests.

@@ -1,10 +1,10 @@
 # Two owners on opposite sides gain from a jump, at other traders' cost
 
-**Found by** the model that wrote the rules for deficits, which gave it in the manual as a limit. It is bounded, and still
-open.
+**Found by** the model that wrote the rules for deficits, which gave it in the manual as a limit. It is one.
 
 **How it shows.** Long and Short each put up 20,000 for 10,000 lots at 100. Ann is short as many against Bob, who is
-rich. The mark jumps to 70. Long loses its 20,000 and is deleveraged against Ann, while Short keeps 300,000.
+rich. The mark jumps to 70. Long loses its 20,000. Ann and Short each give up 140,000, so the pair gains that much.
+While deleveraging went by entry price, Ann could bear all 280,000.
 
 **Cause.** An account cannot lose more than it has, and the venue cannot tell who is in league with whom.
 
@@ -16,13 +16,13 @@ can be the same too: all four can trade with one market maker, who ends flat. So
 names, and it does the same to a record in which Ann is Long's partner. Hence one of these holds:
 
 - Some winner gets over 20,000. In one of the two records that winner is Long's partner, and the pair gains.
-- Neither does. Then no pair gains, but in both records the honest winner loses 280,000, which is today's worst case.
+- Neither does. Then no pair gains, but in both records the honest winner loses 280,000, which is twice what sharing costs it.
   It would hold for every winner, and one bankrupt lot would cancel a whole market's profit.
 
 Money from the fund only adds to what the winners get. So no rule both denies the pair its gain and leaves the outsider
 whole. Only margin for the whole jump does, and that is a leverage of 1 with no short positions.
 
-**The bound.** The pair gains at most the deficit: what the move takes beyond all of one account's equity, before
+**The bound.** The pair gains the others' share of the deficit, which is what the move takes beyond all of one account's equity, before
 liquidation can act. In an open market with a book, that needs a jump of about the maintenance rate or more.
 
 An outsider gives back at most its own profit from the same move in the same market, or from
@@ -34,5 +34,4 @@ netted first. The search checks these limits after every block.
 A move is measured from the settled value, and not from the outsider's entry. So if it only wins back a loss, what it
 gives up can be part of its deposit.
 
-**Test.** `money::deficits::a_pair_s_deficit_costs_an_outsider_only_profit_from_the_same_jump` shows the bound, and
-`known_issue_two_owners_on_opposite_sides_gain_nothing_from_a_jump` is expected to fail.
+**Test.** `money::limits`, in the engine's tests, asserts the bound. It also has one owner in two related markets, who gains the whole deficit.

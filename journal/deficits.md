@@ -1,0 +1,110 @@
+# Who bears a deficit
+
+An account cannot lose more than it has. When a jump takes more, somebody else is short of that money, and every rule for choosing
+them is something that a group of accounts can lean on. [The first design](money-rules.md) answered case by case. This is why the
+rules are as they are now. `docs/risk.md` states them, and [the bugs](bugs/money/README.md) have each case with its figures.
+
+## How holes are found
+
+`money::search` lets a gang trade, withdraw and wait through jumps, halts, funding and budgets cut to a few steps. After every block a
+watcher judges the records and answers alone. A rule is added to the watcher for each kind of hole, and the old engine must then fail it:
+
+| what the watcher demands | seeds that broke it before the rule |
+|---|---|
+| Every account can pay for the profit that has been let go, and no forced price is beyond its market's move | 197 of 4,000 |
+| Only a bankrupt account is deleveraged, and it gets no more than it lacks | 212 of 4,000 |
+| A halt ends as one jump to the same prices would, to the last unit | 1,741 of 4,000 |
+| No chosen trade adds to a deficit at the pending prices | 41 of 4,000, and 250 of 2,000 that try |
+| Winners' lots close in proportion | 343 of 4,000, with lots given to the lowest accounts |
+
+A reference model with no budgets or indexes must also make the same records. The search never found a kind of hole that the watcher
+had no rule for: each was first shown by a test written from outside. So a clean search shows little about the next kind.
+
+## The rules, and what each replaced
+
+**Settled values.** One invariant carries the rest: with every market at its settled value, no account is negative. A deficit is then never
+more than an account's losses since those values, so it can always be made up between them and the marks, in any order and under any budget.
+Blame by open loss let an account put an old loss in a calm market. Blame by recent marks [charged a market that had come back](bugs/money/rebound-blames-the-wrong-market.md).
+
+**Doubt.** Until a market is settled, its winners' profit is held back and nobody may join them. Otherwise a winner spends that profit, or
+[hands its place to an outsider](bugs/money/doubt-stops-at-the-fourth-market.md). Doubt only holds money back. Treating it as a loss
+[let a sound account keep 116,200](bugs/money/doubt-taken-for-a-deficit.md) for a deficit of 1,200.
+
+**Frozen markets.** A market in which nobody can trade is not settled at all. Three designs settled it as it moved, and in each
+[the path of prices](bugs/money/path-of-prices-in-a-halt.md) decided who paid. Deleveraging in the halt was set aside, since a halt is often for a wrong price.
+
+**Pledges.** A hedger whose gain is frozen cannot pay its open loss. Either the open market waits, or its winners do, or the hedger is spared.
+
+| option | what happened |
+|---|---|
+| The open market waits | [Two accounts worth 53](bugs/money/small-account-freezes-open-markets.md) stopped its opening trades for a whole halt |
+| The hedger keeps its position | Every later price changed the debt, and a winner [lost 115,700 of its deposit](bugs/money/rebound-repays-another-market.md) |
+| It is deleveraged, and keeps the money | A sound account kept 58,700 of the fund's |
+| It is deleveraged, and owes the money | Chosen. A pledge is only ever a claim, so no later price moves it |
+
+**Rings of pledges** are paid round, many laps at once. Setting them off [repaid an owner ahead of an outsider](bugs/money/ring-repays-the-owner-first.md).
+
+**Cover.** Whoever holds both sides of a market wins what the fund pays there. So a market draws only what its own traders paid in, and at most a
+quarter of the fund. With one open fund, 248 of 1,000 gangs gained.
+
+**An owner's accounts first.** Without it, one owner on both sides turned 2,040 into 3,015 on a jump either way. Sharing in proportion would only halve that, so it stays.
+
+**Pending prices.** Initial margin always held back the way to a pending price, but a closing fill was judged at the mark alone. A hedger
+[gave a friend its winning leg](bugs/money/hedger-hands-over-its-winning-leg.md), and the two gained 260,000. Now that fill is judged at the pending prices too.
+Taking only the lesser equity, with the usual cap of twice maintenance margin, would stop a lone winner from closing part of its position while a wrong price stands. So a
+fill also passes if it leaves maintenance margin there, or loses nothing there.
+
+## Sharing among the winners
+
+Winners used to be closed by best entry price. A pair could trade with itself to go last, which moved an outsider's part from 0 to the whole deficit.
+Any ranking has this fault, since friends can move a position to any account, at any entry, in any number of parts, for nothing. Only a share that is
+linear in lots is the same however they are split. Every lot has won the same since the settled value, so that is also in proportion to profit.
+
+| option | why not |
+|---|---|
+| Rank by size, account or leverage | Each is changed by a free trade or a transfer |
+| A charge on every winning lot, booked later like funding | Exact, and constant work for a deficit. But it needs an index in each position, whose row is full, a record for every holder for each bankrupt account, and a pledge has no single backer. Not built |
+| Close every bankrupt position against every winner | 40,000 against 40,000 is up to 1.6 billion fills. Not built |
+| Deal the lots round a circle | Chosen |
+
+The holders' lots lie on a circle by account, in a B-tree with sums, which replaced the heap by entry price. Evenly spaced pieces are closed, and the seal's
+draw turns the circle, so each lot has the same chance and nobody can sit in a gap. With few holders a piece is one lot, and shares are exact. A block has about 256 pieces for each market, or one for each bankrupt account.
+
+| case | the outsider's part, of 280,000 | by entry price |
+|---|---|---|
+| No trade | 140,000 | 0 |
+| The pair changes its entry, or its account | 140,000 | Up to all of it |
+| The pair splits its position among 8 to 10,000 accounts | Within 1,000 of that | All of it |
+
+Among 20,001 winners, one with half of the lots bore its half within 2%, for 1, 40 and 20,000 bankrupt accounts. A crash of 40,000 accounts
+takes as many blocks as before. Most have about 1,600 fills where they had 1,536, and the last full one 3,362, as pieces straddle nearly empty holders.
+Every fill now changes the tree, where some left the heap alone. That was not timed.
+
+Two things went wrong on the way. A deal that stopped at the turn's limit fell on the lowest accounts, so one that would not fit deals half as many lots. And
+with that limit cut to one fill, halving ended at one lot a block, and 348 of 2,000 seeds ran out of time. A deal may now always reach 256 holders.
+
+**Cost.** More winners are touched by each deficit, each by less. A holder with a poor entry, who used to be last, now bears its share.
+
+## A deficit that comes back
+
+An account with profit in doubt closes only the lots that make up its deficit, rounded up. Two such accounts with opposite hedges and no equity pass that
+rounding back and forth. Blocks until all is settled, for a pair with about a million lots in each market:
+
+| rule | no outsider | an outsider with 1 lot in their market | with 1 lot in a third | with 3,000 in a third |
+|---|---|---|---|---|
+| None | 274 | 274 | 199 | 2 |
+| Spent accounts go last in each market, and a closed ring closes at once | 0 | 0 | 174 | 1 |
+| The same, and markets with only spent winners go last too | 2 or fewer | 2 or fewer | 2 or fewer | 2 or fewer |
+
+Passing over spent accounts does nothing where there are no others: without the rule for closed rings the first case still took 274 blocks. The third case
+stayed slow because a share is rounded up to a millionth, so the large position took the whole deficit every time. At first any account that had been cut counted
+as spent. One with a little equity left then kept a ring open and was never dealt to, so an account is spent only while it has less than one lot's loss.
+
+Doubling an account's cuts would bound every ring, but hands the inflated deficit to any outsider that the next member has lost to. It was not built. Closing at once is
+safe only because a closed ring has no such outsider, and no cover. A ring of over 256 accounts is not recognised, and still goes a lot at a time.
+
+## What is left
+
+[Two owners](bugs/money/two-owners-on-opposite-sides.md), [one owner in a halt](bugs/money/halt-moves-an-owners-deficit.md) and
+[a hedged winner](bugs/money/hedged-backer-is-sold.md) are limits, with their bounds in `money::limits`. In each, money is missing whatever the rule, and
+the venue cannot tell who is hedged elsewhere. Only more margin makes them smaller.
