@@ -17,8 +17,8 @@ watcher judges the records and answers alone. A rule is added to the watcher for
 | No chosen trade adds to a deficit at the pending prices | 41 of 4,000, and 250 of 2,000 that try |
 | Winners' lots close in proportion | 343 of 4,000, with lots given to the lowest accounts |
 
-A reference model with no budgets or indexes must also make the same records. The search never found a kind of hole that the watcher
-had no rule for: each was first shown by a test written from outside. So a clean search shows little about the next kind.
+A reference model with no budgets or indexes must also make the same records. Most kinds of hole were first shown by a test
+written from outside. So a clean search shows little about the next kind.
 
 ## The rules, and what each replaced
 
@@ -47,7 +47,7 @@ Blame by open loss let an account put an old loss in a calm market. Blame by rec
 **Cover.** Whoever holds both sides of a market wins what the fund pays there. So a market draws only what its own traders paid in, and at most a
 quarter of the fund. With one open fund, 248 of 1,000 gangs gained.
 
-**An owner's accounts first.** Without it, one owner on both sides turned 2,040 into 3,015 on a jump either way. Sharing in proportion would only halve that, so it stays.
+**An owner's accounts first.** Without it, one owner on both sides turned 2,040 into 3,015 on a jump either way. Sharing in proportion would only lessen that, so it stays.
 
 **Pending prices.** Initial margin always held back the way to a pending price, but a closing fill was judged at the mark alone. A hedger
 [gave a friend its winning leg](bugs/money/hedger-hands-over-its-winning-leg.md), and the two gained 260,000. Now that fill is judged at the pending prices too.
