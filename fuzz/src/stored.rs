@@ -3,7 +3,8 @@
 use std::sync::LazyLock;
 
 use tidewater_engine::Engine;
-use tidewater_store::{Condition, FakeDisk, Log};
+use tidewater_log::{Condition, Log};
+use tidewater_store::FakeDisk;
 use tidewater_types::batch::Routed;
 use tidewater_types::codec;
 use tidewater_types::key::KEY_FUTURE_MS;

@@ -3,8 +3,9 @@
 use std::fs;
 use std::path::Path;
 
-use tidewater_store::format::{self, Header};
-use tidewater_store::{RealDisk, file_name, read_log};
+use tidewater_log::format::{self, Header};
+use tidewater_log::{file_name, read_log};
+use tidewater_store::RealDisk;
 use tidewater_types::batch::Batch;
 use tidewater_types::{Entry, GatewayId, codec};
 

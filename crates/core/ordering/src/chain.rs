@@ -11,8 +11,8 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_log::{Condition, Log, Position};
 use tidewater_policy::planted::Bug;
-use tidewater_store::{Condition, Log, Position};
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
+use tidewater_log::Log;
 use tidewater_ordering::{Primary, Record};
-use tidewater_store::{FakeDisk, Log};
+use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, AnchorId, Term};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_log::{Condition, Log, Position, format, read_log};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::reorder::{ReorderBuffer, weight};
-use tidewater_store::{Condition, Log, Position, format, read_log};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;

@@ -4,10 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::BorshDeserialize;
+use tidewater_log::format::{self, Header, VERSION};
+use tidewater_log::{Condition, file_name, read_log, segment_headers};
 use tidewater_ordering::Record;
 use tidewater_rules::AnchorOfRules1;
-use tidewater_store::format::{self, Header, VERSION};
-use tidewater_store::{Condition, file_name, read_log, segment_headers};
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::Term;
 

@@ -6,9 +6,10 @@ use std::fs;
 use std::sync::LazyLock;
 
 use tidewater_archive::{Archive, Kind};
+use tidewater_log::format::{self, Header};
+use tidewater_log::{Condition, note_failed_start, read_log};
 use tidewater_ordering::Record;
-use tidewater_store::format::{self, Header};
-use tidewater_store::{Condition, FakeDisk, note_failed_start, read_log};
+use tidewater_store::FakeDisk;
 use tidewater_types::{FollowerId, Height, NodeId, ReplicaId, Shard};
 use tidewater_upgrade::upgrade;
 

@@ -1,4 +1,5 @@
-use tidewater_store::{FakeDisk, Log, file_name};
+use tidewater_log::{Log, file_name};
+use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::disk::SECTOR_BYTES;
 use tidewater_types::machine::Halt;

@@ -11,8 +11,9 @@ use std::{io, thread};
 
 use anyhow::{Context, Result, ensure};
 use borsh::BorshDeserialize;
+use tidewater_log::{Condition, format, read_log, segment_headers};
 use tidewater_ordering::{Primary, Record};
-use tidewater_store::{Condition, RealDisk, format, read_log, segment_headers};
+use tidewater_store::RealDisk;
 use tidewater_types::batch::Batch;
 use tidewater_types::dag::Anchor;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};

@@ -1,8 +1,8 @@
 //! The ambushes that take a segment out of one primary's log, while other replicas lack batches.
 
 use rand::Rng;
-use tidewater_store::format::VERSION;
-use tidewater_store::{file_name, segment_headers};
+use tidewater_log::format::VERSION;
+use tidewater_log::{file_name, segment_headers};
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use super::ambush::beats;

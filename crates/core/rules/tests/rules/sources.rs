@@ -24,7 +24,10 @@ fn hash_folder(folder: &Path, hasher: &mut blake3::Hasher) {
 fn no_frozen_source_has_changed() {
     let digest = |name: &str| {
         let mut hasher = blake3::Hasher::new();
-        hash_folder(&Path::new(env!("CARGO_MANIFEST_DIR")).join("..").join(name).join("src"), &mut hasher);
+        hash_folder(
+            &Path::new(env!("CARGO_MANIFEST_DIR")).join("../../rules").join(name).join("src"),
+            &mut hasher,
+        );
         hasher.finalize().to_hex()[..16].to_owned()
     };
     assert_eq!(
@@ -39,7 +42,8 @@ fn no_frozen_source_has_changed() {
 fn a_frozen_crate_depends_on_no_live_one() {
     for name in ["v1", "v3", "v3-types"] {
         let manifest =
-            fs::read_to_string(format!("{}/../{name}/Cargo.toml", env!("CARGO_MANIFEST_DIR"))).unwrap();
+            fs::read_to_string(format!("{}/../../rules/{name}/Cargo.toml", env!("CARGO_MANIFEST_DIR")))
+                .unwrap();
         for line in manifest.lines().filter(|line| line.starts_with("tidewater")) {
             assert!(line.contains("package = \"tidewater-rules-v"), "{name}: {line}");
         }

@@ -2,10 +2,9 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_store::format::{VERSION, append_record};
-use tidewater_store::{
-    Condition, FakeDisk, Log, Position, RealDisk, file_name, note_failed_start, segment_headers,
-};
+use tidewater_log::format::{VERSION, append_record};
+use tidewater_log::{Condition, Log, Position, file_name, note_failed_start, segment_headers};
+use tidewater_store::{FakeDisk, RealDisk};
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
 type Record = (u64, Vec<u8>);
