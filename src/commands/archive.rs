@@ -11,6 +11,7 @@ use tidewater_config::{ClusterFile, Store};
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
+use tidewater_verify::WithTail;
 
 #[derive(clap::Args)]
 pub struct Blocks {
@@ -57,7 +58,7 @@ pub fn is_store(source: &str) -> bool {
 /// The archive in a folder or a store. `dir` need have no cluster file.
 pub fn open(source: &str, dir: &Path) -> anyhow::Result<Arc<dyn Files>> {
     if !is_store(source) {
-        return Ok(Arc::new(Folder(source.into())));
+        return Ok(WithTail::of(Arc::new(Folder(source.into()))));
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
     let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;

@@ -18,6 +18,7 @@ use super::table::{print, remark};
 
 /// A node that runs no block for this long will store no snapshot.
 const PATIENCE: Duration = Duration::from_secs(15);
+const SAVED_WITHIN: Duration = Duration::from_secs(1);
 const PEER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -76,7 +77,7 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);
     if is_running {
-        await_snapshot(&cluster, node)?;
+        await_blocks(&cluster, node)?;
     }
     let manifest = backup::back_up(&cluster, node, &to)?;
     let logs = if manifest.has_logs() { ", and its logs beyond that" } else { "" };
@@ -101,10 +102,22 @@ fn report_gaps(backup: &Path) -> ExitCode {
 }
 
 /// The newest block that any replica in reach knows of.
-fn venue_height(cluster: &ClusterFile) -> u64 {
+fn venue_height(cluster: &ClusterFile) -> Option<u64> {
     let primaries: Vec<NodeId> = ReplicaId::all().map(NodeId::Primary).collect();
     let reports = fetch(cluster, &primaries, PEER_PATIENCE).into_iter().flatten().flatten();
-    reports.filter_map(|report| metric(&report, "committed_height")).fold(0.0, f64::max) as u64
+    reports.filter_map(|report| metric(&report, "committed_height")).reduce(f64::max).map(|it| it as u64)
+}
+
+/// A follower that has outlived the replicas gets no more blocks, and has stored all that it ran within a second.
+fn await_blocks(cluster: &ClusterFile, node: NodeId) -> Result<()> {
+    match await_snapshot(cluster, node) {
+        Err(_) if matches!(node, NodeId::Follower(_)) && venue_height(cluster).is_none() => {
+            thread::sleep(SAVED_WITHIN);
+            remark(format_args!("No replica answers, so this holds only what {node} had been sent."));
+            Ok(())
+        }
+        waited => waited,
+    }
 }
 
 /// Waits until a running node has stored all that the venue has answered so far, and has fetched all that came before.
@@ -129,7 +142,7 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
         Ok(names.map(|name| metric(report, name).unwrap_or(0.0) as u64))
     };
     // This node may lag, and others have answered from later blocks.
-    let sealed = heights()?[0].max(venue_height(cluster));
+    let sealed = heights()?[0].max(venue_height(cluster).unwrap_or(0));
     remark(format_args!("Waiting for {node}'s next snapshot."));
     let mut progress = (None, Instant::now());
     loop {

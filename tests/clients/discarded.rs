@@ -68,7 +68,9 @@ async fn no_read_of_blocks_that_only_the_store_holds_passes_for_whole() {
     let status = || {
         let output =
             Command::new(&with_keys).arg("status").env("TIDEWATER_DIR", venue.path()).output().unwrap();
-        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+        let said = String::from_utf8(output.stdout).unwrap();
+        println!("{}", said.lines().last().unwrap_or_default());
+        output.status.success().then_some(said)
     };
     for replica in ReplicaId::all() {
         venue.cluster.kill(Target::Replica(replica)).unwrap();
@@ -142,7 +144,7 @@ async fn no_read_of_blocks_that_only_the_store_holds_passes_for_whole() {
     assert_says(run(venue.path(), "trades BTC-PERP", 0), "incomplete");
     assert_says(run(venue.path(), &format!("fate {key}"), 0), "older than the history");
     for line in ["fills", "candles BTC-PERP", "volume"] {
-        assert_says(run(venue.path(), line, 1), "older than the history");
+        assert_says(run(venue.path(), line, 2), "older than the history");
     }
 
     let tables = data.path().join("tables");

@@ -15,6 +15,7 @@ mod shards;
 mod stalls;
 mod store;
 mod support;
+mod survivor;
 mod up;
 #[path = "../weed/mod.rs"]
 mod weed;

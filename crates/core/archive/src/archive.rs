@@ -92,7 +92,7 @@ impl Archive {
     }
 
     /// `decode` is given the piece that holds `point`, and how far that is from the piece's start.
-    fn read<T>(
+    pub(crate) fn read<T>(
         &self,
         kind: Kind,
         point: u64,

@@ -3,7 +3,7 @@
 use tidewater_types::Height;
 use tidewater_types::block::BlockHeader;
 
-use crate::{Archive, Fault, Kind, Ranges, ReadError};
+use crate::{Archive, Fault, Kind, Ranges, ReadError, input};
 
 impl Archive {
     /// The numbers of the blocks whose input or records are here.
@@ -16,7 +16,9 @@ impl Archive {
     pub fn any_header(&self, number: u64) -> Result<Option<BlockHeader>, ReadError> {
         let at = Height(number);
         match unless_lacking(self.header(at))? {
-            None => Ok(unless_lacking(self.replay(at))?.map(|replay| replay.header)),
+            None => {
+                Ok(unless_lacking(self.read(Kind::Input, number, input::outline))?.map(|(it, _)| it.header))
+            }
             header => Ok(header),
         }
     }

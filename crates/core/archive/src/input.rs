@@ -108,11 +108,17 @@ pub fn entries(table: &Table, place: u64) -> io::Result<Vec<u8>> {
     columns::decompress(&table.part(place * PARTS)?)
 }
 
-pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
+/// The block's input with its batches left empty, and each batch's length.
+pub fn outline(table: &Table, place: u64) -> io::Result<(Replay, Vec<u32>)> {
     let dag = zstd::decode_all(&table.part(place * PARTS + 2)?[..])?;
     let (packed, mut outline) = (table.part(place * PARTS + 1)?, Vec::new());
     zstd::Decoder::with_ref_prefix(&packed[..], tail(&dag))?.read_to_end(&mut outline)?;
-    let (mut replay, lengths): (Replay, Vec<u32>) = borsh::from_slice(&outline)?;
+    let (replay, lengths) = borsh::from_slice(&outline)?;
+    Ok((Replay { dag: dag.into(), ..replay }, lengths))
+}
+
+pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
+    let (mut replay, lengths) = outline(table, place)?;
     let (mut entries, mut lengths) = (Bytes::from(entries(table, place)?), lengths.into_iter());
     for step in &mut replay.steps {
         if let Step::Apply(body) = step {
@@ -121,7 +127,6 @@ pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
             *body = entries.split_to(length.ok_or_else(|| invalid("a batch is longer than its entries"))?);
         }
     }
-    replay.dag = dag.into();
     Ok(replay)
 }
 

@@ -5,11 +5,14 @@
 //! `input-START-END`, and is removed once a piece has its blocks.
 
 use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
 
+use tidewater_types::Height;
 use tidewater_types::disk::Files;
 
 use crate::table::{self, Table, Whole};
-use crate::{Catalog, Fault, Kind, Piece, input};
+use crate::{Archive, Catalog, Fault, Kind, Piece, input};
 
 const PREFIX: &str = "tail";
 
@@ -24,32 +27,41 @@ impl Piece {
     }
 }
 
-/// The tail in `listing` as one piece, with its file. It follows the snapshot of the block `last` and any input after that, and ends at the first gap or
-/// damage, since nothing could run what lies beyond.
+/// The tail in `listing` as one piece, with its file. It follows the snapshot at `snapshot` and any input after that.
+/// It ends at the first gap or damage, since nothing could run what lies beyond.
 pub fn join_tail(
-    files: &dyn Files,
+    files: Arc<dyn Files>,
     listing: &[(String, u64)],
-    last: u64,
+    snapshot: Height,
 ) -> io::Result<Option<(Piece, Vec<u8>)>> {
-    let held = Catalog::of(listing);
-    let start = held.held(Kind::Input).get(&(last + 1)).map_or(last + 1, |run| run.end);
-    let (mut joined, mut parts) = (Piece::new(Kind::Input, start..start), Vec::new());
-    for piece in listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)) {
+    let tail: Vec<_> = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
+    if tail.is_empty() {
+        return Ok(None);
+    }
+    let (archive, next) = (Archive { files, catalog: Catalog::of(listing) }, snapshot.number() + 1);
+    let start = archive.catalog.held(Kind::Input).get(&next).map_or(next, |run| run.end);
+    let archived = archive.any_header(start - 1).ok().flatten().map(|header| header.height);
+    let (mut last, mut parts) = (archived.map_or(snapshot, |it| it.max(snapshot)), Vec::new());
+    let mut joined = Piece::new(Kind::Input, start..start);
+    for piece in tail {
         if !piece.range().contains(&joined.end) {
             continue;
         }
-        match files
-            .read(&piece.tail_name(), 0, usize::MAX)
-            .and_then(|file| parts_from(joined.end, piece, file))
-        {
-            Ok(more) => parts.extend(more),
+        let file = archive.files.read(&piece.tail_name(), 0, usize::MAX);
+        match file.and_then(|file| blocks_from(joined.end, piece, file)) {
+            // A power cut can bring back a file that was removed, after a new epoch has undone its blocks.
+            Ok((heights, _)) if *heights.start() < last => {}
+            Ok((heights, more)) => {
+                (last, joined.end) = (*heights.end(), piece.end);
+                parts.extend(more);
+            }
+            // A running node has put its blocks in a piece since the listing.
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
             Err(error) if Fault::of(&error).needs_another_copy() => {
                 tracing::warn!(file = piece.tail_name(), %error, "passing over the newest input from here on");
-                continue;
             }
             Err(error) => return Err(error),
         }
-        joined.end = piece.end;
     }
     let mut file = Vec::new();
     (joined.start < joined.end)
@@ -57,10 +69,15 @@ pub fn join_tail(
         .transpose()
 }
 
-fn parts_from(number: u64, piece: Piece, file: Vec<u8>) -> io::Result<Vec<Vec<u8>>> {
+/// The heights and the parts of the blocks in `piece`, from that `number` on.
+fn blocks_from(
+    number: u64,
+    piece: Piece,
+    file: Vec<u8>,
+) -> io::Result<(RangeInclusive<Height>, Vec<Vec<u8>>)> {
     let file = Whole(file);
-    let table = Table::open(&file, piece)?;
-    ((number - piece.start) * input::PARTS..(piece.end - piece.start) * input::PARTS)
-        .map(|number| table.part(number))
-        .collect()
+    let (table, places) = (Table::open(&file, piece)?, number - piece.start..piece.end - piece.start);
+    let height = |place| input::outline(&table, place).map(|(replay, _)| replay.header.height);
+    let parts = (places.start * input::PARTS..places.end * input::PARTS).map(|number| table.part(number));
+    Ok((height(places.start)?..=height(places.end - 1)?, parts.collect::<io::Result<_>>()?))
 }

@@ -1,16 +1,40 @@
-//! Keeps a node's archive and snapshots.
+//! The archivist keeps a node's archive and snapshots, on a thread of its own, so that no disk or store holds up trading.
+//!
+//! Its executor hands it each sealed block through a [`Queue`], and carries its messages to other nodes. Like the
+//! other cores it knows no thread or clock, so the simulator runs it too.
+//!
+//! | module | job |
+//! |---|---|
+//! | `queue` | all that passes between the two |
+//! | `history` | writes blocks to the archive |
+//! | `given_hashes` | notes the hashes that this node gave out |
+//! | `snapshot` | stores, lends and downloads snapshots |
+//! | `reader`, `certificates` | answer reads of the past, and keep the index |
+//! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
+//! | `transfer` | copies a file from a peer, on a link of any speed |
+//! | `epochs` | keeps what lies before the fork when a new epoch begins |
+//! | `space` | says when the disk is nearly full |
 
+mod archivist;
 mod certificates;
-pub mod epochs;
-pub mod history;
+mod epochs;
+mod given_hashes;
+mod history;
 mod question;
+mod queue;
 mod reader;
-pub mod repair;
-pub mod snapshot;
-pub mod space;
+mod repair;
+mod snapshot;
+mod space;
 mod task;
+mod transfer;
 
-pub use epochs::{Named, SetAside, join_epochs};
-pub use history::Backlog;
+pub use archivist::{Archivist, STALLED_US, Start};
+pub use epochs::{Forks, Named, SetAside, join_epochs};
+pub use given_hashes::Served;
+pub use history::{Backlog, Item};
 pub use question::{Question, header_at};
-pub use reader::{ArchiveReader, Loaded};
+pub use queue::{Borrowed, Conditions, Errand, Event, Queue, Recalled, Report, Request};
+pub use reader::Loaded;
+pub use space::SpaceWatch;
+pub use transfer::Downloaded;

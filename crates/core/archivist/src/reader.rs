@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use tidewater_archive::Piece;
-use tidewater_engine::{Engine, FrozenAudit};
+use tidewater_engine::FrozenAudit;
 use tidewater_past::{Blocks, Index};
 use tidewater_policy::allowance::Allowance;
 use tidewater_policy::turns::Turns;
@@ -21,8 +21,8 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 
 use crate::history::{History, View};
-use crate::repair::CHUNK_BYTES;
 use crate::task::Pending;
+use crate::transfer::Loans;
 use crate::{Question, certificates, header_at};
 
 /// For each holder or node.
@@ -55,7 +55,8 @@ enum ReadJob {
     Audit(Question, Box<FrozenAudit>),
     /// With the time at which the gateway will have given up.
     LookUp(NodeId, Vec<(SenderId, Key)>, Micros),
-    Chunk(NodeId, Piece, u64),
+    /// With its offset and length, and when it was asked for.
+    Chunk(NodeId, Piece, (u64, u32), Micros),
     Block(Height),
     Replay(Height),
     Index {
@@ -91,6 +92,8 @@ pub struct ArchiveReader {
     queue: Box<dyn Disk>,
     /// Only the queue's thread locks it.
     index: Arc<Mutex<Index>>,
+    /// Likewise, but to close some.
+    loans: Arc<Mutex<Loans>>,
     waiting: Turns<Client, ReadJob>,
     running: VecDeque<Pending<Done>>,
     /// For the sending of answers, which is the executor's own work.
@@ -113,6 +116,7 @@ impl ArchiveReader {
         Self {
             queue,
             index: Arc::new(Mutex::new(index)),
+            loans: Arc::default(),
             waiting: Turns::new(MOST_WAITING),
             running: VecDeque::new(),
             allowance: Allowance::default(),
@@ -140,11 +144,11 @@ impl ArchiveReader {
     }
 
     /// The asker must be one who may read all. Gathering an audit in place would hold up trading for seconds.
-    pub fn audit(&mut self, engine: &mut Engine, question: Question, out: &mut Outbox) {
+    pub fn audit(&mut self, audit: Box<FrozenAudit>, question: Question, out: &mut Outbox) {
         if self.waiting.count(Client::Audits) >= MOST_AUDITS {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
-        self.waiting.extend(Client::Audits, [ReadJob::Audit(question, Box::new(engine.freeze_audit()))]);
+        self.waiting.extend(Client::Audits, [ReadJob::Audit(question, audit)]);
     }
 
     /// Keys past the limit are dropped, and the gateway asks again.
@@ -154,8 +158,8 @@ impl ArchiveReader {
         self.waiting.extend(Client::LookUps(asker.party()), jobs);
     }
 
-    pub fn send_piece(&mut self, peer: NodeId, piece: Piece, offset: u64) {
-        self.waiting.extend(Client::Node(peer), [ReadJob::Chunk(peer, piece, offset)]);
+    pub fn send_piece(&mut self, peer: NodeId, piece: Piece, chunk: (u64, u32), now_us: Micros) {
+        self.waiting.extend(Client::Node(peer), [ReadJob::Chunk(peer, piece, chunk, now_us)]);
     }
 
     pub fn load_block(&mut self, height: Height) {
@@ -217,6 +221,9 @@ impl ArchiveReader {
 
     /// Starts the next jobs, and returns when to call again.
     pub fn start(&mut self, history: &History, newest: BlockHeader, now_us: Micros) -> Micros {
+        if let Ok(mut loans) = self.loans.try_lock() {
+            loans.expire(now_us);
+        }
         while self.running.len() < MOST_RUNNING && !self.waiting.is_empty() {
             if now_us < self.allowance.opens_us() {
                 return self.allowance.opens_us();
@@ -227,9 +234,9 @@ impl ArchiveReader {
             {
                 continue;
             }
-            let (view, index) = (history.view(newest), self.index.clone());
+            let (view, index, loans) = (history.view(newest), self.index.clone(), self.loans.clone());
             self.running.push_back(Pending::start(&mut *self.queue, move || {
-                job.run(&view, &mut index.lock().expect("no job has panicked"))
+                job.run(&view, &mut index.lock().expect("no job has panicked"), &loans)
             }));
         }
         Micros::MAX
@@ -242,7 +249,7 @@ impl ArchiveReader {
 }
 
 impl ReadJob {
-    fn run(self, view: &View, index: &mut Index) -> Done {
+    fn run(self, view: &View, index: &mut Index, loans: &Mutex<Loans>) -> Done {
         let send = |to, message: Message| {
             let bytes = borsh::object_length(&message).unwrap_or(0);
             Done::Send(to, message, bytes)
@@ -265,10 +272,10 @@ impl ReadJob {
                 }
                 Done::Fates { gateway, found, lacking }
             }
-            Self::Chunk(peer, piece, offset) => {
-                let bytes =
-                    view.sound.files.read(&piece.name(), offset, CHUNK_BYTES).unwrap_or_default().into();
-                send(peer, ToExecutor::Repair(Repair::Chunk { piece: piece.name(), offset, bytes }).into())
+            Self::Chunk(peer, piece, chunk @ (offset, _), now_us) => {
+                let (piece, mut loans) = (piece.name(), loans.lock().expect("no job has panicked"));
+                let bytes = loans.read(&*view.sound.files, (peer, &piece), chunk, now_us);
+                send(peer, ToExecutor::Repair(Repair::Chunk { piece, offset, bytes }).into())
             }
             Self::Block(height) => Done::Loaded(Loaded::Block(height, view.block(height))),
             Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),

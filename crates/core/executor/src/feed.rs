@@ -9,9 +9,6 @@ pub trait Feed: Send {
     /// The peers to keep links to.
     fn dials(&self) -> Vec<NodeId>;
 
-    /// The peers to ask for a snapshot, best first.
-    fn source_peers(&self) -> Vec<NodeId>;
-
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context);
 
     fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context);
@@ -28,7 +25,7 @@ pub trait Feed: Send {
     /// The anchor index that a snapshot must cover, when there is no other way forward.
     fn needs_snapshot(&self) -> Option<u64>;
 
-    /// Carries on from a snapshot that `runner` has just loaded.
+    /// Carries on from where a snapshot, or a peer's blocks, have taken `runner`.
     fn restart(&mut self, runner: &Runner, context: &mut Context);
 
     /// Whether the state is fresh enough to answer from.

@@ -105,10 +105,6 @@ impl Feed for FollowerFeed {
         Vec::new()
     }
 
-    fn source_peers(&self) -> Vec<NodeId> {
-        self.upstreams.nodes.clone()
-    }
-
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
         match message {
             ToExecutor::Reached(height) => self.upstreams.heard(context.now_us, from, height),

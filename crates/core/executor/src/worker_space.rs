@@ -1,6 +1,6 @@
 //! Watches a worker's disk, which may be on a machine of its own, for its replica's executor.
 
-use tidewater_archivist::space::SpaceWatch;
+use tidewater_archivist::SpaceWatch;
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, ToExecutor};

@@ -94,6 +94,11 @@ impl Runner {
         self.draft.as_ref().map_or_else(|| self.engine.retired_until(), |draft| draft.retired_until)
     }
 
+    /// How many steps of the next block have run. `None` while a job is under way.
+    pub fn steps_between_jobs(&self) -> Option<usize> {
+        self.job.is_none().then_some(self.done.len())
+    }
+
     pub fn done(&self) -> Done {
         let extra = self.engine.live().map_or(0, |engine| engine.extra_work_total());
         Done { cost: self.listed.cost + extra, ..self.listed }

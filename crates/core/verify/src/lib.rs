@@ -4,9 +4,11 @@ mod ledgers;
 mod ordered;
 mod roll_forward;
 mod span;
+mod tail;
 mod verify;
 
 pub use ledgers::Ledgers;
 pub use roll_forward::{RolledForward, check_file, newest_snapshot};
 pub use span::check_span;
+pub use tail::{WithTail, fold_tail};
 pub use verify::{Verified, VerifyError, verify};

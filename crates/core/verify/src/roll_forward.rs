@@ -18,9 +18,9 @@ pub fn newest_snapshot<'a>(names: impl IntoIterator<Item = &'a String>) -> Optio
     names.into_iter().filter_map(|name| Name::parse(name)).map(|name| name.height).max()
 }
 
-/// Checks every byte of the file, if it is a piece or a snapshot.
+/// Checks every byte of the file, if it holds a piece or a snapshot.
 pub fn check_file(files: &dyn Files, name: &str) -> io::Result<()> {
-    match (Piece::parse(name), Name::parse(name)) {
+    match (Piece::parse(name).or(Piece::parse_tail(name)), Name::parse(name)) {
         (Some(piece), _) => check(piece, &files.read(name, 0, usize::MAX)?),
         (_, Some(_)) => snapshot::check(files.open(name)?),
         _ => Ok(()),
@@ -41,6 +41,7 @@ impl RolledForward {
     /// Runs the input that follows the newest sound snapshot, up to the block of the number `last` at most. It
     /// changes nothing.
     pub fn run(files: Arc<dyn Files>, genesis: &Genesis, last: u64) -> io::Result<Self> {
+        let files = crate::WithTail::of(files);
         let mut names: Vec<Name> = files.list()?.iter().filter_map(|(name, _)| Name::parse(name)).collect();
         names.sort_unstable();
         let mut damaged = Vec::new();
@@ -84,7 +85,8 @@ impl RolledForward {
         }
     }
 
-    /// Stores the state as a snapshot in `folder`, where the archive is, and removes what speaks of later blocks.
+    /// Stores the state as a snapshot in `folder`, where the archive is, and removes what speaks of later blocks. Its
+    /// tail must have been [folded](crate::fold_tail).
     pub fn store(mut self, folder: &Path) -> io::Result<()> {
         let (anchor, genesis) = (self.anchor().clone(), &self.genesis);
         let (name, end) = (Name::of(&anchor), anchor.height.number() + 1);

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Kind, ReadError};
+use tidewater_archive::{Archive, Catalog, Kind, Piece, ReadError};
 use tidewater_runner::Replayer;
 use tidewater_runner::snapshot::Name;
 use tidewater_types::Height;
@@ -23,7 +23,9 @@ pub struct Span {
 
 /// Fails if the archive has a gap, lacks its start or its end, or has a piece that does not follow from the one before.
 pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
-    let Span { archive, .. } = Span::find(files, None, None)?;
+    let span = Span::find(files, None, None)?;
+    span.check_fates()?;
+    let archive = span.archive;
     for kind in [Kind::Input, Kind::Records] {
         let header = |number| match kind {
             Kind::Input => archive.replay(Height(number)).map(|replay| replay.header),
@@ -98,6 +100,42 @@ impl Span {
             if self.is_since_the_release(run.end - 1)? {
                 return Err(VerifyError::Missing(Height(run.end)));
             }
+        }
+        Ok(())
+    }
+
+    /// Fates are stored before their blocks' records. Under load a node leaves both out, and makes them again later, so
+    /// each gap in the records may explain one here.
+    fn check_fates(&self) -> Result<(), VerifyError> {
+        let catalog = &self.archive.catalog;
+        let (fates, records) = (catalog.held(Kind::Fates), catalog.held(Kind::Records));
+        let (Some(oldest), Some((newest, _))) =
+            (catalog.held(Kind::Input).first(), catalog.pieces(Kind::Records).next_back())
+        else {
+            return Ok(());
+        };
+        // The oldest may have been discarded, and 0.1.0 left some out.
+        let start = match oldest.start {
+            1 if self.is_since_the_release(1)? => 0,
+            number => fates
+                .first()
+                .map_or(u64::MAX, |it| it.start)
+                .max(self.archive.replay(Height(number))?.header.time),
+        };
+        let mut end = fates.last().map_or(0, |last| last.end);
+        if let Some(name) = self.snapshots.iter().rfind(|name| name.height.number() < newest.start) {
+            let replayer = Replayer::load(&*self.archive.files, &name.file())?;
+            end = end.max(if replayer.engine().rules() == Rules::V1 {
+                0
+            } else {
+                replayer.runner.retired_until()
+            });
+        }
+        let explained = records.gaps(&(*self.numbers.start()..newest.end.max(*self.numbers.start()))).count();
+        let gaps: Vec<_> =
+            fates.gaps(&(start..end.max(start))).map(|gap| Piece::new(Kind::Fates, gap).name()).collect();
+        if gaps.len() > explained {
+            return Err(VerifyError::Mismatch(format!("{} is missing", gaps.join(" and "))));
         }
         Ok(())
     }

@@ -148,6 +148,12 @@ pub struct HolderLoad {
 }
 
 impl Status {
+    /// Adds that of a part of the same node, whose reason for waiting comes first.
+    pub fn join(mut self, part: Self) -> Self {
+        self.metrics.extend(part.metrics);
+        Self { waiting_for: part.waiting_for.or(self.waiting_for), ..self }
+    }
+
     pub fn add(&mut self, name: &str, labels: &[(&str, &str)], value: f64) {
         let labels = labels.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect();
         self.metrics.push(Metric { name: name.to_owned(), labels, value });

@@ -19,7 +19,7 @@ use crate::poller::{BOTH_WAYS, Owner};
 use crate::{Readiness, TlsStream, mono_us, socket};
 
 /// Raised with each change to what nodes send each other.
-const PROTOCOL_VERSION: u16 = 8;
+const PROTOCOL_VERSION: u16 = 9;
 const MAX_GREETING_BYTES: usize = 256;
 /// The answer to a follower's greeting is followed by the [`Members`], of about ten bytes a node.
 const MAX_ANSWER_BYTES: usize = 1 << 20;

@@ -2,6 +2,7 @@
 //! The main thread serves the admin endpoints, and waits for the first machine to stop.
 
 mod admin;
+mod archivist;
 pub mod backup;
 mod data;
 mod driver;
@@ -60,6 +61,7 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
     let options = Options { force_start: options.force_start && !stop::was_restarted(), ..options };
     let shutdown = Shutdown::default();
     let result = serve(cluster, node, options, &shutdown);
+    shutdown.finish();
     if let Some(restart @ Stop::Restart(_)) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
         if shutdown.stop_catching()? {
             return Ok(());

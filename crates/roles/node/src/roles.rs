@@ -4,10 +4,12 @@ use std::io;
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
+use tidewater_archivist::Archivist;
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role, WorkerSpace};
 use tidewater_log::note_failed_start;
+use tidewater_net::Wake;
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
 use tidewater_types::disk::Disk;
@@ -15,6 +17,7 @@ use tidewater_types::retention::Retention;
 use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
 use tidewater_worker::Worker;
 
+use crate::archivist::{self, Bell};
 use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::epochs::store::StoreFrom;
@@ -30,18 +33,19 @@ pub(crate) fn run(
     shutdown: Shutdown,
     options: Options,
 ) -> Result<()> {
-    let (layout, wake) = (cluster.layout(), driver.net.waker());
+    let (layout, wake, bell) = (cluster.layout(), driver.net.waker(), Bell::new());
     let folder = cluster.folder.data(node);
     let note_failure = |error: &io::Error, driver: &mut Driver| {
         let can_be_spared = || roll_call::finds_a_quorum(node, driver.epochs.lineage.epoch, &mut driver.net);
         note_failed_start(&RealDisk::inspect(&folder), error, can_be_spared);
     };
-    let disk = |driver: &mut Driver| -> Result<Box<RealDisk>> {
+    let disk_waking = |driver: &mut Driver, wake: Wake| -> Result<Box<RealDisk>> {
         tidewater_upgrade::upgrade_folder(node, &folder)
             .inspect_err(|error| note_failure(error, driver))
             .with_context(|| format!("cannot open {}", folder.display()))?;
         Ok(Box::new(RealDisk::open(&folder, wake)?))
     };
+    let disk = |driver: &mut Driver| disk_waking(driver, wake);
     match node {
         NodeId::Primary(replica) => {
             let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)
@@ -56,12 +60,17 @@ pub(crate) fn run(
             epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
         }
         NodeId::Executor(replica) => {
-            let mut executor =
-                executor(cluster, node, Role::Replica(replica), cluster.history, disk(&mut driver)?)?;
+            let (executor, mut archivist) = executor(
+                cluster,
+                node,
+                Role::Replica(replica),
+                cluster.history,
+                disk_waking(&mut driver, bell.ring.clone())?,
+            )?;
             if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
-                executor = executor.with_store(store, replica.0.into());
+                archivist = archivist.with_store(store, replica.0.into());
             }
-            driver.run(shutdown.watch(executor))
+            archivist::run((executor, archivist), bell, driver, shutdown)
         }
         NodeId::Worker(replica, shard) => {
             let disk = disk(&mut driver)?;
@@ -76,19 +85,20 @@ pub(crate) fn run(
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            let mut executor = executor(cluster, node, role, history, disk(&mut driver)?)?;
+            let (executor, mut archivist) =
+                executor(cluster, node, role, history, disk_waking(&mut driver, bell.ring.clone())?)?;
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }
             if history.everything {
                 match open_store(cluster, driver.epochs.lineage.epoch) {
-                    Ok(Some(store)) => executor = executor.with_store(store, REPLICAS as u64),
+                    Ok(Some(store)) => archivist = archivist.with_store(store, REPLICAS as u64),
                     Ok(None) => {}
                     // The operator need not trust a follower with the store's keys.
                     Err(error) => tracing::warn!("{error:#}; this follower gets only what other nodes keep"),
                 }
             }
-            driver.run(shutdown.watch(executor))
+            archivist::run((executor, archivist), bell, driver, shutdown)
         }
     }
 }
@@ -113,13 +123,16 @@ fn executor(
     role: Role,
     history: Retention,
     disk: Box<RealDisk>,
-) -> Result<Executor> {
+) -> Result<(Executor, Archivist)> {
     let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
     let folder = cluster.folder.data(node);
     let discards = history.discard_beyond_mb.is_some();
     let index = tidewater_index::OnDisk::new(folder.join("index")).discarding(discards);
-    let executor = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
-        .restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default())
-        .with_index(Box::new(index), rank);
-    Ok(Discarded::all_in(node, &folder)?.fold(executor, |executor, it| executor.with_set_aside(Box::new(it))))
+    let (executor, archivist) = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?;
+    let executor = executor.restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default());
+    let archivist = archivist.with_index(Box::new(index), rank);
+    Ok((
+        executor,
+        Discarded::all_in(node, &folder)?.fold(archivist, |all, it| all.with_set_aside(Box::new(it))),
+    ))
 }

@@ -5,14 +5,15 @@
 //! off, and ends by itself.
 
 use std::io;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::Result;
 use signal_hook::{consts::SIGTERM, flag};
 use tidewater_net::{Wake, mono_us};
 use tidewater_policy::timers::Timers;
+use tidewater_types::disk::Task;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
@@ -28,6 +29,7 @@ pub(crate) struct Shutdown {
     busy_us: Arc<AtomicU64>,
     /// Set in the signal's handler, and so before the drain begins.
     is_signalled: Arc<AtomicBool>,
+    last_work: Arc<Mutex<Option<Task>>>,
 }
 
 impl Shutdown {
@@ -58,6 +60,15 @@ impl Shutdown {
     pub(crate) fn stop_catching(&self) -> io::Result<bool> {
         flag::register_conditional_shutdown(SIGTERM, 0, Arc::new(AtomicBool::new(true)))?;
         Ok(self.is_signalled.load(SeqCst))
+    }
+
+    /// The process does `work` before it ends, for whatever cause.
+    pub(crate) fn at_exit(&self, work: impl FnOnce() + Send + 'static) {
+        *self.last_work.lock().expect("no holder has panicked") = Some(Box::new(work));
+    }
+
+    pub(crate) fn finish(&self) {
+        self.last_work.lock().expect("no holder has panicked").take().into_iter().for_each(|work| work());
     }
 
     pub(crate) fn has_begun(&self) -> bool {

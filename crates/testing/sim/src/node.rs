@@ -4,7 +4,7 @@ use std::fmt::Write;
 use std::io;
 
 use rand::Rng;
-use tidewater_executor::{Executor, Role};
+use tidewater_executor::{Executor, OnOneThread, Role};
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
@@ -30,7 +30,7 @@ pub type Index = usize;
 pub enum Program {
     Primary(Box<Primary>),
     Worker(Box<Worker>),
-    Executor(Box<Executor>),
+    Executor(Box<OnOneThread>),
     Gateway(Box<Gateway>),
 }
 
@@ -143,7 +143,7 @@ impl Node {
                 oracle: public_key(SenderId::ORACLE.0),
             };
             Executor::open(role, layout, &genesis, scenario.retention, disk)
-                .map(|machine| Program::Executor(machine.into()))
+                .map(|both| Program::Executor(Box::new(both.into())))
         };
         self.program = Some(match self.id {
             NodeId::Primary(replica) => {

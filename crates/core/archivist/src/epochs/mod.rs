@@ -20,6 +20,7 @@ use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
 use tidewater_rules::AnyEngine;
+use tidewater_types::Height;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
@@ -57,9 +58,19 @@ impl Inherited {
     }
 }
 
-/// How far restores and forced starts have raised the epoch.
-fn undoings(engine: &AnyEngine) -> i64 {
-    i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())
+/// What a state says of the epochs before its own.
+#[derive(Clone)]
+pub struct Forks {
+    /// How far restores and forced starts have raised the epoch.
+    undoings: i64,
+    epoch_ends: Vec<Height>,
+}
+
+impl Forks {
+    pub fn of(engine: &AnyEngine) -> Self {
+        let undoings = i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs());
+        Self { undoings, epoch_ends: engine.epoch_ends() }
+    }
 }
 
 impl Former {

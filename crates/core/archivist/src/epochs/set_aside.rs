@@ -8,13 +8,12 @@ use std::io;
 use std::sync::{Arc, OnceLock};
 
 use tidewater_archive::{Archive, Kind, Piece};
-use tidewater_rules::AnyEngine;
 use tidewater_runner::Runner;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, Height};
 
 use super::undone::{Undone, newest_height};
-use super::{Former, Inherited, undoings};
+use super::{Forks, Former, Inherited};
 use crate::history::History;
 use crate::snapshot::{Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
@@ -41,7 +40,7 @@ struct Opened {
     former: Former,
     /// The starts of the other's pieces that reach past their fork.
     cut: Vec<(Piece, Vec<u8>)>,
-    /// The [`undoings`] of its newest snapshot.
+    /// [`Forks::undoings`] of its newest snapshot.
     undoings: i64,
 }
 
@@ -73,14 +72,26 @@ impl Reclaim {
     }
 
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
-    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &AnyEngine) -> bool {
+    pub fn poll(
+        &mut self,
+        history: &mut History,
+        snapshots: &mut Snapshots,
+        height: Height,
+        forks: &Forks,
+    ) -> bool {
         for inherited in finished(&mut self.trying).into_iter().flatten() {
             inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
             inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
             inherited.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
             inherited.snapshots.into_iter().for_each(|(name, length)| snapshots.adopt(name, length));
         }
-        let height = engine.header().height;
+        // Only snapshots older than the newest are taken back, so one that was just downloaded must be there first.
+        if !self.folders.is_empty()
+            && snapshots.is_writing()
+            && history.losses != self.tried.map_or(0, |it| it.1)
+        {
+            return true;
+        }
         let now = (Kind::ALL.map(|kind| history.catalog().bytes(kind)), history.losses, height.epoch());
         if !self.folders.is_empty() && self.trying.is_none() && self.tried.replace(now) != Some(now) {
             let own = Own {
@@ -88,8 +99,8 @@ impl Reclaim {
                 archive: history.archive(),
                 gaps: history.gaps(height.number()),
                 height,
-                undoings: undoings(engine),
-                epoch_ends: engine.epoch_ends(),
+                undoings: forks.undoings,
+                epoch_ends: forks.epoch_ends.clone(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
                 unproven: self.unproven.clone(),
             };
@@ -116,12 +127,12 @@ impl Folder {
         let load = |(name, _): &(Name, u64)| origin.load(|| files.open(&name.file())).ok();
         let newest = Former::of(files.clone(), &listing).snapshots.iter().rev().find_map(load);
         let opened = newest.map(|Runner { engine, .. }| {
-            let saved = engine.header().height;
+            let (saved, forks) = (engine.header().height, Forks::of(&engine));
             let height = newest_height(files.clone(), &listing).map_or(saved, |it| it.max(saved));
-            let known = (saved.epoch() == height.epoch()).then_some(&engine);
+            let known = (saved.epoch() == height.epoch()).then_some(&forks);
             let other = Undone::find(files.clone(), &listing, origin, height, known);
             listing.retain(|(name, _)| !other.leaves_out(name));
-            Opened { former: Former::of(files, &listing), cut: other.cut, undoings: undoings(&engine) }
+            Opened { former: Former::of(files, &listing), cut: other.cut, undoings: forks.undoings }
         });
         Ok(self.opened.get_or_init(|| opened))
     }

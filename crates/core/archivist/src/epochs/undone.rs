@@ -13,33 +13,31 @@ use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
 use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
-use tidewater_rules::AnyEngine;
-use tidewater_runner::Runner;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Epoch, Height, UnixMillis};
 
-use super::undoings;
+use super::Forks;
 use crate::history::History;
 use crate::snapshot::{Name, Origin, Snapshots};
 
 /// A take that waits its turn runs after its deadline, so the fates of this much earlier may name an undone block.
 const LONGEST_WAIT_MS: u64 = 60_000;
 
-/// Call before anything is served, with the `runner` of the node's newest snapshot. Returns the unproven files.
+/// Call before anything is served, with the `height` and `forks` of the node's newest snapshot. Returns the unproven files.
 pub fn set_aside_undone(
-    runner: &Runner,
+    height: Height,
+    forks: &Forks,
     history: &mut History,
     snapshots: &mut Snapshots,
 ) -> io::Result<BTreeSet<String>> {
-    let height = runner.header().height;
     if height.epoch() == Epoch(0) {
         return Ok(BTreeSet::new());
     }
     let files = history.background.files();
     let mut listing = files.list()?;
-    let undone = Undone::find(files, &listing, &snapshots.origin, height, Some(&runner.engine));
+    let undone = Undone::find(files, &listing, &snapshots.origin, height, Some(forks));
     undone.snapshots.iter().chain(&undone.unproven_snapshots).for_each(|&name| _ = snapshots.set_aside(name));
     if let Some(newest) = undone.unproven.iter().rfind(|piece| piece.kind != Kind::Fates) {
         tracing::warn!(%newest, "not serving old pieces, since nothing here shows that no restore undid them");
@@ -83,23 +81,23 @@ struct Folder {
 }
 
 impl Undone {
-    /// Judges by the chain that leads to `height`. An `engine` is of that chain and epoch.
+    /// Judges by the chain that leads to `height`. The `forks` are of that chain and epoch.
     pub fn find(
         files: Arc<dyn Files>,
         listing: &[(String, u64)],
         origin: &Origin,
         height: Height,
-        engine: Option<&AnyEngine>,
+        forks: Option<&Forks>,
     ) -> Self {
         let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
         let fates: Vec<_> = pieces.filter(|piece| piece.kind == Kind::Fates).collect();
         let folder = Folder::of(files, listing);
-        let chain = Chain::trace(&folder, height, &engine.map(AnyEngine::epoch_ends).unwrap_or_default());
+        let chain = Chain::trace(&folder, height, forks.map_or(&[], |it| &it.epoch_ends));
         let snapshots = listing.iter().filter_map(|(file, _)| Name::parse(file));
         let (snapshots, others): (Vec<_>, Vec<_>) = snapshots.partition(|it| chain.rules_out(it.height));
         let mut undone = Self { snapshots, ..Self::default() };
 
-        undone.find_unproven(&folder, &fates, others, origin, chain.oldest(), engine);
+        undone.find_unproven(&folder, &fates, others, origin, chain.oldest(), forks);
 
         // For each epoch, the number and the time of its first undone block, and the time of its last.
         let mut spans = BTreeMap::<Epoch, (u64, UnixMillis, UnixMillis)>::new();
@@ -137,7 +135,7 @@ impl Undone {
         mut snapshots: Vec<Name>,
         origin: &Origin,
         oldest: Height,
-        engine: Option<&AnyEngine>,
+        forks: Option<&Forks>,
     ) {
         let (runs, times): (Vec<_>, Vec<_>) = folder.before(oldest).unzip();
         let Some(until) = times.into_iter().max() else { return };
@@ -145,8 +143,9 @@ impl Undone {
         snapshots.sort_unstable();
         // Setting the clock back undoes nothing, so the epochs that only it began need no proof.
         let load = |name: &Name| origin.load(|| folder.files.open(&name.file())).ok();
-        let undoings_then = || snapshots.iter().rev().find_map(load).map_or(0, |it| undoings(&it.engine));
-        if engine.is_some_and(|engine| undoings(engine) == undoings_then()) {
+        let undoings_then =
+            || snapshots.iter().rev().find_map(load).map_or(0, |it| Forks::of(&it.engine).undoings);
+        if forks.is_some_and(|forks| forks.undoings == undoings_then()) {
             return;
         }
         let is_theirs = |&&piece: &&Piece| {

@@ -2,14 +2,15 @@
 //!
 //! | module | job |
 //! |---|---|
-//! | `recent` | the newest blocks, for streams |
 //! | `writer`, `run` | from memory into the archive |
+//! | `tail` | onto the disk meanwhile |
 //! | `local` | which pieces are on the disk, and which are damaged |
 //! | `view` | reading, on another thread |
 //!
 //! | when | what happens |
 //! |---|---|
-//! | A burst | Compressing and writing stand still, for a second at most |
+//! | A burst | Pieces stand still, for a second at most |
+//! | No block comes for a second | All that is in memory becomes pieces |
 //! | Over 300,000 messages a second | Only input is written or fetched. Records and fates wait in memory, and the index stands still, until a second has passed below that rate |
 //! | 512 MiB wait in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
 //! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
@@ -22,9 +23,10 @@
 //!
 //! A look-up says "never ran" only when the node holds every key that was created at that time.
 
+mod item;
 mod local;
-mod recent;
 mod run;
+mod tail;
 mod view;
 mod writer;
 
@@ -35,15 +37,14 @@ use std::sync::{Arc, Mutex};
 
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, UnknownLayout, cut};
 use tidewater_runner::Sealed;
-use tidewater_types::Height;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::{Halt, Status};
-use tidewater_types::peer::Replay;
 use tidewater_types::query::QueryError;
+use tidewater_types::{Height, Micros};
 
+pub use self::item::Item;
 use self::local::LocalPieces;
-pub use self::recent::{Item, Recent};
 pub use self::run::Run;
 pub use self::view::View;
 pub use self::writer::Backlog;
@@ -57,8 +58,6 @@ const MOST_BYTES_HELD_FOR_INDEX: u64 = 32_000_000;
 pub type FailedRead = (Piece, io::Error);
 
 pub struct History {
-    pub blocks: Recent<Block>,
-    pub replays: Recent<Arc<Replay>>,
     pub writer: Writer,
     local: LocalPieces,
     /// For all that may wait: records, fates, repairs and checks.
@@ -98,11 +97,7 @@ impl History {
         limit_mb: Option<u64>,
         loaded_fates_end: u64,
     ) -> Self {
-        let mut blocks = Recent::default();
-        blocks.expect_readers();
         Self {
-            blocks,
-            replays: Recent::default(),
             writer: Writer::new(disk),
             local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
             background: disk.background_queue(),
@@ -156,8 +151,18 @@ impl History {
         }
     }
 
-    pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed) {
-        self.writer.push(disk, &self.local.sound, sealed);
+    pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed, now_us: Micros) {
+        self.writer.push(disk, &self.local.sound, sealed, now_us);
+    }
+
+    /// See [`Writer::save_tail`].
+    pub fn save_tail(&mut self, wait_us: Micros, now_us: Micros) -> io::Result<Micros> {
+        self.writer.save_tail(&self.local.sound, wait_us, now_us)
+    }
+
+    /// The header of a block that the pieces hold. It blocks.
+    pub fn archived_header(&self, number: u64) -> Option<BlockHeader> {
+        self.archive().any_header(number).ok().flatten()
     }
 
     /// Queues the input that is only in memory. This must come before each snapshot, on the same `disk`.

@@ -63,23 +63,24 @@ impl Run {
         Some(Piece::new(kind, range))
     }
 
-    /// Its piece of that kind, unless `catalog` has all of it, as when blocks run again after a restart.
-    pub fn new_piece(&self, kind: Kind, catalog: &Catalog) -> Option<NewPiece> {
-        let piece = self.piece(kind).filter(|&piece| !catalog.covers(piece))?;
-        let replays = self.replays.iter().cloned();
-        Some(match kind {
-            Kind::Input => NewPiece::input(replays.collect()),
-            Kind::Records => NewPiece::records(self.blocks.iter().cloned().zip(replays.map(Some)).collect()),
-            Kind::Fates => {
-                let notices = |keys: Arc<RetiredKeys>| -> Vec<Notice> {
-                    keys.iter().map(|(sender, key, fate)| Notice { sender, key, fate }).collect()
-                };
-                let retired: Vec<_> = self.retired.iter().cloned().collect();
-                let (count, mut blocks) =
-                    (retired.iter().map(|keys| keys.len()).sum(), catalog.held(Kind::Records).clone());
-                blocks.extend(self.piece(Kind::Records).map(Piece::range));
-                NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks)
-            }
-        })
+    /// `None` if `catalog` has all of them, as when blocks run again after a restart.
+    pub fn new_records(&self, catalog: &Catalog) -> Option<NewPiece> {
+        self.piece(Kind::Records).filter(|&piece| !catalog.covers(piece))?;
+        Some(NewPiece::records(
+            self.blocks.iter().cloned().zip(self.replays.iter().cloned().map(Some)).collect(),
+        ))
+    }
+
+    /// Likewise.
+    pub fn new_fates(&self, catalog: &Catalog) -> Option<NewPiece> {
+        let piece = self.piece(Kind::Fates).filter(|&piece| !catalog.covers(piece))?;
+        let notices = |keys: Arc<RetiredKeys>| -> Vec<Notice> {
+            keys.iter().map(|(sender, key, fate)| Notice { sender, key, fate }).collect()
+        };
+        let retired: Vec<_> = self.retired.iter().cloned().collect();
+        let (count, mut blocks) =
+            (retired.iter().map(|keys| keys.len()).sum(), catalog.held(Kind::Records).clone());
+        blocks.extend(self.piece(Kind::Records).map(Piece::range));
+        Some(NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks))
     }
 }

@@ -1,22 +1,26 @@
 //! Moves sealed blocks into the archive, in two steps.
 //!
 //! **Input** shares the snapshots' queue, and all of it is queued before each snapshot. So a snapshot that is on
-//! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived.
+//! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived. Until
+//! its piece is there, it is also in the [`Tail`].
 //!
 //! **Records and fates** follow on a queue of low priority, and under heavy load they wait in memory. When too
 //! many wait they are given up, and made again once the load has passed. Execution waits only for a disk that
 //! cannot take even the input, which is less than the workers' logs ask of it.
 
 use std::collections::VecDeque;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::{io, mem};
 
-use tidewater_archive::{Catalog, Kind, NewPiece};
+use tidewater_archive::{Catalog, Input, Kind, NewPiece};
 use tidewater_runner::Sealed;
+use tidewater_types::Micros;
 use tidewater_types::disk::{Disk, Ticket};
+use tidewater_types::peer::Replay;
 
 use super::local::Writes;
 use super::run::Run;
+use super::tail::Tail;
 
 /// In bytes of memory.
 #[derive(Clone, Copy, Debug)]
@@ -37,9 +41,13 @@ impl Default for Backlog {
 
 pub struct Writer {
     pub backlog: Backlog,
-    /// Compresses input ahead of the queue that writes it, since at the highest rates one thread cannot do both.
-    compressor: Box<dyn Disk>,
+    /// Its queue also compresses input ahead of the one that writes it, since at the highest rates one thread cannot
+    /// do both.
+    pub tail: Tail,
     open: Run,
+    /// The input of `open`: the stretches that the tail has been given, and the rest with the time of its first block.
+    stretches: Vec<Input>,
+    newest: Option<(Micros, Vec<Arc<Replay>>)>,
     /// Each waits for that ticket of the snapshots' queue.
     writing_input: VecDeque<(Ticket, Run)>,
     /// Their input is on the disk, and the rest waits for the load to pass.
@@ -59,8 +67,10 @@ impl Writer {
     pub fn new(disk: &dyn Disk) -> Self {
         Self {
             backlog: Backlog::default(),
-            compressor: disk.second_queue(),
+            tail: Tail::new(disk.second_queue()),
             open: Run::default(),
+            stretches: Vec::new(),
+            newest: None,
             writing_input: VecDeque::new(),
             deferred: VecDeque::new(),
             defers_derived: false,
@@ -72,11 +82,34 @@ impl Writer {
         }
     }
 
-    pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed) {
+    pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed, now_us: Micros) {
         if !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
             self.cut(disk, catalog);
         }
+        self.newest.get_or_insert((now_us, Vec::new())).1.push(sealed.replay.clone());
         self.open.push(sealed);
+    }
+
+    fn end_stretch(&mut self) {
+        if let Some((since_us, replays)) = self.newest.take() {
+            let input = Input::new(replays);
+            self.stretches.push(input.clone());
+            self.tail.push(since_us, input);
+        }
+    }
+
+    /// Writes the tail once some input has been only in memory for `wait_us`. Returns when to call again.
+    pub fn save_tail(&mut self, catalog: &Catalog, wait_us: Micros, now_us: Micros) -> io::Result<Micros> {
+        let since_us = self.tail.unsaved_since_us().or(self.newest.as_ref().map(|&(since_us, _)| since_us));
+        match (self.tail.is_writing()?, since_us) {
+            (false, Some(since_us)) if now_us < since_us + wait_us => return Ok(since_us + wait_us),
+            (false, Some(_)) => {
+                self.end_stretch();
+                self.tail.save(catalog);
+            }
+            _ => {}
+        }
+        Ok(Micros::MAX)
     }
 
     /// Queues the input of every block so far.
@@ -84,7 +117,8 @@ impl Writer {
         if self.open.replays.is_empty() {
             return;
         }
-        let mut run = mem::take(&mut self.open);
+        self.end_stretch();
+        let (mut run, stretches) = (mem::take(&mut self.open), mem::take(&mut self.stretches));
         // The oldest go first, since a stream that moves here from another node asks for the newest.
         while self.is_full()
             && let Some(oldest) = self.deferred.pop_front()
@@ -96,7 +130,9 @@ impl Writer {
             self.note_given_up(&run);
             run.give_up_derived();
         }
-        let ticket = run.new_piece(Kind::Input, catalog).map_or(0, |new| self.write_input(disk, new));
+        // Blocks run again after a restart.
+        let is_new = run.piece(Kind::Input).is_some_and(|piece| !catalog.covers(piece));
+        let ticket = if is_new { self.write_input(disk, stretches) } else { 0 };
         self.writing_input.push_back((ticket, run));
     }
 
@@ -111,25 +147,16 @@ impl Writer {
 
     /// Freeing a run takes milliseconds.
     fn free(&mut self, run: Run) {
-        self.compressor.run(Box::new(|| drop(run)));
+        self.tail.queue.run(Box::new(|| drop(run)));
     }
 
     /// Behind another piece, it is compressed by whichever thread comes to it first.
-    fn write_input(&mut self, disk: &mut dyn Disk, new: NewPiece) -> Ticket {
-        let piece = new.piece;
-        if self.writing_input.is_empty() {
-            return self.input.start(disk, piece, |output| new.write(output));
+    fn write_input(&mut self, disk: &mut dyn Disk, stretches: Vec<Input>) -> Ticket {
+        if let Some(last) = stretches.last().filter(|_| !self.writing_input.is_empty()).cloned() {
+            self.tail.queue.run(Box::new(move || _ = last.compress()));
         }
-        let file = Arc::new(LazyLock::new(|| {
-            let mut file = Vec::new();
-            new.write(&mut file).map(|_| file).map_err(|error| error.to_string())
-        }));
-        let ahead = file.clone();
-        self.compressor.run(Box::new(move || _ = LazyLock::force(&ahead)));
-        self.input.start(disk, piece, move |output| {
-            let file = (**file).as_ref().map_err(|cause| io::Error::other(cause.clone()))?;
-            output.write_all(file).map(|()| file.len() as u64)
-        })
+        let new = NewPiece::joined(stretches);
+        self.input.start(disk, new.piece, |output| new.write(output))
     }
 
     pub fn is_due(&self) -> bool {
@@ -139,6 +166,7 @@ impl Writer {
     /// Passes on the runs whose input is on the disk.
     pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
         while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            self.tail.release(run.piece(Kind::Input).expect("a run that was cut has a block").end);
             if run.blocks.is_empty() {
                 self.free(run);
             } else {
@@ -156,7 +184,7 @@ impl Writer {
 
     /// For a run whose input is archived. Fates go first, so that whoever has the records has them too.
     pub fn write_derived(&mut self, background: &mut dyn Disk, catalog: &Catalog, run: Run) {
-        for new in [Kind::Fates, Kind::Records].into_iter().filter_map(|kind| run.new_piece(kind, catalog)) {
+        for new in [run.new_fates(catalog), run.new_records(catalog)].into_iter().flatten() {
             self.derived.start(background, new.piece, |file| new.write(file));
         }
         // An empty task, so that the run has a ticket whatever it wrote.

@@ -11,8 +11,9 @@ use tidewater_types::machine::{Context, Status};
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::{Height, Micros, NodeId};
 
-use crate::snapshot::{self, Download, Downloaded, LoadError, Name, Origin, Snapshots};
+use crate::snapshot::{self, Download, LoadError, Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
+use crate::transfer::Downloaded;
 
 /// One snapshot is read and checked this often, oldest first and round and round.
 const SCRUB_EVERY_US: Micros = 30_000_000;
@@ -57,6 +58,10 @@ impl KeptSnapshots {
             let origin = origin.clone();
             *stage = Stage::Checking(Pending::start(queue, move || check(&origin, file)));
         }
+    }
+
+    pub fn link_up(&mut self, peer: NodeId) {
+        self.download.link_up(peer);
     }
 
     /// For a node that has nothing more pressing to do. Returns when to call again.

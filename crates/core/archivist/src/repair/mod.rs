@@ -28,7 +28,7 @@ use tidewater_types::{Height, Micros, NodeId};
 pub use self::kept::KeptSnapshots;
 pub use self::mirror::Mirror;
 use self::peers::Peers;
-pub use self::peers::{CHUNK_BYTES, offer};
+pub use self::peers::offer;
 use self::rebuild::Rebuild;
 use crate::history::{History, Run};
 use crate::snapshot::{Name, Snapshots};
@@ -108,12 +108,16 @@ impl Repairs {
     }
 
     pub fn handle_message(&mut self, from: NodeId, message: Repair, history: &mut History, now_us: Micros) {
-        if let Some((piece, chunks)) = self.peers.handle_message(from, message, now_us) {
+        if let Some((piece, file)) = self.peers.handle_message(from, message, now_us) {
             self.checking = Some(Pending::start(&mut *history.background, move || {
-                let file = chunks.concat();
+                let file = file.into_vec();
                 (piece, check(piece, &file).map(|()| file))
             }));
         }
+    }
+
+    pub fn link_up(&mut self, peer: NodeId) {
+        self.peers.link_up(peer);
     }
 
     /// Nothing is fetched or made unless it `may_add` to the archive. Returns when to call again.
@@ -197,8 +201,9 @@ impl Repairs {
         let is_getting = is_fetching && self.mirror.as_ref().is_some_and(|mirror| !mirror.is_down());
         let may_replay = !is_getting && now_us >= self.replay_us;
         let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
-        history.fates_sought_below = self.round_fates_end;
         history.may_get_more = self.peers.has_unanswered();
+        // The one that fell silent may be an archive, and alone in having them.
+        history.fates_sought_below = if history.may_get_more { 0 } else { self.round_fates_end };
         history.is_repairing =
             is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
         history.is_fetching &= history.is_repairing;

@@ -1,23 +1,16 @@
 //! Fetches the pieces that this node lacks from other executors and followers, one peer at a time.
 
-use bytes::Bytes;
 use tidewater_archive::{Catalog, Piece};
 use tidewater_types::machine::{Context, Links};
 use tidewater_types::peer::{Repair, ToExecutor};
 use tidewater_types::{Micros, NodeId, QUORUM};
 
-pub const CHUNK_BYTES: usize = 256 << 10;
-const WINDOW_BYTES: u64 = 4 << 20;
+use crate::transfer::{Arrival, Downloaded, Transfer};
+
 /// Of each kind in a request, and in all in its answer.
 pub const MOST_NAMES: usize = 64;
 /// A server reads at low priority, and takes its readers in turn.
 const PATIENCE_US: Micros = 3_000_000;
-
-enum Stage {
-    Idle,
-    Asked,
-    Reading { piece: Piece, length: u64, requested: u64, received: u64, chunks: Vec<Bytes> },
-}
 
 pub struct Peers {
     /// Nearest first, and then the followers that this node feeds. An archive may be alone in having old blocks.
@@ -30,12 +23,14 @@ pub struct Peers {
     exhausted: usize,
     /// How many of the sources among those said so themselves.
     denials: usize,
-    stage: Stage,
+    /// When this peer was asked what it has, until it says.
+    asked_us: Option<Micros>,
+    /// It goes on through the start of another round.
+    reading: Option<(NodeId, Piece, Transfer)>,
     offered: Vec<(Piece, u64)>,
     /// How many gaps of each kind this peer has denied, and whether there are more to ask for.
     denied: usize,
     has_more_gaps: bool,
-    heard_us: Micros,
 }
 
 /// What a node that holds `catalog` answers to [`Repair::Need`].
@@ -53,11 +48,11 @@ impl Peers {
             has_unanswered: false,
             peers,
             denials: 0,
-            stage: Stage::Idle,
+            asked_us: None,
+            reading: None,
             offered: Vec::new(),
             denied: 0,
             has_more_gaps: false,
-            heard_us: 0,
         }
     }
 
@@ -67,7 +62,7 @@ impl Peers {
         let fed: Vec<NodeId> = links.iter().filter(is_fed).copied().collect();
         self.peers.extend(fed);
         (self.exhausted, self.denials, self.has_unanswered) = (0, 0, false);
-        (self.stage, self.denied) = (Stage::Idle, 0);
+        (self.asked_us, self.denied) = (None, 0);
         self.offered.clear();
     }
 
@@ -82,54 +77,39 @@ impl Peers {
 
     /// Whether every peer has been tried.
     pub fn is_done(&self) -> bool {
-        self.exhausted >= self.peers.len()
+        self.exhausted >= self.peers.len() && self.reading.is_none()
     }
 
     /// Goes on to the next peer.
     pub fn leave(&mut self) {
         self.exhausted += 1;
-        (self.stage, self.denied) = (Stage::Idle, 0);
+        (self.asked_us, self.denied) = (None, 0);
         self.offered.clear();
     }
 
-    /// Returns a piece once all its chunks are here. They have yet to be checked.
+    pub fn link_up(&mut self, peer: NodeId) {
+        if let Some((.., transfer)) = self.reading.as_mut().filter(|(from, ..)| *from == peer) {
+            transfer.resume();
+        }
+    }
+
+    /// Returns a piece once all of it is here. It has yet to be checked.
     pub fn handle_message(
         &mut self,
         from: NodeId,
         message: Repair,
         now_us: Micros,
-    ) -> Option<(Piece, Vec<Bytes>)> {
-        if self.peers.get(self.exhausted) != Some(&from) {
-            return None;
-        }
-        match (message, &mut self.stage) {
-            (Repair::Have(pieces), Stage::Asked) => {
-                let pieces = pieces.into_iter().rev();
-                self.offered =
-                    pieces.filter_map(|(name, bytes)| Some((Piece::parse(&name)?, bytes))).collect();
-                self.stage = Stage::Idle;
-                if !self.offered.is_empty() {
-                    // Filling these moves the others in the list.
-                    self.denied = 0;
-                } else if self.has_more_gaps {
-                    self.denied += MOST_NAMES;
-                } else {
-                    self.denials += usize::from(self.exhausted < self.sources);
-                    self.leave();
-                }
-            }
-            (
-                Repair::Chunk { piece: name, offset, bytes },
-                Stage::Reading { piece, length, received, chunks, .. },
-            ) if name == piece.name() && offset == *received => {
-                self.heard_us = now_us;
-                *received += bytes.len() as u64;
-                let is_last = *received >= *length || bytes.len() < CHUNK_BYTES;
-                chunks.push(bytes);
-                if is_last {
-                    let whole = (*piece, std::mem::take(chunks));
-                    self.stage = Stage::Idle;
-                    return Some(whole);
+    ) -> Option<(Piece, Downloaded)> {
+        let was_asked = self.is_at(from) && self.asked_us.is_some();
+        match (message, &mut self.reading) {
+            (Repair::Have(pieces), _) if was_asked => self.note_offer(pieces),
+            (Repair::Chunk { piece: name, offset, bytes }, Some((peer, piece, transfer)))
+                if *peer == from && name == piece.name() =>
+            {
+                match transfer.receive(now_us, offset, bytes) {
+                    Arrival::More => {}
+                    Arrival::Failed => self.give_up(from),
+                    Arrival::Whole(file) => return self.reading.take().map(|(_, piece, _)| (piece, file)),
                 }
             }
             _ => {}
@@ -137,40 +117,68 @@ impl Peers {
         None
     }
 
+    fn is_at(&self, peer: NodeId) -> bool {
+        self.peers.get(self.exhausted) == Some(&peer)
+    }
+
+    fn give_up(&mut self, peer: NodeId) {
+        self.reading = None;
+        if self.is_at(peer) {
+            self.leave();
+        }
+    }
+
+    fn note_offer(&mut self, pieces: Vec<(String, u64)>) {
+        self.offered = pieces
+            .into_iter()
+            .rev()
+            .filter_map(|(name, bytes)| Some((Piece::parse(&name)?, bytes)))
+            .collect();
+        self.asked_us = None;
+        if !self.offered.is_empty() {
+            // Filling these moves the others in the list.
+            self.denied = 0;
+        } else if self.has_more_gaps {
+            self.denied += MOST_NAMES;
+        } else {
+            self.denials += usize::from(self.exhausted < self.sources);
+            self.leave();
+        }
+    }
+
     /// Asks for the next thing, and returns when to call again. `gaps` is called only between pieces.
     pub fn poll(&mut self, gaps: impl Fn() -> Vec<Piece>, context: &mut Context) -> Micros {
-        while let Some(&peer) = self.peers.get(self.exhausted) {
-            let is_silent =
-                !matches!(self.stage, Stage::Idle) && context.now_us >= self.heard_us + PATIENCE_US;
-            if is_silent || !context.links.contains(&peer) {
-                self.has_unanswered |= is_silent;
-                self.leave();
-                continue;
-            }
-            match &mut self.stage {
-                Stage::Idle => {
-                    self.heard_us = context.now_us;
-                    self.choose(peer, &gaps(), context);
-                    continue;
-                }
-                Stage::Asked => {}
-                Stage::Reading { piece, length, requested, received, .. } => {
-                    while *requested < (*length).min(*received + WINDOW_BYTES) {
-                        let read = Repair::Read { piece: piece.name(), offset: *requested };
-                        context.out.send(peer, ToExecutor::Repair(read));
-                        *requested += CHUNK_BYTES as u64;
+        let now_us = context.now_us;
+        loop {
+            let (peer, deadline_us, has_begun) = match (&mut self.reading, self.peers.get(self.exhausted)) {
+                (Some((peer, piece, transfer)), _) => {
+                    if context.links.contains(peer) {
+                        let read = |offset, length| Repair::Read { piece: piece.name(), offset, length };
+                        transfer.request(now_us, |at, length| {
+                            context.out.send(*peer, ToExecutor::Repair(read(at, length)))
+                        });
                     }
+                    (*peer, Some(transfer.deadline_us()), transfer.received > 0)
                 }
+                (None, Some(&peer)) => (peer, self.asked_us.map(|asked_us| asked_us + PATIENCE_US), false),
+                (None, None) => return Micros::MAX,
+            };
+            let is_silent = deadline_us.is_some_and(|deadline_us| now_us >= deadline_us);
+            if is_silent || !has_begun && !context.links.contains(&peer) {
+                self.has_unanswered |= is_silent;
+                self.give_up(peer);
+            } else if let Some(deadline_us) = deadline_us {
+                return deadline_us;
+            } else {
+                self.choose(peer, &gaps(), context);
             }
-            return self.heard_us + PATIENCE_US;
         }
-        Micros::MAX
     }
 
     fn choose(&mut self, peer: NodeId, gaps: &[Piece], context: &mut Context) {
         self.offered.retain(|(piece, _)| gaps.iter().any(|gap| gap.overlaps(*piece)));
         if let Some((piece, length)) = self.offered.pop() {
-            self.stage = Stage::Reading { piece, length, requested: 0, received: 0, chunks: Vec::new() };
+            self.reading = Some((peer, piece, Transfer::new(length, PATIENCE_US, context.now_us)));
         } else if gaps.is_empty() {
             self.exhausted = self.peers.len();
         } else {
@@ -180,7 +188,7 @@ impl Peers {
             context
                 .out
                 .send(peer, ToExecutor::Repair(Repair::Need(of_kinds.map(|gap| gap.name()).collect())));
-            self.stage = Stage::Asked;
+            self.asked_us = Some(context.now_us);
         }
     }
 }

@@ -4,7 +4,7 @@ use std::io::{self, Read, Take};
 
 use crate::snapshot;
 
-/// Fails if the file ends before its limit. One that is removed while it is open is first cut down.
+/// Fails if the file ends before its limit, as one may that is removed where there are no locks.
 pub struct Exact<R>(pub Take<R>);
 
 impl<R: Read> Read for Exact<R> {

@@ -1,12 +1,10 @@
-//! The snapshots on this node's disk: when to take one, and which to keep.
+//! The snapshots on this node's disk, and which to keep.
 //!
-//! A snapshot is the whole state at a seal. The executor captures it between two blocks, and another thread
-//! encodes it and syncs it in small pieces. One is taken every `snapshot_every_ms`, at a different moment on
-//! each replica, or after 48 million messages if that comes first. During a burst, when blocks have four
-//! times their usual size, snapshots wait. So do scheduled snapshots during a replay. The primary hears of a
-//! snapshot only when it is on disk, because anchors and batches are deleted on the strength of it.
+//! A snapshot is the whole state at a seal. The executor captures it between two blocks, and the disk's thread
+//! encodes it and syncs it in small pieces. The primary hears of it only when it is on disk, because anchors and
+//! batches are deleted on the strength of it.
 //!
-//! An executor that is asked for a snapshot takes a new one, so that little remains to be run, or sends its
+//! A node that is asked for a snapshot takes a new one, so that little remains to be run, or sends its
 //! stored one if no blocks are being made. It sends at most 375 MB/s. The other checks the whole file before
 //! using it, and goes to the next peer if the file is damaged or the sender falls silent. So that `verify`
 //! has somewhere to start, a node keeps its first snapshot and one for every 100,000 blocks.
@@ -21,34 +19,18 @@ use std::sync::{Arc, OnceLock};
 use tidewater_archive::{Fault, Kind, Piece};
 use tidewater_rules::AnyEngine;
 use tidewater_runner::Runner;
+use tidewater_types::Micros;
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::venue::Genesis;
-use tidewater_types::{Micros, UnixMillis};
 
-pub use self::download::{Download, Downloaded};
+pub use self::download::Download;
 pub use self::server::SnapshotServer;
 use crate::history::History;
 pub use tidewater_runner::snapshot::{LoadError, Name, check, load, write};
 
-/// However short the time, a restart never has more entries than this to run again.
-const MOST_ENTRIES: u64 = 48_000_000;
-/// Without a block for this long, no new snapshot is to be expected.
-const STALLED_US: Micros = 500_000;
 /// An old snapshot is kept about this often, for replays to start from. That is about once an hour.
 pub const KEEP_EVERY_BLOCKS: u64 = 100_000;
-
-/// When snapshots are due. Replicas share the venue's clock, so offsets keep theirs apart.
-pub struct Schedule {
-    pub every_ms: u64,
-    pub offset_ms: u64,
-}
-
-impl Schedule {
-    fn slot(&self, time: UnixMillis) -> u64 {
-        (time + self.offset_ms) / self.every_ms
-    }
-}
 
 /// How the venue began, which tells its snapshots from another's.
 #[derive(Clone)]
@@ -85,7 +67,6 @@ struct Writing {
 
 pub struct Snapshots {
     pub origin: Origin,
-    schedule: Schedule,
     /// Each with its length.
     stored: BTreeMap<Name, u64>,
     /// Found damaged at the start. Each file stays until a snapshot that is as new has been stored.
@@ -93,16 +74,8 @@ pub struct Snapshots {
     /// When the newest was stored, if in this run.
     stored_us: Option<Micros>,
     writing: VecDeque<Writing>,
-    /// The schedule's slot at the last snapshot, when that was, and the entries that have run since.
-    slot: u64,
-    taken_us: Option<Micros>,
-    entries: u64,
-    sealed_us: Option<Micros>,
-    /// Another node waits for a fresh one.
-    wanted: bool,
-    /// The anchor that the primary needs a snapshot to cover, and since when none has.
-    cover: u64,
-    uncovered_us: Option<Micros>,
+    /// How many have been stored in this run.
+    pub stored_total: u64,
 }
 
 impl Snapshots {
@@ -112,30 +85,19 @@ impl Snapshots {
         listing: &[(String, u64)],
         genesis: &Genesis,
         shards: u8,
-        schedule: Schedule,
     ) -> io::Result<(Self, Runner)> {
         let mut snapshots = Self {
             origin: Origin { genesis: genesis.clone(), shards },
-            schedule,
             stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
             damaged: Vec::new(),
             stored_us: None,
             writing: VecDeque::new(),
-            slot: 0,
-            taken_us: None,
-            entries: 0,
-            sealed_us: None,
-            wanted: false,
-            cover: 0,
-            uncovered_us: None,
+            stored_total: 0,
         };
         while let Some((name, _)) = snapshots.newest() {
             let file = name.file();
             match snapshots.origin.load(|| disk.open(&file)) {
-                Ok(runner) => {
-                    snapshots.slot = snapshots.schedule.slot(runner.anchor.time);
-                    return Ok((snapshots, runner));
-                }
+                Ok(runner) => return Ok((snapshots, runner)),
                 Err(LoadError::Damaged(error)) => {
                     tracing::warn!(file, %error, "passing over a damaged snapshot");
                     snapshots.damaged.push(name);
@@ -171,53 +133,8 @@ impl Snapshots {
         self.stored.insert(name, length);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.stored.is_empty() && self.writing.is_empty()
-    }
-
-    pub fn is_stalled(&self, now_us: Micros) -> bool {
-        self.sealed_us.is_none_or(|sealed_us| now_us >= sealed_us + STALLED_US)
-    }
-
-    /// Asks for a snapshot that covers the anchor `index`, in place of any that was asked for before.
-    pub fn cover(&mut self, index: u64) {
-        self.cover = index;
-    }
-
-    /// Whether a snapshot at the anchor `index` would be the newest, once those that are being written are stored.
-    pub fn would_be_newest(&self, index: u64) -> bool {
-        let writing = self.writing.iter().map(|writing| writing.name);
-        writing.chain(self.newest().map(|(name, _)| name)).all(|name| name.index < index)
-    }
-
-    /// The anchor to cover with a peer's snapshot, since no seal comes at which this node could take its own. A cold
-    /// start seals nothing until four replicas have the snapshots that they need.
-    pub fn needed_from_a_peer(&mut self, now_us: Micros) -> Option<u64> {
-        let is_uncovered = self.cover > 0 && self.would_be_newest(self.cover);
-        self.uncovered_us = is_uncovered.then(|| self.uncovered_us.unwrap_or(now_us));
-        (now_us >= self.uncovered_us? + STALLED_US && self.is_stalled(now_us)).then_some(self.cover)
-    }
-
-    /// Notes a block of `entries` that `anchor` sealed, and says whether to take a snapshot now. The schedule waits until this
-    /// node has `caught_up`, since a snapshot would slow a replay that the venue may be waiting for.
-    pub fn is_due_after(&mut self, entries: u64, anchor: &Anchor, caught_up: bool, now_us: Micros) -> bool {
-        self.entries += entries;
-        self.sealed_us = Some(now_us);
-        // The venue's clock can stand still, and peers prune nothing until snapshots are taken.
-        let overdue = now_us - *self.taken_us.get_or_insert(now_us) >= self.schedule.every_ms * 1_500;
-        self.writing.is_empty()
-            && (self.wanted
-                || (anchor.id.index >= self.cover && self.would_be_newest(self.cover))
-                || overdue
-                || (caught_up && self.schedule.slot(anchor.time) != self.slot)
-                || self.entries >= MOST_ENTRIES)
-    }
-
-    /// Captures the state, which must be that at a seal. The disk's thread encodes it. Rules 1 have no snapshots.
-    pub fn take(&mut self, disk: &mut dyn Disk, runner: &mut Runner, now_us: Micros) {
-        let Some(state) = runner.engine.snapshot() else { return };
-        let (genesis, anchor) = (self.origin.genesis.clone(), runner.anchor.clone());
-        self.store(disk, &runner.anchor, now_us, move |output| write(output, &genesis, &anchor, state));
+    pub fn is_writing(&self) -> bool {
+        !self.writing.is_empty()
     }
 
     /// Stores the snapshot at `anchor` that `write` makes. It returns the file's length.
@@ -225,22 +142,19 @@ impl Snapshots {
         &mut self,
         disk: &mut dyn Disk,
         anchor: &Anchor,
-        now_us: Micros,
         write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
     ) {
         let (name, length) = (Name::of(anchor), Arc::new(OnceLock::new()));
         let written = length.clone();
         let producer = move |output: &mut dyn Write| write(output).map(|bytes| _ = written.set(bytes));
         self.writing.push_back(Writing { ticket: disk.put(&name.file(), Box::new(producer)), name, length });
-        (self.slot, self.taken_us) = (self.schedule.slot(anchor.time), Some(now_us));
-        (self.entries, self.wanted) = (0, false);
     }
 
     /// Notes finished writes. Only then do older snapshots go.
     pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, history: &History, now_us: Micros) {
         while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
             self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
-            self.stored_us = Some(now_us);
+            (self.stored_us, self.stored_total) = (Some(now_us), self.stored_total + 1);
             for name in self.damaged.extract_if(.., |name| *name <= done.name) {
                 if !self.stored.contains_key(&name) {
                     disk.remove(&name.file());

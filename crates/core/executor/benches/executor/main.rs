@@ -94,24 +94,24 @@ fn measure(workload: Workload) {
         all_cpu.as_nanos() / entries as u128,
         entries as f64 / took.as_secs_f64(),
         100.0 * replica.rejections as f64 / replica.outcomes as f64,
-        &replica.executor.header().state.to_string()[..8],
+        &replica.machine.executor.header().state.to_string()[..8],
     );
     restart(replica, folder.path(), setup.iter().chain(&commits));
 }
 
 /// Opens the folder again, and runs the commits after its newest snapshot.
 fn restart<'a>(replica: Replica, folder: &Path, commits: impl Iterator<Item = &'a Commit>) {
-    let last = replica.executor.header();
+    let last = replica.machine.executor.header();
     drop(replica);
     let began = Instant::now();
     let mut replica = Replica::open(folder);
-    let (loaded, stored) = (began.elapsed(), replica.executor.header().height);
+    let (loaded, stored) = (began.elapsed(), replica.machine.executor.header().height);
     let mut entries = 0;
     for commit in commits.skip_while(|commit| commit.anchor.height < stored) {
         entries += commit.entries;
         replica.run(commit);
     }
-    assert_eq!(replica.executor.header(), last);
+    assert_eq!(replica.machine.executor.header(), last);
     println!(
         "  a restart: {loaded:.2?} to load, and {:.2?} to run {entries} entries",
         began.elapsed() - loaded

@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use tidewater_executor::{Executor, Retention, Role};
+use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::RealDisk;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, ToExecutor, ToGateway};
@@ -17,7 +17,7 @@ use crate::traffic::{BEAT_US, Commit, SHARDS, genesis};
 const ME: ReplicaId = ReplicaId(0);
 
 pub struct Replica {
-    pub executor: Executor,
+    pub machine: OnOneThread,
     /// Outcomes that went to its gateways, and the rejections among them.
     pub outcomes: usize,
     pub rejections: usize,
@@ -32,11 +32,13 @@ impl Replica {
         let layout =
             Layout { shards: SHARDS, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: BEAT_US };
         let disk = Box::new(RealDisk::open(folder, Arc::new(|| {})).expect("the folder can be written"));
-        let executor = Executor::open(Role::Replica(ME), layout, &genesis(), Retention::default(), disk)
-            .expect("the folder is this venue's")
-            .with_index(Box::new(tidewater_index::OnDisk::new(folder.join("index"))), 0);
+        let (executor, archivist) =
+            Executor::open(Role::Replica(ME), layout, &genesis(), Retention::default(), disk)
+                .expect("the folder is this venue's");
+        let index = tidewater_index::OnDisk::new(folder.join("index"));
+        let machine = (executor, archivist.with_index(Box::new(index), 0)).into();
         let (began, out) = (Instant::now(), Outbox::default());
-        let mut replica = Self { executor, outcomes: 0, rejections: 0, began, out, wire: Vec::new() };
+        let mut replica = Self { machine, outcomes: 0, rejections: 0, began, out, wire: Vec::new() };
         replica.receive(NodeId::Gateway(GatewayId(0)), ToExecutor::Attach(true));
         replica.receive(NodeId::Gateway(GatewayId(1)), ToExecutor::Shadow(true));
         replica
@@ -62,7 +64,7 @@ impl Replica {
     /// Says whether there is more to do at once.
     pub fn poll(&mut self) -> bool {
         let now = self.now();
-        let again_us = self.executor.poll(now, &mut self.out).expect("the executor does not halt");
+        let again_us = self.machine.poll(now, &mut self.out).expect("the executor does not halt");
         for command in self.out.0.drain(..) {
             let (Command::Send(_, message) | Command::Multicast(_, message)) = command else { continue };
             self.wire.clear();
@@ -79,6 +81,6 @@ impl Replica {
     }
 
     fn receive(&mut self, from: NodeId, message: ToExecutor) {
-        self.executor.handle_message(self.now(), from, message.into(), &mut self.out);
+        self.machine.handle_message(self.now(), from, message.into(), &mut self.out);
     }
 }

@@ -1,5 +1,6 @@
 //! Holds a block back while [`crate::doubt`] asks about it, and answers the replicas that ask.
 
+use tidewater_archivist::Request;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::machine::{Context, Halt, Outbox};
 use tidewater_types::peer::HeaderOffer;
@@ -7,7 +8,6 @@ use tidewater_types::{Height, Micros};
 
 use super::Executor;
 use crate::doubt::Doubt;
-use crate::given_hashes::archived;
 
 impl Executor {
     /// Seals the block that is due, unless it has yet to learn what that block billed.
@@ -22,7 +22,7 @@ impl Executor {
         if self.doubt.is_none()
             && let Some(me) = self.replica
             && engine.is_in_doubt()
-            && archived(height, &self.history).is_none()
+            && self.reruns.header(height).is_none()
         {
             self.doubt = Some(Doubt::new(me, height));
         }
@@ -45,7 +45,7 @@ impl Executor {
         self.doubt = None;
         let header = self.seal(now_us)?;
         // Another cold start must find it.
-        self.history.flush(&mut *self.disk);
+        self.queue.send(Request::Flush);
         Ok(Some(header))
     }
 
@@ -55,9 +55,9 @@ impl Executor {
         self.doubt.as_ref()?.needs_snapshot().then_some(draft.index)
     }
 
+    /// What to say of a block that the archive lacks.
     pub(super) fn offer_header(&self, height: Height) -> HeaderOffer {
-        let recent = self.history.blocks.get(height).map(|block| block.header);
-        let own = recent.filter(|header| header.height == height).or_else(|| archived(height, &self.history));
+        let own = self.blocks.get(height).map(|block| block.header).filter(|header| header.height == height);
         match (own, &self.doubt) {
             (Some(header), _) => HeaderOffer::Sealed(header),
             _ if self.runner.anchor.height >= height => HeaderOffer::Passed,

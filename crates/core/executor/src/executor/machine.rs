@@ -1,15 +1,12 @@
 //! Hands each message, link and poll to the part that it is for.
 
-use super::Executor;
-use tidewater_archive::Piece;
-use tidewater_archivist::Question;
-use tidewater_archivist::epochs::set_aside_undone;
-use tidewater_archivist::repair::{self};
-use tidewater_archivist::snapshot::SnapshotServer;
+use tidewater_archivist::{Errand, Question, Request};
 use tidewater_types::machine::{Context, Drain, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Repair, StateOffer, ToExecutor};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, ToExecutor};
 use tidewater_types::query::Query;
 use tidewater_types::{Micros, NodeId};
+
+use super::Executor;
 
 /// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
 const MOST_BLOCKS_TO_REPLAY: u64 = 4_096;
@@ -39,7 +36,7 @@ impl Machine for Executor {
                     self.notices.shadow(gateway, shadowing);
                 }
             }
-            ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
+            ToExecutor::StoreSnapshot { base } => self.schedule.cover = base,
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::Recheck(keys) => {
                 if let Some(engine) = self.runner.engine.live() {
@@ -62,7 +59,7 @@ impl Machine for Executor {
                     && let Some(engine) = self.runner.engine.live_mut()
                     && !engine.has_ended(asker.sender, generation)
                 {
-                    self.archive_reader.audit(engine, question, out);
+                    self.queue.ask(Errand::Audit(question, Box::new(engine.freeze_audit())), out);
                 } else {
                     self.requests.queries.push(now.mono_us, question, out);
                 }
@@ -86,26 +83,8 @@ impl Machine for Executor {
                 self.block_streams.acknowledge(from, height);
                 self.replay_streams.acknowledge(from, height);
             }
-            ToExecutor::NeedState { covering } => {
-                self.snapshot_server.offer(
-                    &mut self.snapshots,
-                    from,
-                    covering,
-                    self.runner.anchor.height,
-                    context,
-                );
-            }
-            ToExecutor::NeedOldState(height) => {
-                // What is left beside a damaged one may be far later than another peer's.
-                let offer = if self.kept.has_damage() {
-                    StateOffer::Nothing
-                } else {
-                    SnapshotServer::offer_old(&self.snapshots, self.history.catalog(), height)
-                };
-                out.send(from, ToExecutor::StateOffer(offer));
-            }
             ToExecutor::NeedHeader(height) => {
-                out.send(from, ToExecutor::HeaderOffer(height, self.offer_header(height)));
+                self.queue.ask(Errand::OfferHeader(from, height, self.offer_header(height)), out);
             }
             ToExecutor::HeaderOffer(height, offer) => {
                 if let (Some(doubt), NodeId::Executor(_) | NodeId::Follower(_)) = (&mut self.doubt, from)
@@ -114,26 +93,16 @@ impl Machine for Executor {
                     doubt.hear(from, offer);
                 }
             }
-            ToExecutor::ReadState { index, offset } => self.snapshot_server.read(from, index, offset),
-            ToExecutor::StateOffer(_) | ToExecutor::StateChunk { .. } => {
-                let Some(download) = &mut self.download else {
-                    let (origin, queue) = (&self.snapshots.origin, &mut *self.history.background);
-                    return self.kept.handle_message(from, message, origin, queue, now.mono_us);
-                };
-                if let Some(file) = download.handle_message(from, message, now.mono_us) {
-                    self.install(file, from, now.mono_us, out);
-                }
-            }
-            ToExecutor::Repair(Repair::Need(gaps)) => {
-                out.send(from, ToExecutor::Repair(repair::offer(self.history.catalog(), &gaps)));
-            }
-            ToExecutor::Repair(Repair::Read { piece, offset }) => {
-                if let Some(piece) = Piece::parse(&piece) {
-                    self.archive_reader.send_piece(from, piece, offset);
-                }
-            }
-            ToExecutor::Repair(reply) => {
-                self.repairs.handle_message(from, reply, &mut self.history, now.mono_us)
+            ToExecutor::NeedState { .. }
+            | ToExecutor::NeedOldState(_)
+            | ToExecutor::StateOffer(_)
+            | ToExecutor::ReadState { .. }
+            | ToExecutor::StateChunk { .. }
+            | ToExecutor::Repair(_) => self.queue.ask(Errand::Message(from, message), out),
+            ToExecutor::Replay { .. } | ToExecutor::ReplaysEnded
+                if let Some(catch_up) = &mut self.catch_up =>
+            {
+                catch_up.handle_message(from, message, now.mono_us);
             }
             _ => self.feed.handle_message(from, message, context),
         }
@@ -141,15 +110,16 @@ impl Machine for Executor {
 
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
         self.heartbeats.link(peer, up);
+        self.queue.send(Request::Link(peer, up));
         if up {
             self.links.insert(peer);
             if let NodeId::Follower(_) = peer {
-                self.history.replays.expect_readers();
+                self.replays.expect_readers();
             }
+            self.catch_up.iter_mut().for_each(|catch_up| catch_up.link_up(peer));
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);
-            self.archive_reader.forget(peer);
             self.block_streams.forget(peer);
             self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
@@ -163,16 +133,16 @@ impl Machine for Executor {
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let now_us = now.mono_us;
         if !std::mem::replace(&mut self.dialled, true) {
-            self.reclaim.unproven =
-                set_aside_undone(&self.runner, &mut self.history, &mut self.snapshots)?.into();
             self.feed.dials().into_iter().for_each(|peer| out.dial(peer));
             // With the genesis on disk, `verify` needs nothing but the folder.
-            if self.snapshots.is_empty() {
+            if self.schedule.would_be_newest(0) {
                 self.take_snapshot(now_us);
             }
         }
-        let more = !self.history.writer.is_backed_up() && self.execute(now_us, out)?;
-        let again_us = self.keep_up(now_us, out)?.min(self.serve(now_us, out));
+        self.hear_archivist(now_us, out)?;
+        let more =
+            !self.report.is_backed_up && self.queue.has_room_for_a_block() && self.execute(now_us, out)?;
+        let again_us = self.keep_up(now_us, out).min(self.serve(now_us, out));
         Ok(if more { now_us } else { again_us })
     }
 
@@ -186,20 +156,18 @@ impl Machine for Executor {
             status.add("resting_orders", &[], engine.resting_orders() as f64);
         }
         self.feed.describe(&mut status);
-        self.history.describe(self.runner.anchor.height.number(), &mut status);
-        self.repairs.describe(&mut status);
-        self.kept.describe(&mut status);
-        self.space.describe(&mut status);
-        self.archive_reader.describe(self.runner.anchor.height, &mut status);
+        status.add("archive_queued_bytes", &[], self.queue.block_bytes() as f64);
+        if self.reruns.archived.is_none() {
+            status.waiting_for.get_or_insert_with(|| "its archive to be put in order".to_owned());
+        }
         if let Some(doubt) = &self.doubt {
             status.waiting_for = Some(doubt.describe());
         }
-        if let Some(download) = &self.download {
-            status.waiting_for = Some(download.describe());
+        if let Some(blocks) = self.catch_up.as_ref().and_then(|catch_up| catch_up.describe()) {
+            status.waiting_for = Some(blocks);
         }
         status.hashes =
             self.shown.iter().rev().map(|header| (header.height, header.state.to_string())).collect();
-        let snapshot = self.snapshots.newest();
         for (name, value) in [
             ("height", self.runner.anchor.height.0),
             ("anchor", self.runner.anchor.id.index),
@@ -207,8 +175,6 @@ impl Machine for Executor {
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),
             ("queries_total", self.requests.queries.answered),
-            ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
-            ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
         ] {
             status.add(name, &[], value as f64);
         }

@@ -192,10 +192,6 @@ impl Feed for ReplicaFeed {
         workers.chain(executors).chain([self.primary()]).collect()
     }
 
-    fn source_peers(&self) -> Vec<NodeId> {
-        self.layout.nearest(self.replica).into_iter().skip(1).map(NodeId::Executor).collect()
-    }
-
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
         let now_us = context.now_us;
         match (from, message) {

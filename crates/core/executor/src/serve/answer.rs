@@ -1,7 +1,6 @@
-//! Answers one query from memory, or finds that it is for the [`ArchiveReader`](tidewater_archivist::ArchiveReader).
+//! Answers one query from memory, or finds that it is for the archivist.
 
 use tidewater_archivist::header_at;
-use tidewater_archivist::history::History;
 use tidewater_engine::Engine;
 use tidewater_policy::allowance::Allowance;
 use tidewater_types::admin::AdminQuery;
@@ -10,10 +9,12 @@ use tidewater_types::query::past::{PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Micros, SenderId};
 
+use super::Recent;
+
 /// A view of all that can be asked about.
 pub struct Reader<'a> {
     pub engine: &'a Engine,
-    pub history: &'a History,
+    pub blocks: &'a Recent<Block>,
     pub now_us: Micros,
 }
 
@@ -91,10 +92,6 @@ impl Reader<'_> {
         if height.number() > newest.height.number() {
             header_at(height, newest)?;
         }
-        self.history
-            .blocks
-            .get(height)
-            .map(|block| header_at(height, block.header).map(|_| block))
-            .transpose()
+        self.blocks.get(height).map(|block| header_at(height, block.header).map(|_| block)).transpose()
     }
 }

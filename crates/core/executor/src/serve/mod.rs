@@ -14,11 +14,13 @@ mod answer;
 mod heartbeats;
 mod notices;
 mod queries;
+mod recent;
 mod requests;
 mod streams;
 
 pub use self::answer::Reader;
 pub use self::heartbeats::Heartbeats;
 pub use self::notices::Notices;
+pub use self::recent::Recent;
 pub use self::requests::Requests;
 pub use self::streams::Streams;

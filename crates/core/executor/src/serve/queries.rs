@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_archivist::{ArchiveReader, Question};
+use tidewater_archivist::{Errand, Question, Queue};
 use tidewater_policy::allowance::{Allowance, BURST_US};
 use tidewater_policy::turns::Turns;
 use tidewater_types::machine::Outbox;
@@ -92,7 +92,7 @@ impl Queries {
         &mut self,
         reader: &Reader,
         common: &mut Allowance,
-        archive_reader: &mut ArchiveReader,
+        archivist: &mut Queue,
         out: &mut Outbox,
     ) {
         let (now_us, before_us) = (reader.now_us, common.spent_us);
@@ -107,7 +107,10 @@ impl Queries {
         };
         match answer {
             Some(answer) => question.answer(answer, out),
-            None => archive_reader.ask(reader.known_fate(sender, &question.query), question, out),
+            None => {
+                let fate = reader.known_fate(sender, &question.query);
+                archivist.ask(Errand::Query(question, fate), out);
+            }
         }
         self.answered += 1;
 

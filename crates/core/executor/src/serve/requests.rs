@@ -1,10 +1,10 @@
 //! Gateways' questions, queued so that they cannot crowd out trading or each other.
 //!
 //! Logins and look-ups of recent keys are part of trading and cheap: a bounded number is answered in
-//! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`ArchiveReader`].
+//! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the archivist.
 //! Gateways take turns at keys, and holders at [`Queries`].
 
-use tidewater_archivist::ArchiveReader;
+use tidewater_archivist::{Errand, Queue};
 use tidewater_policy::allowance::Allowance;
 use tidewater_policy::turns::Turns;
 use tidewater_types::machine::Outbox;
@@ -53,7 +53,7 @@ impl Requests {
     }
 
     /// Answers some, and returns when to call again.
-    pub fn poll(&mut self, reader: &Reader, archive_reader: &mut ArchiveReader, out: &mut Outbox) -> Micros {
+    pub fn poll(&mut self, reader: &Reader, archivist: &mut Queue, out: &mut Outbox) -> Micros {
         self.logins.serve(KEYS_PER_POLL, |gateway, keys| {
             let keys = keys.into_iter().map(|key| (key, reader.engine.login(&key))).collect();
             out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
@@ -66,14 +66,14 @@ impl Requests {
                 let sender = of_one[0].sender;
                 let asker = reader.engine.identity(sender).unwrap_or(Identity::PUBLIC);
                 let keys: Vec<_> = of_one.iter().map(|notice| (sender, notice.key)).collect();
-                archive_reader.look_up(reader.now_us, gateway, asker, &keys);
+                archivist.ask(Errand::LookUp(gateway, asker, keys), out);
             }
             if !recent.is_empty() {
                 out.send(gateway, ToGateway::Fates(recent));
             }
         });
         while self.queries.due_us(&self.allowance) <= reader.now_us {
-            self.queries.answer_next(reader, &mut self.allowance, archive_reader, out);
+            self.queries.answer_next(reader, &mut self.allowance, archivist, out);
         }
         let has_keys = !self.logins.is_empty() || !self.look_ups.is_empty();
         if has_keys { reader.now_us } else { self.queries.due_us(&self.allowance) }

@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_archivist::history::{Item, Recent};
+use tidewater_archivist::Item;
 use tidewater_policy::allowance::Allowance;
 use tidewater_types::machine::Context;
 use tidewater_types::peer::Message;
 use tidewater_types::query::QueryError;
 use tidewater_types::{Height, Micros, NodeId};
+
+use super::Recent;
 
 /// Nothing more is sent to a reader that has not acknowledged this much.
 const WINDOW_BYTES: usize = 8 << 20;

@@ -103,7 +103,7 @@ impl Narrowed {
     #[track_caller]
     fn assert_all_have(&self, header: BlockHeader) {
         self.world.assert_agreed();
-        assert_eq!(self.world.nodes.values().next().unwrap().machine.header(), header);
+        assert_eq!(self.world.nodes.values().next().unwrap().machine.executor.header(), header);
     }
 }
 

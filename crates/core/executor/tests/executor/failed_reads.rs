@@ -63,6 +63,7 @@ impl Disk for Failing {
 
 fn open(disk: Box<dyn Disk>) -> io::Result<Executor> {
     Executor::open(Role::Replica(ReplicaId(0)), layout(), &GENESIS, frequent(), disk)
+        .map(|(executor, _)| executor)
 }
 
 pub fn store(disk: &FakeDisk, name: &str, bytes: Vec<u8>) {

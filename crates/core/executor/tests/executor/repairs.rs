@@ -2,15 +2,18 @@
 
 use std::sync::Arc;
 
+use tidewater_archive::{Kind, Piece};
 use tidewater_archivist::Backlog;
-use tidewater_executor::Retention;
-use tidewater_types::query::{Answer, Query};
+use tidewater_executor::{Retention, Role};
+use tidewater_types::query::market::{MarketAnswer, MarketQuery};
+use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 use tidewater_verify::{VerifyError, verify};
 
 use crate::history::remove;
 use crate::snapshots::{damage, prune};
-use crate::venue::frequent;
+use crate::venue::{ALICE, frequent};
 use crate::world::{World, executor};
 
 const NODE: NodeId = executor(0);
@@ -205,4 +208,78 @@ fn what_lies_before_many_lasting_gaps_is_fetched() {
     world.start_replica(0, often, Default::default());
     world.wait_ms(5_000);
     assert_eq!(world.files(NODE, "input").first(), world.files(executor(1), "input").first());
+}
+
+#[test]
+fn fates_are_not_too_old_while_a_follower_that_may_have_them_is_silent() {
+    let [near, archive] = [0, 1].map(|number| NodeId::Follower(FollowerId(number)));
+    let follow = |world: &mut World, id, upstream, disk| {
+        world.start(id, Role::Follower { upstreams: vec![upstream] }, frequent(), disk);
+    };
+    let mut world = World::with_venue(1, frequent());
+    follow(&mut world, near, NODE, Default::default());
+    follow(&mut world, archive, near, Default::default());
+    let key = world.junk(1, 1);
+    world.run_ms(20_000);
+    let lose_the_start = |disk: &tidewater_store::FakeDisk| {
+        let names = disk.handle().list().unwrap().into_iter().map(|(name, _)| name);
+        let is_early = |piece: Piece| {
+            piece.kind == Kind::Input && piece.start < 500 || piece.range().contains(&key.created())
+        };
+        names.filter(|name| Piece::parse(name).is_some_and(is_early)).for_each(|name| remove(disk, &name));
+    };
+    let disk = world.kill(near);
+    restart_with(&mut world, frequent(), lose_the_start);
+    lose_the_start(&disk);
+    world.silent.insert(archive);
+    follow(&mut world, near, NODE, disk);
+    for _ in 0..10 {
+        world.run_ms(1_000);
+        assert_eq!(world.query(near, ALICE, Query::Fate { key }), Answer::Error(QueryError::Unavailable));
+    }
+    world.silent.clear();
+    world.run_ms(10_000);
+    assert!(matches!(world.query(near, ALICE, Query::Fate { key }), Answer::Fate(Fate::Ran { .. })));
+}
+
+/// The index stands still meanwhile, but for a little with each read.
+#[test]
+fn under_heavy_load_a_read_of_the_past_fails_or_says_that_there_is_more() {
+    let mut world = World::with_venue(1, frequent());
+    let (account, market, mut trades, mut failures) = (AccountId(0), MarketId(0), 0, 0);
+    for _ in 0..3 {
+        world.trade_ms(2_000, HEAVY);
+        trades += 200;
+        for newest_first in [false, true] {
+            let span = Span { newest_first, limit: 1_000, ..Span::default() };
+            let candles = MarketQuery::Candles { market, minutes: 60, since: None, until: None, limit: 9 };
+            let queries = [
+                Query::Past(PastQuery::Fills { account, span }),
+                Query::Past(PastQuery::Orders { account, span }),
+                Query::Market(MarketQuery::Trades { market, span }),
+                Query::Market(candles),
+                Query::Market(MarketQuery::Days { market: None }),
+            ];
+            for query in queries {
+                let (count, more) = match world.query(NODE, ALICE, query.clone()) {
+                    Answer::Past(PastAnswer::Fills(page)) => (page.rows.len(), page.more),
+                    Answer::Past(PastAnswer::Orders(page)) => (page.rows.len(), page.more),
+                    Answer::Market(MarketAnswer::Trades(page)) => (page.rows.len(), page.more),
+                    Answer::Market(MarketAnswer::Candles { candles, .. }) => {
+                        (candles[0].trades as usize, false)
+                    }
+                    Answer::Market(MarketAnswer::Days(days)) => (days[0].1.trades as usize, false),
+                    Answer::Error(QueryError::Busy | QueryError::Unavailable) => {
+                        failures += 1;
+                        continue;
+                    }
+                    other => panic!("{query:?}: {other:?}"),
+                };
+                // Only a page of orders ends early by itself.
+                let may_be_short = !newest_first || matches!(query, Query::Past(PastQuery::Orders { .. }));
+                assert!(count == trades || more && may_be_short, "{query:?}: {count} of {trades}");
+            }
+        }
+    }
+    assert!(failures > 0, "the index kept up, so nothing was tried");
 }

@@ -37,7 +37,8 @@ fn assert_stops(mut world: World, disk: FakeDisk, height: Height, given: &str) {
 fn a_block_that_was_served_and_not_yet_archived_must_come_out_the_same() {
     let mut world = traded();
     let after_snapshot = world.node(executor(0)).reported_snapshot + 5;
-    let disk = world.kill(executor(0));
+    let (tail, disk) = (world.files(executor(0), "tail"), world.kill(executor(0)));
+    tail.iter().for_each(|file| remove(&disk, file));
     let height = change_block(&mut world, after_snapshot);
     assert_stops(world, disk, height, "served");
 }

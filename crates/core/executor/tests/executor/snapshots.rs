@@ -22,6 +22,7 @@ pub fn damage(disk: &FakeDisk, name: &str) {
 
 fn open(disk: &FakeDisk, genesis: &Genesis) -> std::io::Result<Executor> {
     Executor::open(Role::Replica(ReplicaId(0)), layout(), genesis, frequent(), disk.handle())
+        .map(|(executor, _)| executor)
 }
 
 /// Primaries and workers forget all that has been committed so far.

@@ -137,6 +137,31 @@ fn only_the_newest_records_may_lack_their_fates() {
 }
 
 #[test]
+fn the_quick_check_of_a_backup_finds_missing_fates_too() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(16_000, 1);
+    let (fates, records) = (world.files(executor(0), "fates"), world.files(executor(0), "records"));
+    let disk = world.kill(executor(0));
+    let quickly = |lost: &[&str]| {
+        let disk = disk.copy();
+        lost.iter().for_each(|name| remove(&disk, name));
+        assert_eq!(
+            tidewater_verify::check_span(Arc::new(disk.clone())).is_ok(),
+            check(&disk, None, None).is_ok(),
+            "{lost:?}"
+        );
+        check(&disk, None, None).is_ok()
+    };
+    let last = fates.len() - 1;
+    assert!(quickly(&[]) && quickly(&[&fates[last]]));
+    // Under load a node leaves both out, and makes them again later.
+    assert!(quickly(&[&fates[last - 2], &records[records.len() - 3]]));
+    for lost in [&["fates"][..], &[&fates[0]], &[&fates[last - 2]], &[&fates[last - 1], &fates[last]]] {
+        assert!(!quickly(lost), "{lost:?}");
+    }
+}
+
+#[test]
 fn damage_to_any_one_file_is_found() {
     let mut world = World::with_venue(1, frequent());
     world.trade_ms(2_000, 1);

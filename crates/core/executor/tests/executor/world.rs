@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_archive::Store;
 use tidewater_archivist::{Backlog, SetAside};
-use tidewater_executor::{Executor, Retention, Role};
+use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::BlockHeader;
@@ -34,7 +34,7 @@ pub fn layout() -> Layout {
 }
 
 pub struct Node {
-    pub machine: Executor,
+    pub machine: OnOneThread,
     pub disk: FakeDisk,
     /// Its disk completes nothing while this is set.
     pub disk_stalled: bool,
@@ -46,6 +46,21 @@ pub struct Node {
     pub reported_disk_low: bool,
     /// The last anchor that its primary has sent, once it has been asked.
     followed: Option<u64>,
+}
+
+/// All bulk messages to one node share a link of this speed.
+pub struct Narrow {
+    to: NodeId,
+    bytes_per_s: u64,
+    /// Each with its time of arrival and its sender.
+    on_the_way: VecDeque<(Micros, NodeId, Message)>,
+    pub passed_bytes: u64,
+}
+
+impl Narrow {
+    pub fn new(to: NodeId, bytes_per_s: u64) -> Self {
+        Self { to, bytes_per_s, on_the_way: VecDeque::new(), passed_bytes: 0 }
+    }
 }
 
 pub struct World {
@@ -66,6 +81,7 @@ pub struct World {
     pub inbox: Vec<(NodeId, ToGateway)>,
     pub policies: Vec<(NodeId, u32)>,
     pub settings_holds: usize,
+    pub narrow: Option<Narrow>,
     /// Changes messages on their way.
     pub tamper: fn(NodeId, &mut Message),
     /// For nodes that start from now on.
@@ -100,6 +116,7 @@ impl World {
             inbox: Vec::new(),
             policies: Vec::new(),
             settings_holds: 0,
+            narrow: None,
             tamper: |_, _| {},
             restored_into: Epoch(0),
             backlog: Backlog::default(),
@@ -125,19 +142,20 @@ impl World {
     }
 
     pub fn start(&mut self, id: NodeId, role: Role, retention: Retention, disk: FakeDisk) {
-        let mut machine = Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
-        machine = machine.with_backlog(self.backlog).restored_into(self.restored_into);
+        let (executor, mut archivist) =
+            Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
+        archivist = archivist.with_backlog(self.backlog);
         if let Some(store) = self.store.clone() {
-            machine = machine.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
+            archivist = archivist.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
         }
         if let Some(index) = self.index.clone() {
-            machine = machine.with_index(Box::new(index), 0);
+            archivist = archivist.with_index(Box::new(index), 0);
         }
         if let Some(folder) = self.set_aside.take() {
-            machine = machine.with_set_aside(folder);
+            archivist = archivist.with_set_aside(folder);
         }
         let node = Node {
-            machine,
+            machine: (executor.restored_into(self.restored_into), archivist).into(),
             disk,
             disk_stalled: false,
             halted: None,
@@ -164,7 +182,10 @@ impl World {
     }
 
     /// Breaks the link that `a` dialled to `b`, for good unless it is still wanted.
-    fn cut(&mut self, a: NodeId, b: NodeId) {
+    pub fn cut(&mut self, a: NodeId, b: NodeId) {
+        if let Some(Narrow { to, on_the_way, .. }) = &mut self.narrow {
+            on_the_way.retain(|&(_, from, _)| ![(a, b), (b, a)].contains(&(from, *to)));
+        }
         self.links.remove(&(a, b));
         self.streams.remove(&(b, a));
         self.tell_link(a, b, false);
@@ -277,7 +298,7 @@ impl World {
     }
 
     pub fn header(&self, id: NodeId) -> BlockHeader {
-        self.nodes[&id].machine.header()
+        self.nodes[&id].machine.executor.header()
     }
 
     pub fn status(&self, id: NodeId) -> Status {
@@ -298,7 +319,7 @@ impl World {
     /// Every node is at the newest block, with the same hashes, and serves.
     #[track_caller]
     pub fn assert_agreed(&self) {
-        let first = self.nodes.values().next().unwrap().machine.header();
+        let first = self.nodes.values().next().unwrap().machine.executor.header();
         assert_eq!(first.height, self.next.height);
         for (&id, node) in &self.nodes {
             assert_eq!((&node.halted, self.status(id).waiting_for), (&None, None), "{id}");
@@ -321,6 +342,26 @@ impl World {
             }
             self.run_primaries();
             while let Some((from, to, message)) = self.wire.pop_front() {
+                match &mut self.narrow {
+                    Some(link)
+                        if link.to == to && message.is_bulk() && !matches!(from, NodeId::Worker(..)) =>
+                    {
+                        let bytes = borsh::object_length(&message).unwrap() as u64;
+                        let free_us = link.on_the_way.back().map_or(0, |last| last.0).max(now.mono_us);
+                        link.on_the_way.push_back((
+                            free_us + bytes * 1_000_000 / link.bytes_per_s,
+                            from,
+                            message,
+                        ));
+                        link.passed_bytes += bytes;
+                    }
+                    _ => self.deliver(from, to, message),
+                }
+            }
+            while let Some(link) = &mut self.narrow
+                && let Some((_, from, message)) = link.on_the_way.pop_front_if(|next| next.0 <= now.mono_us)
+            {
+                let to = link.to;
                 self.deliver(from, to, message);
             }
             let mut busy = false;

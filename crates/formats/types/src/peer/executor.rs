@@ -97,6 +97,7 @@ pub enum ToExecutor {
     ReadState {
         index: u64,
         offset: u64,
+        length: u32,
     },
     /// Empty if the sender no longer has that snapshot.
     StateChunk {
@@ -133,6 +134,7 @@ pub enum Repair {
     Read {
         piece: String,
         offset: u64,
+        length: u32,
     },
     /// Empty if the sender cannot read it.
     Chunk {

@@ -21,7 +21,7 @@ use tidewater_config::ClusterFile;
 use tidewater_store::Folder;
 use tidewater_types::dag::Anchor;
 use tidewater_types::{NodeId, ReplicaId};
-use tidewater_verify::RolledForward;
+use tidewater_verify::{RolledForward, fold_tail};
 
 pub(crate) use self::logs::shards_of;
 pub use self::manifest::Manifest;
@@ -46,9 +46,13 @@ pub fn check(folder: &Path) -> Result<Result<Option<usize>>> {
 
 /// Never a link, since logs are written in place. The copy can be written, whatever the original's mode.
 fn copy(from: &Path, to: &Path) -> io::Result<()> {
+    copy_from(File::open(from)?, to)
+}
+
+fn copy_from(mut from: impl io::Read, to: &Path) -> io::Result<()> {
     to.parent().map_or(Ok(()), fs::create_dir_all)?;
     let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(to)?;
-    io::copy(&mut File::open(from)?, &mut file)?;
+    io::copy(&mut from, &mut file)?;
     file.sync_all()
 }
 
@@ -67,6 +71,7 @@ fn settle_archive(
     on_gap: impl FnOnce(anyhow::Error) -> anyhow::Result<()>,
 ) -> anyhow::Result<Arc<Anchor>> {
     tidewater_upgrade::upgrade_folder(NodeId::Executor(ReplicaId(0)), folder)?;
+    fold_tail(Arc::new(Folder(folder.to_owned())), folder)?;
     let end = roll_forward(cluster, folder, logs_reach.unwrap_or(u64::MAX))?;
     let anchor = end.anchor().clone();
     match logs_reach.map_or_else(|| end.check_complete(), |_| Ok(())) {

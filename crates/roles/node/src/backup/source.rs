@@ -38,9 +38,11 @@ pub(super) fn list(node: NodeId, folder: &Path) -> io::Result<Listing> {
     Ok(files.filter(|(_, path)| !path.is_dir()).collect())
 }
 
-/// Whether it is a piece, a snapshot or a table of release 0.1.0, which never change once they have their names.
+/// Whether it is a piece, part of the tail, a snapshot or a table of release 0.1.0, which never change once they have their names.
 pub(super) fn is_archived(name: &String) -> bool {
-    Piece::parse(name).is_some() || newest_snapshot([name]).is_some() || tidewater_upgrade::is_table(name)
+    Piece::parse(name).or(Piece::parse_tail(name)).is_some()
+        || newest_snapshot([name]).is_some()
+        || tidewater_upgrade::is_table(name)
 }
 
 pub(super) struct Source {

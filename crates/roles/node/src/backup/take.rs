@@ -1,9 +1,11 @@
 //! `tidewater backup`.
 
+use std::collections::BTreeMap;
 use std::fs::{self, DirBuilder, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use tidewater_archive::{Fault, Piece};
@@ -11,11 +13,11 @@ use tidewater_config::{ClusterFile, tls};
 use tidewater_store::Folder;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, NodeId};
-use tidewater_verify::{check_file, newest_snapshot};
+use tidewater_verify::{check_file, fold_tail, newest_snapshot};
 
 use super::manifest::{Manifest, UNFINISHED, hash};
 use super::source::{self, Listing};
-use super::{copy, logs, nodes_here, settle_archive};
+use super::{copy, copy_from, logs, nodes_here, settle_archive};
 use crate::data::{self, Data};
 
 /// The executor or follower to back up: that of the process `named`, or else one that has data here.
@@ -73,13 +75,14 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     } else {
         for node in keepers.into_iter().chain([node]) {
             for (name, path) in source::list(node, &cluster.folder.data(node))? {
-                copy_whole(&name, &path, to)?;
+                check_copy(copy(&path, &to.join(&name)), &name, &path, to)?;
                 names.push(name);
             }
             File::open(to.join(source::part(node)))?.sync_all()?;
         }
         logs::check_whole(to).context("back up another replica")?;
         tidewater_upgrade::upgrade_folder(node, to)?;
+        fold_tail(Arc::new(Folder(to.to_owned())), to)?;
         names.retain(|name| name.contains('/'));
         names.extend(data::names(to)?.into_iter().filter(|name| to.join(name).is_file()));
         let is_of_a_block = |name: &String| {
@@ -163,6 +166,7 @@ fn finish(cluster: &ClusterFile, epoch: Epoch, names: Vec<String>, to: &Path) ->
 
 /// A running node removes a file only to discard it or once a newer one covers it, so this ends with a pass that missed none.
 fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
+    let files = Folder(folder.to_owned());
     loop {
         let mut listing: Listing = source::list(node, folder)?;
         // What the node has discarded since could leave a gap behind it.
@@ -171,16 +175,15 @@ fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
             if listing.contains_key(&name) { Ok(()) } else { fs::remove_file(to.join(name)) }
         })?;
         listing.retain(|name, _| source::is_archived(name) && !to.join(name).exists());
+        // These soon give way to newer ones, however slow the copy is. An open file stays whole.
+        let snapshots = listing.keys().rev().filter(|name| newest_snapshot([*name]).is_some()).take(2);
+        let fleeting = snapshots.chain(listing.keys().filter(|name| Piece::parse_tail(name).is_some()));
+        let mut opened: BTreeMap<_, _> = fleeting.map(|name| (name, files.open(name))).collect();
         let mut is_whole = true;
-        for (name, path) in listing {
-            let copied = copy_whole(&name, &path, to);
-            // A large file is shortened on its way out, so a copy of it may be short too.
-            if !path.exists() {
-                is_whole = false;
-                fs::remove_file(to.join(name))
-                    .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
-            } else {
-                copied?;
+        for (name, path) in &listing {
+            match opened.remove(name).unwrap_or_else(|| files.open(name)) {
+                Err(error) if error.kind() == ErrorKind::NotFound => is_whole = false,
+                file => check_copy(file.and_then(|file| copy_from(file, &to.join(name))), name, path, to)?,
             }
         }
         if is_whole {
@@ -189,10 +192,9 @@ fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
     }
 }
 
-/// The checksums of a piece or a snapshot are checked on the copy.
-fn copy_whole(name: &str, path: &Path, to: &Path) -> Result<()> {
-    copy(path, &to.join(name))
-        .with_context(|| format!("cannot copy {} to {}", path.display(), to.display()))?;
+/// The checksums of a piece or a snapshot are checked on its copy in `to`.
+fn check_copy(copied: io::Result<()>, name: &str, path: &Path, to: &Path) -> Result<()> {
+    copied.with_context(|| format!("cannot copy {} to {}", path.display(), to.display()))?;
     check_file(&Folder(to.to_owned()), name)
         .with_context(|| format!("{} is damaged. Back up another replica", path.display()))
 }

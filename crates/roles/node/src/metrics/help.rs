@@ -21,6 +21,7 @@ archive_fetching             1 while the archive lacks anything old that may yet
 archive_gaps                 Ranges of blocks that the archive lacks
 archive_lag_seconds          The span of executed blocks that are not archived yet
 archive_oldest_block         The number of the oldest block that the archive has
+archive_queued_bytes         Blocks that the archivist's thread has yet to take from the executor
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
 archive_store_damage_found   Files in the object store that failed their checksum

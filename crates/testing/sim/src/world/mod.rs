@@ -260,7 +260,7 @@ impl<'a> World<'a> {
             Err(halt) => return self.halted(index, halt),
         };
         match (program, id) {
-            (Program::Executor(executor), _) => self.witness.header(now_us, id, executor.header())?,
+            (Program::Executor(both), _) => self.witness.header(now_us, id, both.executor.header())?,
             (Program::Primary(primary), _) => {
                 primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it))
             }
@@ -314,6 +314,11 @@ impl<'a> World<'a> {
         if !node.disk_busy && node.disk.is_busy() {
             node.disk_busy = true;
             let slow_us = if now_us < node.slow_disk.1 { node.slow_disk.0 } else { 0 };
+            // Its reads are as slow.
+            let stuck_until_us = node.now(now_us).mono_us + slow_us;
+            if let Some(Program::Executor(both)) = &mut node.program {
+                both.archivist_stuck_until_us = stuck_until_us;
+            }
             let takes_us =
                 LEAST_SYNC_US + slow_us + self.random.random_range(0..=self.scenario.jitter_us / 2);
             self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot: node.boot }));

@@ -1,4 +1,4 @@
-//! Holds a replay to the hashes that this node gave out before it restarted.
+//! Notes the hashes that this node gives out, so that a replay after a restart can be held to them.
 //!
 //! After a cold start every replica runs the last blocks again. If they all came out differently, no vote would show
 //! it. The archive has the headers up to about the newest snapshot, and the file `hashes` has those since.
@@ -11,12 +11,8 @@ use std::collections::BTreeSet;
 use std::io;
 
 use borsh::BorshDeserialize;
-use tidewater_archive::Kind;
-use tidewater_archivist::history::History;
-use tidewater_rules::AnyEngine;
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
-use tidewater_types::machine::Halt;
 use tidewater_types::{Height, Micros, codec};
 
 const FILE: &str = "hashes";
@@ -50,41 +46,16 @@ impl GivenHashes {
         Self { disk: disk.second_queue(), slots, has_file, unwritten: BTreeSet::new(), written: (0, 0) }
     }
 
-    /// Call before anything of a new block is stored or served. Where old rules left a choice, `engine` first makes
-    /// `block` the one that was archived.
-    pub fn check(
-        &mut self,
-        engine: &mut AnyEngine,
-        block: &mut Block,
-        history: &History,
-    ) -> Result<(), Halt> {
-        let archived = archived(block.header.height, history);
-        if let Some(known) = archived.filter(|&known| known != block.header) {
-            let whole = history.archive().block(known.height).ok();
-            engine.conform(block, &known, whole.as_ref().map(|it| &it.body[..]));
-        }
-        let header = block.header;
-        let (height, digest) = (header.height, header.digest());
-        let made: Slot = (height, *digest.0.first_chunk().expect("32 bytes"));
-        let place = height.number() as usize % self.slots.len();
-        let served = self.slots[place];
-        let given = match archived {
-            Some(archived) if archived != header => Some("archived"),
-            _ if served.0 == height && served != made => Some("served"),
-            _ => None,
-        };
-        if let Some(given) = given {
-            return Err(Halt::Unsafe(format!(
-                "block {height} hashes to {digest} now, and this node {given} it with another hash before it \
-                 restarted; check this machine and its build. If other replicas run, start it with an empty data \
-                 folder. If none does, start the build that made the block"
-            )));
-        }
-        if served.0 < height {
-            self.slots[place] = made;
+    pub fn served(&self) -> Served {
+        Served(self.slots.clone())
+    }
+
+    pub fn note(&mut self, header: &BlockHeader) {
+        let place = place_of(header.height);
+        if self.slots[place].0 < header.height {
+            self.slots[place] = slot_of(header);
             self.unwritten.insert(place / PER_SECTOR);
         }
-        Ok(())
     }
 
     pub fn poll(&mut self, now_us: Micros) -> io::Result<()> {
@@ -104,12 +75,22 @@ impl GivenHashes {
     }
 }
 
-/// This reads the disk only while blocks run again.
-pub fn archived(height: Height, history: &History) -> Option<BlockHeader> {
-    let holds = |kind| history.catalog().held(kind).contains(&height.number());
-    let archive = (holds(Kind::Records) || holds(Kind::Input)).then(|| history.archive())?;
-    // A block of another epoch with the same number has been undone.
-    archive.any_header(height.number()).ok()?.filter(|header| header.height == height)
+/// The hashes that this node gave out before it restarted.
+pub struct Served(Vec<Slot>);
+
+impl Served {
+    pub fn contradicts(&self, header: &BlockHeader) -> bool {
+        let served = self.0[place_of(header.height)];
+        served.0 == header.height && served != slot_of(header)
+    }
+}
+
+fn place_of(height: Height) -> usize {
+    height.number() as usize % (SECTORS * PER_SECTOR)
+}
+
+fn slot_of(header: &BlockHeader) -> Slot {
+    (header.height, *header.digest().0.first_chunk().expect("32 bytes"))
 }
 
 fn encode(slots: &[Slot]) -> Vec<u8> {

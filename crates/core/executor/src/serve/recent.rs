@@ -1,47 +1,14 @@
 //! The newest blocks or replays, kept in memory for the streams that follow the present.
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
+use tidewater_archivist::Item;
 use tidewater_types::Height;
-use tidewater_types::block::Block;
-use tidewater_types::peer::{Replay, Step};
 
 /// Memory holds a little in any case, more if readers are expected, and most for a reader that is behind.
 const IDLE_BYTES: usize = 2 << 20;
 const EXPECTED_BYTES: usize = 24 << 20;
 const PINNED_BYTES: usize = 512 << 20;
-
-pub trait Item: Clone {
-    fn height(&self) -> Height;
-
-    /// About its size, in memory or encoded.
-    fn bytes(&self) -> usize;
-}
-
-impl Item for Block {
-    fn height(&self) -> Height {
-        self.header.height
-    }
-
-    fn bytes(&self) -> usize {
-        size_of::<Self>() + self.body.len()
-    }
-}
-
-impl Item for Arc<Replay> {
-    fn height(&self) -> Height {
-        self.header.height
-    }
-
-    fn bytes(&self) -> usize {
-        size_of::<Replay>()
-            + size_of_val(&self.anchor.cut.0[..])
-            + size_of_val(&self.steps[..])
-            + self.steps.iter().map(Step::bytes).sum::<usize>()
-            + self.dag.len()
-    }
-}
 
 pub struct Recent<T> {
     /// Of consecutive blocks.

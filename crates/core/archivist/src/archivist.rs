@@ -1,0 +1,312 @@
+//! The machine that joins the parts.
+
+mod requests;
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_archive::{Piece, Store, join_tail};
+use tidewater_past::{Index, Memory};
+use tidewater_runner::Runner;
+use tidewater_types::block::BlockHeader;
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::{Context, Halt, Links, Outbox, Status};
+use tidewater_types::peer::{Stored, ToExecutor};
+use tidewater_types::retention::Retention;
+use tidewater_types::venue::{Genesis, Layout};
+use tidewater_types::{Micros, NodeId, REPLICAS};
+
+use crate::epochs::{Forks, Reclaim, SetAside, set_aside_undone};
+use crate::given_hashes::{GivenHashes, Served};
+use crate::history::{Backlog, History};
+use crate::queue::{self, Conditions, Event, Inbox, Queue, Report};
+use crate::reader::ArchiveReader;
+use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
+use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
+use crate::space::SpaceWatch;
+
+/// The longest time between two polls.
+const TICK_US: Micros = 50_000;
+/// Without a block for this long, no burst is going on, and no new snapshot is to be expected.
+pub const STALLED_US: Micros = 500_000;
+/// How long input may be only in memory, and how long in a burst. The write itself has the rest of a second.
+const UNSAVED_US: Micros = 400_000;
+const UNSAVED_IN_A_BURST_US: Micros = 750_000;
+/// Without a block for this long, the last ones become pieces, which peers and the store can be given.
+const IDLE_US: Micros = 1_000_000;
+
+/// What an executor starts from.
+pub struct Start {
+    /// The state in the newest whole snapshot, or else the genesis.
+    pub runner: Runner,
+    /// Whether that is on the disk.
+    pub is_stored: bool,
+    pub served: Served,
+    pub queue: Queue,
+}
+
+enum Stage {
+    /// The last run's tail, in these files, is becoming a piece. That is here until its write has begun.
+    Starting(Vec<Piece>, Option<(Piece, Vec<u8>)>),
+    Running,
+    Closing,
+}
+
+pub struct Archivist {
+    stage: Stage,
+    inbox: Inbox,
+    /// For [`Self::hand_back`].
+    events: Vec<Event>,
+    out: Outbox,
+    reported: Report,
+    /// The queue of snapshots and input.
+    disk: Box<dyn Disk>,
+    history: History,
+    given: GivenHashes,
+    snapshots: Snapshots,
+    reclaim: Reclaim,
+    repairs: Repairs,
+    kept: KeptSnapshots,
+    space: SpaceWatch,
+    reader: ArchiveReader,
+    snapshot_server: SnapshotServer,
+    download: Option<Download>,
+    /// Whom to ask for a snapshot or a piece, best first.
+    peers: Vec<NodeId>,
+    round_trip_us: Micros,
+    /// The rest is what the executor has said.
+    newest: BlockHeader,
+    sealed_us: Option<Micros>,
+    forks: Forks,
+    conditions: Conditions,
+    links: Links,
+}
+
+impl Archivist {
+    /// It writes nothing yet. No other machine may use `disk`. `peers` are those to ask for a snapshot or a piece, best first.
+    pub fn open(
+        mut disk: Box<dyn Disk>,
+        layout: &Layout,
+        genesis: &Genesis,
+        retention: Retention,
+        peers: Vec<NodeId>,
+    ) -> io::Result<(Self, Start)> {
+        let listing = disk.list()?;
+        let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards)?;
+        let limit_mb = retention.discard_beyond_mb.filter(|_| !retention.everything);
+        let history = History::open(&*disk, &listing, limit_mb, runner.retired_until());
+        let tail = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
+        let ((queue, inbox), round_trip_us) = (queue::open(), layout.longest_round_trip_us());
+        let archivist = Self {
+            stage: Stage::Starting(tail, join_tail(disk.files(), &listing, runner.anchor.height)?),
+            inbox,
+            events: Vec::new(),
+            out: Outbox::default(),
+            reported: Report::default(),
+            history,
+            given: GivenHashes::open(&*disk),
+            snapshots,
+            reclaim: Reclaim::default(),
+            repairs: Repairs::new(peers.clone()),
+            kept: KeptSnapshots::new(Download::new(peers.clone(), round_trip_us)),
+            space: SpaceWatch::new(retention.reserve_mb),
+            reader: ArchiveReader::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
+            snapshot_server: SnapshotServer::default(),
+            download: None,
+            disk,
+            peers,
+            round_trip_us,
+            newest: runner.header(),
+            sealed_us: None,
+            forks: Forks::of(&runner.engine),
+            conditions: Conditions::default(),
+            links: Links::new(),
+        };
+        let (is_stored, served) = (archivist.snapshots.newest().is_some(), archivist.given.served());
+        Ok((archivist, Start { runner, is_stored, served, queue }))
+    }
+
+    /// Keeps the index of the past in `store`, and not in memory. Nodes of different `rank` write it by turns.
+    pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>, rank: usize) -> Self {
+        self.reader.replace_index(Index::new(store).staggered(rank % REPLICAS, REPLICAS));
+        self
+    }
+
+    /// Keeps a copy of the archive in `store`. A node of a lower `rank` uploads sooner.
+    pub fn with_store(mut self, store: Arc<dyn Store>, rank: u64) -> Self {
+        self.repairs.mirror = Some(Mirror::new(store, self.disk.background_queue(), rank));
+        self
+    }
+
+    /// Takes back from `folder` whatever the archive lacks and no epoch has undone.
+    pub fn with_set_aside(mut self, folder: Box<dyn SetAside>) -> Self {
+        self.reclaim.add(folder);
+        self
+    }
+
+    pub fn with_backlog(mut self, backlog: Backlog) -> Self {
+        self.history.writer.backlog = backlog;
+        self
+    }
+
+    /// Call at the start, when the executor has sent something and when disk work completes, and then call
+    /// [`Self::hand_back`]. It may block on the disk. Returns when to call again, or `None` once it has ended.
+    pub fn poll(&mut self, now_us: Micros) -> Option<Micros> {
+        self.try_poll(now_us).unwrap_or_else(|halt| {
+            self.events.push(Event::Halted(halt));
+            None
+        })
+    }
+
+    /// Gives the executor what the last poll has for it. Says whether there was anything, so that it must be polled.
+    pub fn hand_back(&mut self) -> bool {
+        self.events.extend((!self.out.0.is_empty()).then(|| Event::Send(std::mem::take(&mut self.out))));
+        self.events.drain(..).map(|event| self.inbox.send(event)).count() > 0
+    }
+
+    /// Lets the executor serve no more blocks, and ends once all that it did serve are in pieces on the disk.
+    pub fn close(&mut self) {
+        self.inbox.close();
+        self.stage = Stage::Closing;
+    }
+
+    fn try_poll(&mut self, now_us: Micros) -> Result<Option<Micros>, Halt> {
+        if let Stage::Starting(tail, joined) = &mut self.stage {
+            if let Some((piece, file)) = joined.take() {
+                self.history.writer.input.start_file(&mut *self.disk, piece, file);
+            }
+            let completed = self.disk.completed()?;
+            self.history.poll(&mut *self.disk, completed, false)?;
+            if !self.history.writer.input.is_empty() {
+                return Ok(Some(now_us + TICK_US));
+            }
+            tail.iter().for_each(|piece| _ = self.history.writer.tail.queue.remove(&piece.tail_name()));
+            let unproven =
+                set_aside_undone(self.newest.height, &self.forks, &mut self.history, &mut self.snapshots)?;
+            self.reclaim.unproven = unproven.into();
+            self.events.push(Event::Holds(self.history.archive().numbers()));
+            self.stage = Stage::Running;
+        }
+        while let Some(request) = self.inbox.next_request() {
+            self.handle(request, now_us)?;
+        }
+        if let Stage::Closing = self.stage {
+            self.conditions = Conditions::default();
+            self.history.flush(&mut *self.disk);
+            self.write(now_us)?;
+            return Ok((!self.history.writer.is_idle()).then_some(now_us + TICK_US));
+        }
+        let again_us = [self.write(now_us)?, self.repair(now_us)?, self.borrow(now_us), self.serve(now_us)];
+        self.report(now_us);
+        Ok(Some(again_us.into_iter().fold(now_us + TICK_US, Micros::min)))
+    }
+
+    fn is_stalled(&self, now_us: Micros) -> bool {
+        self.sealed_us.is_none_or(|sealed_us| now_us >= sealed_us + STALLED_US)
+    }
+
+    /// Only a block can end a surge, and none may come.
+    fn is_surging(&self, now_us: Micros) -> bool {
+        self.conditions.is_surging && !self.is_stalled(now_us) && !self.history.writer.is_backed_up()
+    }
+
+    /// Keeps the disk written.
+    fn write(&mut self, now_us: Micros) -> Result<Micros, Halt> {
+        if self.sealed_us.is_some_and(|sealed_us| now_us >= sealed_us + IDLE_US) {
+            self.history.flush(&mut *self.disk);
+        }
+        let (completed, is_surging) = (self.disk.completed()?, self.is_surging(now_us));
+        self.history.writer.defers_derived = self.conditions.is_heavy;
+        self.history.poll(&mut *self.disk, completed, is_surging)?;
+        self.given.poll(now_us)?;
+        self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
+        self.space.poll(&*self.disk, self.snapshots.newest().map_or(0, |(_, bytes)| bytes), now_us);
+        let wait_us = match self.stage {
+            Stage::Closing => 0,
+            _ if is_surging => UNSAVED_IN_A_BURST_US,
+            _ => UNSAVED_US,
+        };
+        Ok(self.history.save_tail(wait_us, now_us)?)
+    }
+
+    /// Gets back what is missing or damaged, as far as trading leaves room for that.
+    fn repair(&mut self, now_us: Micros) -> io::Result<Micros> {
+        let headroom = match self.conditions.is_caught_up {
+            true if self.is_surging(now_us) => Headroom::None,
+            true if self.conditions.is_heavy => Headroom::ForInput,
+            true => Headroom::Full,
+            // The venue may be waiting for four archives to cover batches that it can no longer fetch.
+            false if self.download.is_none() && self.is_stalled(now_us) => Headroom::ForInput,
+            false => Headroom::None,
+        };
+        let (history, height) = (&mut self.history, self.newest.height);
+        let is_reclaiming = headroom != Headroom::None
+            && history.writer.is_background_idle()
+            && self.reclaim.poll(history, &mut self.snapshots, height, &self.forks);
+        (history.kept_from, history.index_written) =
+            (self.reader.index_needs_from, self.reader.index_written);
+        let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
+        let may_add = !self.space.is_low && !is_reclaiming;
+        let again_us = self.repairs.poll(history, &self.snapshots, height, headroom, may_add, context);
+        if headroom != Headroom::Full || self.space.is_low || self.conditions.needs_snapshot.is_some() {
+            return Ok(again_us);
+        }
+        Ok(again_us.min(self.kept.poll(&mut self.snapshots, &mut *history.background, context)?))
+    }
+
+    /// Fetches a peer's snapshot for as long as the executor needs one.
+    fn borrow(&mut self, now_us: Micros) -> Micros {
+        let Some(covering) = self.conditions.needs_snapshot else {
+            self.download = None;
+            return Micros::MAX;
+        };
+        let download =
+            self.download.get_or_insert_with(|| Download::new(self.peers.clone(), self.round_trip_us));
+        let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
+        download.poll(ToExecutor::NeedState { covering }, context)
+    }
+
+    /// Does a little of what others have asked for.
+    fn serve(&mut self, now_us: Micros) -> Micros {
+        self.events.extend(self.reader.collect(now_us, &mut self.out).into_iter().map(Event::Loaded));
+        if self.conditions.is_serving && !self.is_surging(now_us) && !self.conditions.is_heavy {
+            self.reader.index(self.newest.height, self.history.awaited_of_index, now_us);
+        }
+        let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
+        let lender_us = self.snapshot_server.poll(&self.snapshots, &*self.disk.files(), context);
+        lender_us.min(self.reader.start(&self.history, self.newest, now_us))
+    }
+
+    fn report(&mut self, now_us: Micros) {
+        let stored = |(name, _): (Name, _)| Stored {
+            index: name.index,
+            unarchived: self.history.newest_unarchived(name.height.number()),
+        };
+        let report = Report {
+            snapshot: self.snapshots.newest().map(stored).unwrap_or_default(),
+            snapshots_stored: self.snapshots.stored_total,
+            is_disk_low: self.space.is_low,
+            is_backed_up: self.history.writer.is_backed_up(),
+            pinned: self.snapshot_server.pinned(now_us),
+        };
+        if std::mem::replace(&mut self.reported, report) != report {
+            // Ahead of `Holds`, after which the executor speaks of its snapshot.
+            self.events.insert(0, Event::Report(report));
+        }
+    }
+
+    /// For [`Status::join`] with the executor's.
+    pub fn status(&self) -> Status {
+        let mut status =
+            Status { waiting_for: self.download.as_ref().map(Download::describe), ..Status::default() };
+        self.history.describe(self.newest.height.number(), &mut status);
+        self.repairs.describe(&mut status);
+        self.kept.describe(&mut status);
+        self.space.describe(&mut status);
+        self.reader.describe(self.newest.height, &mut status);
+        let (height, bytes) = self.snapshots.newest().map_or((0, 0), |(name, bytes)| (name.height.0, bytes));
+        status.add("snapshot_height", &[], height as f64);
+        status.add("snapshot_bytes", &[], bytes as f64);
+        status
+    }
+}

@@ -1,0 +1,108 @@
+//! A transfer that keeps moving ends, while its source makes newer files and removes the old.
+
+use tidewater_executor::{Retention, Role};
+use tidewater_store::FakeDisk;
+use tidewater_types::*;
+
+use crate::snapshots::prune;
+use crate::venue::frequent;
+use crate::world::{Narrow, World, executor};
+
+const FOLLOWER: NodeId = NodeId::Follower(FollowerId(0));
+
+/// Its state has enough keys for a snapshot of megabytes. Returns that size too.
+fn large_venue(replicas: u8) -> (World, u64) {
+    let mut world = World::with_venue(replicas, frequent());
+    world.trade_ms(1_000, 1_000);
+    world.run_ms(1_500);
+    let bytes = world.metric(executor(0), "snapshot_bytes") as u64;
+    assert!(bytes > 2_000_000, "{bytes}");
+    (world, bytes)
+}
+
+/// Lets the venue run, with `each_second` done that often, until `node` serves.
+#[track_caller]
+fn await_serving(world: &mut World, node: NodeId, most_s: u64, mut each_second: impl FnMut(&mut World)) {
+    for _ in 0..most_s {
+        world.run_ms(1_000);
+        if world.status(node).waiting_for.is_none() {
+            return;
+        }
+        each_second(world);
+    }
+    panic!("{node} still waits for {:?}", world.status(node).waiting_for);
+}
+
+#[test]
+fn a_replica_on_a_slow_link_catches_up_although_snapshots_and_logs_are_gone_meanwhile() {
+    for seconds in [5, 15] {
+        let (mut world, bytes) = large_venue(2);
+        prune(&mut world);
+        world.narrow = Some(Narrow::new(executor(2), bytes / seconds));
+        world.start_replica(2, frequent(), FakeDisk::default());
+        await_serving(&mut world, executor(2), 3 * seconds, prune);
+        world.assert_agreed();
+        assert!(world.metric(executor(2), "executed_total") < 1_000.0);
+    }
+}
+
+#[test]
+fn a_download_goes_on_where_it_was_when_its_link_drops_or_stands_still() {
+    let (mut world, bytes) = large_venue(1);
+    prune(&mut world);
+    world.narrow = Some(Narrow::new(executor(1), bytes / 10));
+    world.start_replica(1, frequent(), FakeDisk::default());
+    await_serving(&mut world, executor(1), 15, |world| {
+        world.silent.insert(executor(0));
+        world.wait_ms(700);
+        world.silent.clear();
+        world.cut(executor(1), executor(0));
+    });
+    world.assert_agreed();
+}
+
+#[test]
+fn a_follower_on_a_slow_link_gets_blocks_that_each_take_longer_than_its_patience() {
+    let mut world = World::with_venue(3, frequent());
+    world.start(
+        FOLLOWER,
+        Role::Follower { upstreams: [0, 1, 2].map(executor).into() },
+        frequent(),
+        FakeDisk::default(),
+    );
+    world.run_ms(1_000);
+    world.narrow = Some(Narrow::new(FOLLOWER, 500_000));
+    world.trade_ms(20, 20_000);
+    let height = world.header(executor(0)).height;
+    world.run_ms(20_000);
+    assert!(world.header(FOLLOWER).height >= height);
+    await_serving(&mut world, FOLLOWER, 60, |_| {});
+}
+
+#[test]
+fn a_piece_comes_over_a_slow_link_although_its_source_discards_it_meanwhile() {
+    let limited = Retention { discard_beyond_mb: Some(1), snapshot_every_ms: 3_000, ..Retention::default() };
+    let mut world = World::with_venue(1, limited);
+    world.trade_ms(100, 500);
+    world.run_ms(3_000);
+    let pieces = world.node(executor(0)).disk.handle().list().unwrap().into_iter();
+    let (piece, bytes) = pieces.filter(|(name, _)| name.starts_with("input")).max_by_key(|it| it.1).unwrap();
+    // It fetches nothing while its disk is nearly full.
+    let disk = FakeDisk::default();
+    disk.set_free_bytes(0);
+    prune(&mut world);
+    world.start_replica(1, Retention::default(), disk.clone());
+    world.run_ms(100);
+    world.assert_agreed();
+    world.narrow = Some(Narrow::new(executor(1), bytes / 30));
+    disk.set_free_bytes(u64::MAX);
+    while world.narrow.as_ref().unwrap().passed_bytes < bytes / 2 {
+        world.run_ms(100);
+    }
+    while world.files(executor(0), "input").contains(&piece) {
+        world.trade_ms(100, 300);
+    }
+    assert!(!world.files(executor(1), "input").contains(&piece));
+    world.run_ms(40_000);
+    assert!(world.files(executor(1), "input").contains(&piece));
+}
