@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| `backup` exited 0 on a copy that lacked fates, which `verify` then failed | [backup-missed-gaps-in-fates](backup-missed-gaps-in-fates.md) |
 | `backup` copied what a replaced replica had left on the host | [backup-of-a-replica-that-had-left](backup-of-a-replica-that-had-left.md) |
 | The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](backup-of-lagging-replica.md) |
 | `backup` exited 0 on a backup that held no block | [backup-of-no-block](backup-of-no-block.md) |
@@ -35,11 +36,15 @@
 | `restore` set the live data aside before it had tried the backup | [restore-before-trying](restore-before-trying.md) |
 | On a host with a `secrets/` folder, `restore` chose an epoch of its own | [restore-planned-on-a-host](restore-planned-on-a-host.md) |
 | With two drills in the live prefix, readers of the store took the second for the venue | [second-drill-taken-for-the-venue](second-drill-taken-for-the-venue.md) |
+| After new disks, some reads of a discarded past passed for whole, and `status` said nothing | [short-past-passed-for-whole](short-past-passed-for-whole.md) |
 | A node that got SIGTERM as an epoch began never exited | [sigterm-forgotten-in-a-new-epoch](sigterm-forgotten-in-a-new-epoch.md) |
+| A snapshot that took two intervals to download was begun again for ever | [slow-download-never-ended](slow-download-never-ended.md) |
 | The backup of a cleanly stopped replica verified, and the venue never started from it | [stopped-replica-never-restored](stopped-replica-never-restored.md) |
 | While the store was down, a new archive counted as whole | [store-down-looked-whole](store-down-looked-whole.md) |
 | After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](store-forgot-older-epochs.md) |
 | After an epoch, a new archive never got the older history that the store held | [store-older-epochs-not-fetched](store-older-epochs-not-fetched.md) |
+| A follower that outlived the replicas lost up to 20 s of blocks, even on SIGTERM | [survivor-dropped-its-last-blocks](survivor-dropped-its-last-blocks.md) |
+| A fate was `too_old` while the follower that kept it was out of reach | [too-old-while-the-archive-was-away](too-old-while-the-archive-was-away.md) |
 | `backup --from` of a live store mixed pages of different moments | [torn-listing](torn-listing.md) |
 | Replacing an archive after a restore served undone blocks | [two-histories-in-one-folder](two-histories-in-one-folder.md) |
 | With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](unreached-limit-lost-history.md) |
