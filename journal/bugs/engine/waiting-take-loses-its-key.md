@@ -16,6 +16,6 @@ already, so the state keeps those few outcomes for good (`stranded.rs`).
 
 **Cost.** One look-up at each seal for each take that waits.
 
-**Tests.** `a_take_does_not_wait_for_its_turn_once_its_key_is_over` and
-`takes_that_lost_their_keys_are_rejected_once_and_can_be_looked_up_for_good`, in the engine's `snapshots/rules_2.rs`. The
-seeded `nothing_that_a_snapshot_leaves_out_reaches_a_block` fails without the fix too.
+**Tests.** `a_take_does_not_wait_for_its_turn_once_its_key_is_over` in the engine's `restarts.rs`, and
+`a_venue_that_a_waiting_take_had_crashed_for_good`, on a folder that 0.2.0 wrote. The seeded
+`nothing_that_a_snapshot_leaves_out_reaches_a_block` fails without the fix too.
