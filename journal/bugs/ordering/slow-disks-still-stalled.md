@@ -17,7 +17,22 @@ so sealed up to 110 ms late. It now counts from when that seal was written.
 **Cost.** None on sound disks. After a disk's hang, the first block can come up to 0.5 s later.
 
 **Still open.** A block may wait 200 ms for one failure. A second failure near its end adds a takeover, and breaks `stalled`
-(seed 1204). `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. A shorter wait would make messages `late`.
+(seed 1204). `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. With a worker cut off, and the leader's region
+frozen so far into a block, the longest of 12 gaps in the simulator were:
+
+| longest block, ms | frozen at, ms | gap, ms |
+|---|---|---|
+| 200 | 110, 140, 170, 195 | 224, 256, 265, 282 |
+| 140, unless the machines are full | 110, 135 | 223, 244 |
+| 120, likewise | 115 | 223 |
+
+At 130 ms, 140 mild, sick and overload seeds kept every promise. That limit was not adopted. Simulated machines take no time, and real ones are not known to be full in
+[the first 200 ms of a burst](../../full-workers.md), when a shorter wait may make messages `late`. It needs the burst workloads on a quiet machine. Full machines would keep the gap either way.
+
+Seeds 1322 and 38822 broke `stalled` by 2 and 1 ms, just after slow disks had recovered. A seal written in the fault's last 10 ms committed at once. But syncs that had
+already begun still took their 300 ms, so the leader still measured slow disks, while the checker's allowance had ended with the fault. No leader can know that a running
+sync is the last slow one. Both seeds now pass, only because timings have moved. From the end of those syncs the usual limit holds, as
+`disks_that_recover_at_any_moment_of_a_block_stall_nothing_once_their_slow_syncs_have_ended` asserts.
 
 **Tests.** `as_every_disk_slows_down_no_gap_comes_near_four_syncs` and
 `on_slow_disks_a_takeover_at_any_moment_of_a_block_leaves_no_gap_near_four_syncs` allow three and a half syncs. Without the fixes their

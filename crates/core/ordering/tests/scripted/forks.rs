@@ -102,3 +102,36 @@ fn the_leader_of_a_forced_start_commits_nothing_with_a_replica_that_was_wiped_si
     venue.pause(frozen, false);
     heal(venue);
 }
+
+#[test]
+fn a_replica_in_a_crash_loop_does_not_keep_the_other_six_from_starting() {
+    let mut venue = Venue::running();
+    let before = venue.proposed.id;
+    venue.restart(ALL, Disk::Kept);
+    venue.run_until(|venue| venue.proposed.start == Start::Cold);
+    let crashing = venue.cast()[6];
+    for _ in 0..20 {
+        venue.restart(&[crashing], Disk::Kept);
+        venue.run(3);
+    }
+    assert!(venue.has_committed_since(before));
+}
+
+#[test]
+fn a_forced_start_that_loses_one_of_its_four_can_be_forced_again() {
+    for after_ms in 0..6 {
+        let (mut venue, four) = (Venue::running(), &ALL[..4]);
+        let force = |venue: &mut Venue| {
+            venue.restart(four, Disk::Kept);
+            four.iter().for_each(|&at| venue.replicas[at].primary.force_start());
+        };
+        venue.pause(&ALL[4..], true);
+        force(&mut venue);
+        venue.run_until(|venue| venue.proposed.start == Start::Forced);
+        venue.run(after_ms);
+        venue.restart(&[3], Disk::Kept);
+        venue.run(500);
+        force(&mut venue);
+        venue.await_a_commit();
+    }
+}
