@@ -1,4 +1,4 @@
-//! The index of commit 4d97630, which may be all that is left of blocks that were discarded before the upgrade.
+//! The index of 0.2.0, which may be all that is left of blocks that were discarded before the upgrade.
 //!
 //! It is only ever read, so a kill cannot harm it. This index is made from the archive as usual, and *inherits* each
 //! stretch of blocks that is gone and that the older one lists.

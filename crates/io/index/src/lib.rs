@@ -28,7 +28,7 @@ use self::tree::{Tree, spawn};
 
 /// Raised with each change to what the index holds, which is then made again.
 const VERSION: &str = "past-3";
-/// That of commit 4d97630, whose tree is laid out alike. It goes only when it is cleared.
+/// That of 0.2.0, whose tree is laid out alike. It goes only when it is cleared.
 const OLDER_VERSION: &str = "past-2";
 /// An era ends with the first merge that finds it this large.
 const ERA_BYTES: usize = 128 << 20;

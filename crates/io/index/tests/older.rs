@@ -1,4 +1,4 @@
-//! An index that commit 4d97630 wrote of `BLOCKS` stands in for those that have been discarded since.
+//! An index that 0.2.0 wrote of `BLOCKS` stands in for those that have been discarded since.
 
 mod support;
 
