@@ -1,6 +1,7 @@
 """Which copies a fault excuses from the service promises."""
 
 from bisect import bisect_left
+from collections import Counter
 from dataclasses import dataclass
 
 from audit.history import Exchange, History
@@ -14,11 +15,19 @@ class Fault:
     undone_s: float
     resumed_s: float
     """The time of the first block after it was undone."""
+    recovered_s: float
+    """When every node was ready again."""
 
     @property
     def leaves_a_quorum(self) -> bool:
         parts = (name.split("-") for name in self.nodes)
         return len({part[1] for part in parts if part[0] in ("primary", "worker")}) <= 3
+
+    @property
+    def stops_a_shard(self) -> bool:
+        """Whether it certainly left a shard with too few workers until it was undone."""
+        shards = Counter(name.split("-")[2] for name in self.nodes if name.startswith("worker"))
+        return self.what in ("pause", "kill") and max(shards.values(), default=0) > 3
 
     @property
     def end_s(self) -> float:
@@ -42,9 +51,10 @@ def faults_of(history: History) -> list[Fault]:
     sealed = [block.header.time / 1000 for block in history.blocks.values()] + [float("inf")]
     starts = [note for note in history.notes if note.kind == "fault"]
     undone = [*history.times("undone"), float("inf")]
+    recovered = [*history.times("recovered"), float("inf")]
     return [
-        Fault(note.what, note.nodes, note.at_s, undone_s, sealed[bisect_left(sealed, undone_s)])
-        for note, undone_s in zip(starts, undone, strict=False)
+        Fault(it.what, it.nodes, it.at_s, undone_s, sealed[bisect_left(sealed, undone_s)], ready_s)
+        for it, undone_s, ready_s in zip(starts, undone, recovered, strict=False)
     ]
 
 

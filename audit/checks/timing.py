@@ -13,12 +13,15 @@ from audit.checks.actions import (
     predecessor_of,
     rejection_of,
 )
+from audit.checks.excuses import Fault, faults_of
 from audit.client.keys import DEADLINE_MS, created_ms
 from audit.history import Exchange, History, Name, name_of, show
 
 TICK_MS = 2
 OUTAGE_MS, LEAST_REOPENING_MS, MOST_REOPENING_MS = 1000, 2000, 60_000
 AFTER_HALT_MS = 2000
+NOTICE_MS = 1500
+"""How much later than a fault's note it may strike and be noticed, or its end be."""
 
 
 def order_deadline(history: History) -> Iterator[str]:
@@ -130,14 +133,34 @@ def _as_long_again(gap_ms: int) -> int:
     return min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS)
 
 
+def _renewed(faults: list[Fault], now: int) -> tuple[int, int]:
+    """The least and the most time until which a fault under way keeps the venue reopening."""
+    least = most = 0
+    for fault in faults:
+        lasted_ms = now - int(fault.start_s * 1000)
+        is_known = lasted_ms > OUTAGE_MS + NOTICE_MS and now < fault.undone_s * 1000
+        if fault.stops_a_shard and is_known:
+            least = now + _as_long_again(lasted_ms - NOTICE_MS)
+        is_open = lasted_ms >= 0 and now < fault.recovered_s * 1000 + NOTICE_MS
+        if is_open and not fault.leaves_a_quorum:
+            most = max(most, now + _as_long_again(lasted_ms + OUTAGE_MS))
+    return least, most
+
+
 def reopening(history: History) -> Iterator[str]:
-    until = 0
+    faults, cold_starts = faults_of(history), history.times("powered")
+    until = may_until = 0
     resumed: dict[int, int] = {}
     halted: set[int] = set()
     for before, block in pairwise(history.blocks.values()):
         height, now = block.header.height, block.header.time
         if (gap_ms := now - before.header.time) > OUTAGE_MS:
             until = max(until, now + _as_long_again(gap_ms))
+        if any(before.header.time < at_s * 1000 <= now for at_s in cold_starts):
+            until = max(until, now + LEAST_REOPENING_MS)
+        least, most = _renewed(faults, now)
+        until = max(until, least)
+        may_until = max(may_until, until, most)
         for record in block.records:
             if record.kind == "Fill":
                 fill = record.value
@@ -148,7 +171,7 @@ def reopening(history: History) -> Iterator[str]:
                 if not fill.taker.order and (is_early or fill.market in halted):
                     yield f"block {height} liquidates in market {fill.market} in or after a halt"
             elif record.kind == "Ran" and rejection_of(record.effect) == "Reopening":
-                if now >= until or not may_take(record.entry.action):
+                if now >= may_until or not may_take(record.entry.action):
                     yield f"in block {height}, {show(name_of(record.entry))} got Reopening"
             elif record.kind == "Ran" and record.entry.action.kind == "Operate":
                 operation = record.entry.action.value
@@ -156,6 +179,8 @@ def reopening(history: History) -> Iterator[str]:
                     continue
                 if operation.kind == "Control" and operation.value.kind == "Reopen":
                     until = now + operation.value.in_ms
+                    # The seal comes after the operator's message.
+                    may_until = max(until, most)
                 elif operation.kind == "Halt":
                     halted.add(operation.market)
                 elif operation.kind == "Resume" and operation.market in halted:

@@ -276,6 +276,31 @@ def a_take_fills_just_after_an_outage(history: History) -> None:
     history.blocks[height - 1].header.time -= timing.OUTAGE_MS + 1
 
 
+def _late_fill(history: History) -> float:
+    """The time of the last fill, in a block with no word of the operator's."""
+    return max(
+        block.header.time / 1000
+        for block in history.blocks.values()
+        if any(r.kind == "Fill" for r in block.records)
+        and not any(r.kind == "Ran" and r.entry.sender == OPERATOR for r in block.records)
+    )
+
+
+@breaks(timing.reopening)
+def a_take_fills_just_after_a_cold_start_that_left_no_gap(history: History) -> None:
+    history.notes.append(variant("powered", at_s=_late_fill(history) - 0.0005))
+
+
+@breaks(timing.reopening)
+def a_take_fills_while_a_shard_has_three_workers(history: History) -> None:
+    at_s, nodes = _late_fill(history), [f"worker-{replica}-0" for replica in range(4)]
+    history.notes[:0] = [
+        variant("fault", at_s=at_s - 3, what="pause", nodes=nodes),
+        variant("undone", at_s=at_s + 1),
+        variant("recovered", at_s=at_s + 1),
+    ]
+
+
 @breaks(timing.reopening)
 def a_reopening_outlasts_its_time(history: History) -> None:
     history.blocks[first_fill(history)[0]].records.append(

@@ -80,6 +80,41 @@ impl<'a> Faults<'a> {
             .filter(|_| is_back)
     }
 
+    pub fn no_quorum(&self) -> &[Range<Micros>] {
+        &self.no_quorum
+    }
+
+    /// When four or more primaries were dead, so that the venue had to start cold.
+    pub fn cold_starts(&self) -> Vec<Range<Micros>> {
+        self.spans_when(|faults| {
+            let killed = faults.iter().filter(|fault| fault.killed).flat_map(|fault| &fault.primaries);
+            BTreeSet::from_iter(killed).len() > REPLICAS - QUORUM
+        })
+    }
+
+    /// When four or more workers of one shard were dead, frozen or cut off.
+    pub fn short_shards(&self) -> Vec<Range<Micros>> {
+        self.spans_when(|faults| {
+            let stopped = faults.iter().filter(|fault| fault.slowed.is_empty());
+            let out = BTreeSet::from_iter(stopped.flat_map(|fault| &fault.workers));
+            out.iter().any(|(_, shard)| out.iter().filter(|it| it.1 == *shard).count() > REPLICAS - QUORUM)
+        })
+    }
+
+    /// The spans in which `holds` is true of the faults under way.
+    fn spans_when(&self, holds: impl Fn(&[&Fault]) -> bool) -> Vec<Range<Micros>> {
+        let edges = self.faults.iter().map(lasts).flat_map(|span| [span.start, span.end]);
+        let (mut spans, mut since) = (Vec::new(), None);
+        for now in BTreeSet::from_iter(edges) {
+            if holds(&Vec::from_iter(self.faults.iter().filter(|fault| lasts(fault).contains(&now)))) {
+                since.get_or_insert(now);
+            } else {
+                spans.extend(since.take().map(|start| start..now));
+            }
+        }
+        spans
+    }
+
     /// The parts of `span` in which the venue had a quorum.
     pub fn with_quorum(&self, span: Range<Micros>) -> Vec<Range<Micros>> {
         let mut parts = Vec::new();

@@ -1,6 +1,7 @@
 //! The rules that go by the venue's clock: reopening, and an order's own deadline.
 
 use tidewater_check::Promise::{RefusedButExecuted, Reopening, WronglyThrottled};
+use tidewater_check::history::Fault;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::orders::Placement;
@@ -49,6 +50,58 @@ fn after_an_outage_nothing_is_taken_for_as_long_again_and_at_least_2_s() {
     };
     on_long_links(1200).holds();
     on_long_links(1201).breaks(Reopening);
+}
+
+/// Blocks come every 10 ms throughout, so their times show no outage.
+fn after_fault(fault: &Fault, then: impl FnOnce(&mut Script, &Entry)) -> Script {
+    after_gap(10, |script, resting| {
+        script.facts.faults.push(fault.clone());
+        then(script, resting);
+    })
+}
+
+fn turn_a_take_away(at_us: Micros) -> impl FnOnce(&mut Script, &Entry) {
+    let take = order(ACCOUNTS[1], Side::Buy, TimeInForce::ImmediateOrCancel);
+    move |script, _| drop(script.run(at_us, TAKER, take, TURNED_AWAY))
+}
+
+#[test]
+fn a_cold_start_is_an_outage_whatever_the_clocks_say() {
+    let restart = |primaries| Fault { killed: true, end_us: Some(4 * T + 100 * MS), ..fault(primaries) };
+    let (cold, warm) = (restart(&[0, 1, 2, 3]), restart(&[0, 1, 2]));
+    after_fault(&cold, |script, resting| script.take(6 * T, resting)).breaks(Reopening);
+    after_fault(&cold, |script, _| liquidate(script, 5 * T)).breaks(Reopening);
+    after_fault(&cold, |script, resting| script.take(6 * T + 100 * MS, resting)).holds();
+    after_fault(&cold, turn_a_take_away(6 * T)).holds();
+    after_fault(&cold, turn_a_take_away(7 * T + 200 * MS)).breaks(Reopening);
+    after_fault(&warm, |script, resting| script.take(5 * T, resting)).holds();
+    after_fault(&warm, turn_a_take_away(5 * T)).breaks(Reopening);
+    let ended = after_fault(&cold, |script, resting| {
+        script.operate(4 * T + 200 * MS, Operation::Control(Control::Reopen { in_ms: 0 }));
+        script.take(5 * T, resting);
+    });
+    ended.holds();
+}
+
+#[test]
+fn so_is_a_time_in_which_a_shard_has_too_few_workers() {
+    let without = |workers, end_us| Fault {
+        start_us: T,
+        end_us: Some(end_us),
+        workers: (0..workers).map(|replica| (ReplicaId(replica), Shard(1))).collect(),
+        ..fault(&[])
+    };
+    let take_at = |fault, at_us| after_fault(fault, |script, resting| script.take(at_us, resting));
+    let (short, brief, served) = (without(4, 4 * T), without(4, T + 700 * MS), without(3, 4 * T));
+    take_at(&short, 3 * T).breaks(Reopening);
+    take_at(&short, 6 * T + 400 * MS).breaks(Reopening);
+    take_at(&short, 7 * T).holds();
+    after_fault(&short, turn_a_take_away(7 * T)).holds();
+    after_fault(&short, turn_a_take_away(9 * T + 400 * MS)).breaks(Reopening);
+    for harmless in [&brief, &served] {
+        take_at(harmless, 3 * T).holds();
+        after_fault(harmless, turn_a_take_away(3 * T)).breaks(Reopening);
+    }
 }
 
 #[test]
