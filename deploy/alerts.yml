@@ -22,22 +22,26 @@ groups:
         expr: vector(3) and on () max(tidewater_trading_disks_full and on (node) tidewater_serving == 1) == 1
 
       - record: tidewater:obstacle
+        labels: { cause: unconfirmed_clock }
+        expr: vector(4) and on () max(tidewater_trading_unconfirmed_clock and on (node) tidewater_serving == 1) == 1
+
+      - record: tidewater:obstacle
         labels: { cause: stopped }
-        expr: vector(4) and on () max(tidewater_trading_stopped and on (node) tidewater_serving == 1) == 1
+        expr: vector(5) and on () max(tidewater_trading_stopped and on (node) tidewater_serving == 1) == 1
 
       - record: tidewater:obstacle
         labels: { cause: stale_oracle }
         expr: >
-          vector(5) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
+          vector(6) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
           and on () max(tidewater_markets_stale and on (node) tidewater_serving == 1) > 0
 
       - record: tidewater:obstacle
         labels: { cause: no_market }
-        expr: vector(6) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
+        expr: vector(7) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
 
       - record: tidewater:obstacle
         labels: { cause: reopening }
-        expr: vector(7) and on () max(tidewater_trading_reopening and on (node) tidewater_serving == 1) == 1
+        expr: vector(8) and on () max(tidewater_trading_reopening and on (node) tidewater_serving == 1) == 1
 
       - alert: OrdersCannotRun
         expr: bottomk(1, tidewater:obstacle)

@@ -45,7 +45,12 @@ fn gateway() -> Gateway {
     gateway.open(NOW, CLIENT);
     gateway.vouch(NOW, CLIENT, public_key);
     // It serves once it has seen one block follow another.
-    let beat = |block| ToGateway::Heartbeat { serving: true, height: Height(block), time: TIME + block };
+    let beat = |block| ToGateway::Heartbeat {
+        serving: true,
+        height: Height(block),
+        time: TIME + block,
+        clock: Default::default(),
+    };
     for message in [
         beat(8),
         beat(9),

@@ -3,6 +3,7 @@
 mod archive;
 mod backup;
 mod bench;
+mod clock;
 mod dashboard;
 mod demo;
 mod export;

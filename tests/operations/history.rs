@@ -9,6 +9,7 @@ use serde_json::Value;
 use tidewater_config::{Address, ClusterFile, Folder};
 use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
 
+use crate::clock::{DAY_S, ahead};
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed, verifies_up_to,
@@ -320,37 +321,32 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
 }
 
 #[test]
-fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
+fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_epochs_apart() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
-    let (dir, library) = (venue.dir.path().to_owned(), venue.dir.path().join("clock.so"));
-    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/audit/rig/clock.c");
-    assert!(
-        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
-    );
-    let is_primary = |node| matches!(node, NodeId::Primary(_));
-    let a_year_ahead = [("LD_PRELOAD", library.to_str().unwrap()), ("AUDIT_CLOCK_SHIFT_S", "31536000")];
-    venue.stop(is_primary);
-    venue.start_with(is_primary, "", &a_year_ahead);
-    await_status(&dir, |status| status["ready_nodes"] == status["nodes"]);
+    let dir = venue.dir.path().to_owned();
     let ran = succeed(&dir, "withdraw 1 --as ann --json");
     let key = serde_json::from_str::<Value>(&ran).unwrap()["key"].as_str().unwrap().to_owned();
 
+    let is_primary = |node| matches!(node, NodeId::Primary(_));
     venue.stop(is_primary);
-    venue.start(is_primary, "");
-    venue.await_problem("s ahead of most replicas'");
     // A node that hears of the new epoch as it is told to stop must not start afresh.
     let stopping = NodeId::Worker(ReplicaId(6), tidewater_types::Shard(0));
     let pid = venue.nodes[&stopping].0.id().to_string();
     let signal =
         |name| assert!(Command::new("sh").args(["-c", "kill $0 $1", name, &pid]).status().unwrap().success());
     signal("-STOP");
-    succeed(&dir, "operator set-clock");
+    let env = ahead(&dir, DAY_S);
+    let env = env.each_ref().map(|(name, value)| (*name, value.as_str()));
+    let is_forced = |node| is_primary(node) && in_replicas(&[0, 1, 2, 3])(node);
+    venue.start_with(is_forced, " --force-start", &env);
+    await_status(&dir, |status| status["orders"]["cause"] == "no_market");
     eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
+    venue.start_with(|node| is_primary(node) && !is_forced(node), "", &env);
     ["-TERM", "-CONT"].into_iter().for_each(signal);
     eventually("its exit", || venue.nodes.get_mut(&stopping).unwrap().0.try_wait().unwrap().is_some());
     venue.start(|node| node == stopping, "");
     await_status(&dir, all_agree);
-    eventually("a key of the true time that runs", || {
+    eventually("a key of the new time that runs", || {
         command(&dir, "withdraw 2 --as ann").output().unwrap().status.success()
     });
     assert_eq!(venue.account().0, "97");

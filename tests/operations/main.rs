@@ -2,6 +2,7 @@
 
 mod archives;
 mod backups;
+mod clock;
 mod deploy;
 mod deployment;
 mod faults;

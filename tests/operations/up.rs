@@ -1,19 +1,24 @@
 use std::io::{BufRead, BufReader};
 use std::path::Path;
-use std::process::Stdio;
+use std::process::{Command, Stdio};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
 use serde_json::Value;
 
+use crate::clock::{DAY_S, ahead};
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
 };
 
 /// Starts the venue, and returns it with the guide that it printed.
 fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
-    let mut up = Running(command(dir, &format!("up {options}")).stdout(Stdio::piped()).spawn().unwrap());
+    run_up(&mut command(dir, &format!("up {options}")))
+}
+
+fn run_up(command: &mut Command) -> (Running, Vec<String>) {
+    let mut up = Running(command.stdout(Stdio::piped()).spawn().unwrap());
     let lines =
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
     let guide = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
@@ -61,6 +66,25 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
     assert_eq!(holdings(), before);
     assert_eq!(succeed(dir, "markets").matches("-PERP").count(), 150);
     fail(dir, "account --as operator --account 3");
+}
+
+#[test]
+fn a_folder_from_yesterday_and_a_backup_from_last_week_come_up_trading() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let trade_on = |day: u64| {
+        let (mut venue, _) =
+            run_up(command(dir, "up --topology local --still").envs(ahead(dir, day * DAY_S)));
+        succeed(dir, "place buy 0.1 BTC-PERP --max-slippage-bps 50");
+        await_status(dir, all_agree);
+        kill(Pid::from_raw(venue.0.id().cast_signed()), Signal::SIGINT).unwrap();
+        assert!(venue.0.wait().unwrap().success());
+    };
+    trade_on(0);
+    succeed(dir, "backup monday");
+    trade_on(1);
+    succeed(dir, "restore monday");
+    trade_on(7);
 }
 
 #[test]

@@ -15,8 +15,12 @@ mod trace;
 use std::process::ExitCode;
 
 use tidewater_json::{Action, Admin, Budgets, Decimal, MarketSpec, Terms};
+use tidewater_types::Key;
 
 use super::actions::Sending;
+use super::session::Session;
+use crate::commands::clock;
+use crate::commands::table::remark;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -88,7 +92,8 @@ pub enum Command {
     StopTrading,
     /// Undo stop-trading
     StartTrading,
-    /// Move the venue's clock to the replicas' wall clocks, once those are right
+    /// Say that the replicas' wall clocks are right. The venue's leaps forward to them, which cannot be undone, or runs
+    /// at half speed until they have caught up
     SetClock,
     /// End a reopening, or set how long from now it lasts. Nothing matches meanwhile
     Reopen {
@@ -209,7 +214,7 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
         Command::StopTrading => Action::StopTrading {},
-        Command::SetClock => Action::SetClock {},
+        Command::SetClock => return set_clock(&session, key).await,
         Command::StartTrading => Action::StartTrading {},
         Command::Reopen { in_seconds } => Action::Reopen { in_ms: in_seconds * 1000 },
         Command::Terms { market, terms } => Action::SetTerms { market, terms: terms.into() },
@@ -224,4 +229,18 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::Price { market, price } => Action::Prices { prices: [(market, Decimal(price))].into() },
     };
     session.send(action, key).await
+}
+
+async fn set_clock(session: &Session, key: Option<Key>) -> anyhow::Result<ExitCode> {
+    let code = session.send(Action::SetClock {}, key).await?;
+    if code == ExitCode::SUCCESS
+        && let Some(lead_ms) = clock::lead_ms(clock::await_effect(&session.sender).await?)
+    {
+        remark(format_args!(
+            "The venue's clock differs from this machine's by {:+} s. It never goes back: a lead over the replicas' \
+             clocks takes twice as long to pass, and `tidewater status` shows what is left.",
+            lead_ms / 1_000
+        ));
+    }
+    Ok(code)
 }

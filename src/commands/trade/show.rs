@@ -184,7 +184,7 @@ fn risk_row(risk: MarketRisk) -> [String; 6] {
 fn show_status(status: Status) -> io::Result<()> {
     let state = match status.reopening_until_ms {
         _ if status.disks_full => "cancels only: the disks are nearly full".into(),
-        _ if status.stopped => "stopped by the operator".into(),
+        _ if status.stopped => "stopped by the operator, or until it confirms the clock".into(),
         Some(until) => format!("reopening: nothing matches for {} ms more", until - status.time_ms),
         None => "open".into(),
     };

@@ -12,11 +12,14 @@ use tidewater_cluster::{LocalCluster, Options};
 use tidewater_config::{ClusterFile, Folder, Topology, keys};
 use tidewater_monitor::Dashboard;
 use tidewater_node::LogQueue;
+use tidewater_types::Action;
+use tidewater_types::action::Operation;
+use tidewater_types::risk::Control;
 use tokio::signal::unix::{SignalKind, signal};
 
-use super::DEFAULT_DIR;
 use super::table::announce;
 use super::trade::key_files;
+use super::{DEFAULT_DIR, clock};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -59,6 +62,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
     let file = cluster.file();
+    follow_this_machines_clock(file).await.context("cannot set the venue's clock")?;
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
     let log_in = async |path: PathBuf| {
         anyhow::Ok(key_files::log_in(&client, keys::read(&path)?, &path, false).await?.1)
@@ -82,6 +86,18 @@ async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
     };
     LogQueue::drain();
     end
+}
+
+/// A venue that has been down for long waits for its operator to say that the clock is right. Here there is only one.
+async fn follow_this_machines_clock(file: &ClusterFile) -> Result<()> {
+    let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
+    let path = file.folder.operator_key();
+    let operator = key_files::log_in(&client, keys::read(&path)?, &path, false).await?.1;
+    if clock::lead_ms(client.now()).is_some() {
+        demo::execute(&operator, [Action::Operate(Operation::Control(Control::SetClock).into())]).await?;
+        clock::await_effect(&operator).await?;
+    }
+    Ok(())
 }
 
 /// The venue outlives single nodes, and killing some is a way to see that. It ends with the last.

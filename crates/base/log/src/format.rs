@@ -22,8 +22,8 @@ use tidewater_types::codec;
 use tidewater_types::disk::SECTOR_BYTES;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
-pub const VERSION: u32 = 5;
-/// Its header ends before `oldest`. All else is as it is today.
+pub const VERSION: u32 = 6;
+/// Its header ends before `oldest`. Its records, and those of every version since, are read as today's.
 const VERSION_WITHOUT_OLDEST: u32 = 4;
 pub const FILE_PREFIX: &str = "log-";
 pub const FRAME_BYTES: usize = 8;
@@ -43,7 +43,8 @@ pub struct Header {
 impl Header {
     /// The version of the log that a header's `content` belongs to.
     pub(crate) fn version_of(mut content: &[u8]) -> io::Result<u32> {
-        u32::deserialize(&mut content).map(|it| if it == VERSION_WITHOUT_OLDEST { VERSION } else { it })
+        u32::deserialize(&mut content)
+            .map(|it| if (VERSION_WITHOUT_OLDEST..VERSION).contains(&it) { VERSION } else { it })
     }
 
     pub(crate) fn parse(mut content: &[u8]) -> io::Result<Self> {

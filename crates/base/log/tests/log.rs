@@ -127,7 +127,7 @@ fn a_log_of_another_version_is_refused_and_kept() {
     files.write("log-000000", 0, [borsh::to_vec(&(header.len() as u32, checksum)).unwrap(), header].concat());
     disk.settle();
     let error = Log::open(disk.handle(), |_, _: Record| {}).err().unwrap();
-    assert_eq!(error.to_string(), "log-000000 has version 1; this build reads 5");
+    assert_eq!(error.to_string(), "log-000000 has version 1; this build reads 6");
     disk.settle();
     assert_eq!(files.list().unwrap().len(), 1);
 }

@@ -6,6 +6,7 @@
 pub mod allowance;
 pub mod bucket;
 pub mod failover;
+pub mod followed_clock;
 pub mod occupancy;
 pub mod planted;
 pub mod reorder;

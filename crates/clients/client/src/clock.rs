@@ -77,7 +77,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_time_is_the_venues_when_the_local_clock_is_a_little_out_or_the_venues_is_set_back() {
+    fn the_time_is_the_venues_when_the_local_clock_is_a_little_out_or_a_restore_takes_the_venues_back() {
         let mut clock = Clock::default();
         for (height, ahead_ms) in [(1, 400), (2, -400), (3, 3_600_000), (4, -3_600_000)] {
             let (began, venue) = (Instant::now(), local_ms().saturating_add_signed(ahead_ms));

@@ -152,7 +152,7 @@ impl Watermarks {
         let complete = ((time + 1) / TICK_MS * TICK_MS).saturating_sub(1);
         let needed = needed_watermark(anchor.height);
         self.stamps = self.stamps.split_off(&needed);
-        // A stamp from before the clock was set back is never reached.
+        // A stamp this far ahead is of a leap that was never committed, or from before old rules set the clock back.
         let stamp = self.stamps.get(&needed).copied().filter(|&stamp| stamp <= anchor.time + 1_000);
         let has_reached = present.clone().all(|it| it.height >= needed);
         let absent =

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::batch::LaneKind;
+use tidewater_types::clock::ClockState;
 use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Proof, Standing, Start, WorkerTips};
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::vertex::Vertex;
@@ -22,7 +23,10 @@ pub struct Choices<'a> {
     pub time: UnixMillis,
     pub constants: Constants,
     pub successors: [ReplicaId; REPLICAS],
+    /// These three go into the seal, if there is one.
     pub capacity: Option<u32>,
+    pub blocked_ms: u32,
+    pub clock: ClockState,
     /// How far it would take each cancel lane, which is as far as its replica holds it, and each heavy lane, which is
     /// as far as the executors have room for. The other lanes are not read.
     pub cancels: &'a Cut,
@@ -62,6 +66,11 @@ impl Sequencer {
             upgrade: Upgrade::default(),
             watermarks: Watermarks::default(),
         }
+    }
+
+    /// As a leader of the release with these rules would have made it.
+    pub fn of_rules(self, rules: Rules) -> Self {
+        Self { upgrade: Upgrade::to(rules), ..self }
     }
 
     /// Whether it has worked nothing out yet, and was made to follow `parent`.
@@ -113,20 +122,12 @@ impl Sequencer {
             self.seal(own, linked, complete, &mut anchor);
             return anchor;
         }
-        // The clock goes back only at a seal that begins an epoch. Messages are told their block's height as they are
-        // committed, so that block must have none. If the open one has, it is sealed first, at once.
-        let ends_empty = anchor.rules >= Rules::V3 && self.start == Start::Warm;
-        if anchor.time < parent.time && ends_empty && self.is_busy {
-            anchor.time = parent.time;
-            anchor.constants =
-                Constants { shortest_block_us: 0, idle_block_us: 0, longest_block_us: 0, ..anchor.constants };
+        if anchor.rules >= Rules::V4 {
+            anchor.time = anchor.time.max(parent.time);
         }
-        let goes_back = anchor.time < parent.time;
-        if goes_back {
-            self.epoch = self.epoch.max(parent.height.epoch().next());
-        }
+        let may_order = anchor.time >= parent.time || self.follow_set_back(parent, &mut anchor);
         let mut furthest = parent.cut.clone();
-        if self.start == Start::Warm && !(goes_back && ends_empty) {
+        if self.start == Start::Warm && may_order {
             advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);
             self.open_lanes(own, linked, &mut anchor);
         }
@@ -144,15 +145,30 @@ impl Sequencer {
             (false, _) => longest_block_us,
         };
         anchor.absent = coverage.absent;
-        // A cold start makes no blocks, so the gap between two shows all the time in which makers could not cancel.
+        // A cold start makes no blocks, but for the one that begins an epoch.
         let is_due = self.start == Start::Warm && own.round >= self.sealed_us + least_us;
         if is_due || parent.height.epoch() < self.epoch {
-            // A worker that is waited for again takes nothing back, unless the clock has been set back.
+            // A worker that is waited for again takes nothing back, unless old rules have set the clock back.
             let before = Some(parent.seal.complete).filter(|&before| before <= anchor.time);
             self.seal(own, linked, coverage.complete.max(before.unwrap_or(0)), &mut anchor);
-            anchor.seal.capacity = choices.capacity;
+            let Choices { capacity, blocked_ms, clock, .. } = choices;
+            anchor.seal = Seal { capacity, blocked_ms, clock, ..anchor.seal };
         }
         anchor
+    }
+
+    /// Stored DAGs of rules 2 and 3 may set the clock back, at a seal that begins an epoch. Under rules 3 that block is
+    /// empty, and an open one that is not is sealed first. Returns whether `anchor` may order batches.
+    fn follow_set_back(&mut self, parent: &Anchor, anchor: &mut Anchor) -> bool {
+        let ends_empty = anchor.rules == Rules::V3 && self.start == Start::Warm;
+        if ends_empty && self.is_busy {
+            anchor.time = parent.time;
+            anchor.constants =
+                Constants { shortest_block_us: 0, idle_block_us: 0, longest_block_us: 0, ..anchor.constants };
+            return true;
+        }
+        self.epoch = self.epoch.max(parent.height.epoch().next());
+        !ends_empty
     }
 
     fn seal(&mut self, own: &Vertex, linked: &Linked, complete: UnixMillis, anchor: &mut Anchor) {
@@ -165,7 +181,7 @@ impl Sequencer {
             trading: self.start == Start::Warm,
             outage_ms: std::mem::replace(&mut self.outage_ms, outage_ms).min(outage_ms),
             disks_full: with_room < QUORUM.min(linked.iter().flatten().count()),
-            capacity: None,
+            ..Seal::default()
         };
         (self.sealed_us, self.is_busy) = (own.round, false);
         self.ordered = self.ordered.min(anchor.time);

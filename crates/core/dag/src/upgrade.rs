@@ -17,11 +17,15 @@ pub struct Upgrade {
 
 impl Default for Upgrade {
     fn default() -> Self {
-        Self { goal: Rules::CURRENT, has_begun: false }
+        Self::to(Rules::CURRENT)
     }
 }
 
 impl Upgrade {
+    pub fn to(goal: Rules) -> Self {
+        Self { goal, has_begun: false }
+    }
+
     pub fn has_begun(self) -> bool {
         self.has_begun
     }

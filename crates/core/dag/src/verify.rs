@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_types::dag::{Anchor, AnchorId, Proof, Standing, Start};
+use tidewater_types::seal::Seal;
 use tidewater_types::{QUORUM, REPLICAS, ReplicaId};
 
 use crate::history::{History, HistoryReader};
@@ -68,8 +69,9 @@ impl Verifier {
         self.sequencer = history.sequencer.clone().or(self.sequencer.take());
         let Some(sequencer) = &mut self.sequencer else { return Ok(()) };
         let Anchor { time, constants, successors, .. } = *anchor;
+        let Seal { capacity, blocked_ms, clock, .. } = anchor.seal;
         let choices =
-            Choices { time, constants, successors, capacity: anchor.seal.capacity, cancels: &anchor.cut };
+            Choices { time, constants, successors, capacity, blocked_ms, clock, cancels: &anchor.cut };
         let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
         self.derived += 1;
         if derived.cut != anchor.cut {

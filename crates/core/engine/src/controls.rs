@@ -1,15 +1,16 @@
-//! When the venue trades: the operator's stop, full disks, and the reopening after an outage.
+//! When the venue trades: the operator's stop, full disks, an unconfirmed leap of the clock, and the reopening after an outage.
 
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::Record;
-use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::clock::ClockState;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::seal::Seal;
 use tidewater_types::{HolderId, Key, MarketId, Rejection, UnixMillis};
 
 use crate::block::OpenBlock;
-use crate::clock::{Clock, SetBack};
+use crate::clock::Clock;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_REOPENING_MS, MIN_OUTAGE_MS, MIN_REOPENING_MS};
 
 /// Something that the operator sets. Of two messages that set it, the one with the greater key stands.
@@ -33,42 +34,35 @@ pub struct Controls {
     /// The time of the last block in which makers could cancel. `None` before the first.
     traded_at: Option<UnixMillis>,
     reopening_until: UnixMillis,
-    /// One of the first two has held since the last seal that found the venue open.
+    /// The venue has been closed since the last seal that found the venue open.
     was_closed: bool,
     liquidates_from: UnixMillis,
     /// The keys that decided settings, for as long as a smaller key can still run.
     decided: BTreeMap<Setting, Key>,
+    /// The last seal found the clock [unconfirmed](ClockState::Unconfirmed).
+    awaits_clock: bool,
 }
 
 impl Controls {
-    pub fn set_back(&mut self, back: SetBack) {
-        self.traded_at = self.traded_at.map(|at| back.time(at));
-        // Gateways start afresh, and for a second no key runs.
-        self.reopening_until =
-            back.time(self.reopening_until).max(back.to + KEY_FUTURE_MS + MIN_REOPENING_MS);
-        self.liquidates_from = back.time(self.liquidates_from);
-        self.decided.clear();
-    }
-
     /// The first step of a seal.
     pub fn follow_seal(&mut self, seal: &Seal, now: UnixMillis, block: &mut OpenBlock) {
         // A cold start's block does not end the gap, but takes from before it may be waiting to run there.
         let traded_at = if seal.trading { self.traded_at.replace(now) } else { self.traded_at };
-        if let Some(before) = traded_at
-            && let gap = now.saturating_sub(before)
-            && gap > MIN_OUTAGE_MS.max(seal.outage_ms.into())
-        {
-            let until = now.saturating_add(gap.clamp(MIN_REOPENING_MS, MAX_REOPENING_MS));
+        let gap_ms =
+            traded_at.map(|before| now - before).filter(|&it| it > MIN_OUTAGE_MS.max(seal.outage_ms.into()));
+        let outage_ms = gap_ms.unwrap_or(0).max(seal.blocked_ms.into());
+        if outage_ms > 0 {
+            let until = now.saturating_add(outage_ms.clamp(MIN_REOPENING_MS, MAX_REOPENING_MS));
             self.reopening_until = self.reopening_until.max(until);
             // What the operator said before this outage was about another.
             let decided = self.decided.entry(Setting::Reopening).or_default();
-            *decided = Key::new(before, 0).max(*decided);
+            *decided = Key::new(now.saturating_sub(outage_ms), 0).max(*decided);
         }
         if std::mem::replace(&mut self.capacity, seal.capacity) != seal.capacity {
             block.record(&Record::Capacity { per_s: seal.capacity });
         }
-        self.disks_full = seal.disks_full;
-        let is_closed = self.stopped || self.disks_full;
+        (self.disks_full, self.awaits_clock) = (seal.disks_full, seal.clock == ClockState::Unconfirmed);
+        let is_closed = self.check_open().is_err();
         if std::mem::replace(&mut self.was_closed, is_closed) && !is_closed {
             self.liquidates_from = now.saturating_add(LIQUIDATION_PAUSE_MS);
         }
@@ -84,7 +78,7 @@ impl Controls {
     pub fn check_open(&self) -> Result<(), Rejection> {
         match self {
             Self { disks_full: true, .. } => Err(Rejection::DisksFull),
-            Self { stopped: true, .. } => Err(Rejection::Stopped),
+            Self { stopped: true, .. } | Self { awaits_clock: true, .. } => Err(Rejection::Stopped),
             _ => Ok(()),
         }
     }
@@ -122,7 +116,11 @@ impl Controls {
     }
 
     pub fn is_stopped(&self) -> bool {
-        self.stopped
+        self.stopped || self.awaits_clock
+    }
+
+    pub fn awaits_clock(&self) -> bool {
+        self.awaits_clock
     }
 
     #[inline]

@@ -6,6 +6,7 @@
 
 use std::any::type_name;
 use std::io::{BufReader, Read};
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules_v3::export::Export;
@@ -14,6 +15,8 @@ use tidewater_types::{Price, UnixMillis};
 
 use crate::Engine;
 use crate::markets::{Basis, Market, Prices};
+
+type Times = Vec<Range<UnixMillis>>;
 
 /// The live value that has the bytes of a frozen one.
 fn same<New: BorshDeserialize>(old: &impl BorshSerialize) -> New {
@@ -41,8 +44,12 @@ impl Engine {
 fn bytes_of(section: &str, old: &Export) -> Option<Vec<u8>> {
     let totals = &old.totals;
     Some(match section {
-        "times" => encode(&totals.times),
-        "controls" => encode(&totals.controls),
+        "spent" => {
+            // The first two were for working out the next set-back.
+            let (_, _, spent, set_backs): (UnixMillis, Times, Times, u32) = same(&totals.times);
+            encode(&(spent, set_backs))
+        }
+        "controls" => encode(&(&totals.controls, false)),
         "markets" => encode(&markets(old)),
         "treasury" => {
             encode(&(totals.deposits, totals.fees, totals.insurance, totals.withdrawals, &totals.cover))

@@ -341,13 +341,7 @@ impl Executor {
     /// Does a little of what others have asked for. Returns when to call again.
     fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
         let (serving, height) = (self.is_serving(), self.runner.anchor.height);
-        self.heartbeats.poll(
-            serving && !self.is_draining,
-            height,
-            self.runner.anchor.time,
-            &self.notices,
-            out,
-        );
+        self.heartbeats.poll(serving && !self.is_draining, &self.runner.anchor, &self.notices, out);
         let (blocks, queue) = (&self.blocks, &mut self.queue);
         let requests_us = if let Some(engine) = self.runner.engine.live().filter(|_| serving) {
             self.requests.poll(&Reader { engine, blocks, now_us }, queue, out)

@@ -11,6 +11,7 @@ pub fn report(engine: &Engine, status: &mut Status) {
     let whole = |money: Money| money.0 as f64 / 1e6;
     for (name, value) in [
         ("trading_stopped", venue.stopped.into()),
+        ("trading_unconfirmed_clock", engine.awaits_clock().into()),
         ("trading_disks_full", venue.disks_full.into()),
         ("trading_reopening", venue.reopening_until.is_some().into()),
         ("markets_open", (usize::from(venue.markets) - closed) as f64),

@@ -6,7 +6,8 @@
 //! A reading that leaps ahead is on trial until later ones bear it out, and is dropped if they all fall far short of it.
 //! After that, such readings are taken to be late: a node that lags must not make the past look like the present.
 
-use tidewater_types::followed_clock::STEER_ONE_IN;
+use tidewater_policy::followed_clock::STEER_ONE_IN;
+use tidewater_types::clock::ClockState;
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::{Micros, UnixMillis};
 
@@ -28,13 +29,14 @@ pub struct Clock {
     /// The venue's time in microseconds, and the monotonic time at which it was that.
     last: Option<(Micros, Micros)>,
     on_trial: Option<Leap>,
+    state: ClockState,
 }
 
 impl Clock {
     /// The venue's clock has reached `time`.
     pub fn hear(&mut self, now_us: Micros, time: UnixMillis) {
         let mut run_on_us = self.last.map_or(0, |(time_us, at_us)| {
-            let elapsed_us = now_us.saturating_sub(at_us);
+            let elapsed_us = self.state.pace(now_us.saturating_sub(at_us));
             time_us.saturating_add(elapsed_us - elapsed_us.div_ceil(FORGET_ONE_IN))
         });
         let time_us = time.saturating_mul(1_000);
@@ -52,7 +54,26 @@ impl Clock {
         self.last = Some((run_on_us.max(time_us), now_us));
     }
 
+    pub fn forget_readings(&mut self) {
+        (self.last, self.on_trial) = (None, None);
+    }
+
+    pub fn state(&self) -> ClockState {
+        self.state
+    }
+
+    pub fn set_state(&mut self, now_us: Micros, state: ClockState) {
+        if state != self.state {
+            (self.last, self.state) = (self.read_us(now_us).map(|time_us| (time_us, now_us)), state);
+        }
+    }
+
     pub fn read(&self, now_us: Micros) -> Option<UnixMillis> {
-        self.last.map(|(time_us, at_us)| time_us.saturating_add(now_us.saturating_sub(at_us)) / 1_000)
+        self.read_us(now_us).map(|time_us| time_us / 1_000)
+    }
+
+    fn read_us(&self, now_us: Micros) -> Option<Micros> {
+        self.last
+            .map(|(time_us, at_us)| time_us.saturating_add(self.state.pace(now_us.saturating_sub(at_us))))
     }
 }

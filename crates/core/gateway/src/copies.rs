@@ -74,6 +74,9 @@ pub struct Context<'a> {
     pub sessions: &'a mut Sessions,
 }
 
+const UNCONFIRMED: &str = "the venue takes only cancels and exits, since it was down for over 5 minutes or its hosts' \
+                           clocks are wrong. Its operator must check them, and run `tidewater operator set-clock`";
+
 fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) -> Refusal {
     Refusal::Throttled { class, rate_per_s, retry_after_ms }
 }
@@ -173,7 +176,15 @@ impl Copies {
         let login = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let holder = login.identity.holder;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
-        shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
+        let clock = clock.ok_or(Refusal::Unavailable)?;
+        if cx.venue.is_unconfirmed()
+            && !overdue
+            && matches!(entry.action.class(), Some(Class::Make | Class::Take))
+        {
+            // No other refusal has words of its own, and clients of every release can read these.
+            return Err(Refusal::Invalid(UNCONFIRMED.to_owned()));
+        }
+        shape::check(entry, clock)?;
         while let Some(class) = entry.action.class()
             && let Err(throttle) =
                 self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)

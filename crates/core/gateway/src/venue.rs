@@ -2,7 +2,7 @@
 
 use tidewater_policy::failover::{LONGEST_WAIT_US, UsualWait};
 use tidewater_policy::timers::Timers;
-use tidewater_types::followed_clock::Reading;
+use tidewater_types::clock::{ClockState, Reading};
 use tidewater_types::machine::Now;
 use tidewater_types::{Epoch, Height, Micros, UnixMillis};
 
@@ -25,6 +25,8 @@ pub struct Venue {
     /// The cold start that `clock` runs from.
     start: u64,
     clock: Clock,
+    /// The block that its state was last told for.
+    stated: Height,
     /// How old `time` was when it came.
     lag_us: Micros,
     /// What `lag_us` was before commits began to take longer, and when it last was that low.
@@ -50,6 +52,7 @@ impl Venue {
             epoch: Epoch(0),
             start: 0,
             clock: Clock::default(),
+            stated: Height(0),
             lag_us: 0,
             calm_lag: (0, 0),
             outage_us: timers.unavailable_us,
@@ -111,19 +114,33 @@ impl Venue {
         }
         // Ours has counted the outage. The venue's has not, if the replicas' wall clocks are behind it.
         if std::mem::replace(&mut self.start, reading.start) != reading.start {
-            self.clock = Clock::default();
+            self.clock.forget_readings();
         }
         self.clock.hear(now.mono_us, reading.time_us / 1_000);
+    }
+
+    pub fn hear_clock_state(&mut self, now: Now, height: Height, state: ClockState) {
+        if height >= self.stated {
+            self.stated = height;
+            self.clock.set_state(now.mono_us, state);
+        }
+    }
+
+    /// Whether only cancels and exits run, until the operator confirms a leap of the clock.
+    #[inline]
+    pub fn is_unconfirmed(&self) -> bool {
+        self.clock.state() == ClockState::Unconfirmed
     }
 
     pub fn note_move(&mut self) {
         self.has_moved = true;
     }
 
-    /// An executor has run the anchor of this time, in this epoch. A new one may have set the clock back.
+    /// An executor has run the anchor of this time, in this epoch. A restore undoes the clock's past too.
     pub fn hear_time(&mut self, now: Now, epoch: Epoch, time: UnixMillis) {
         if epoch > self.epoch {
-            (self.epoch, self.start, self.time, self.clock) = (epoch, 0, 0, Clock::default());
+            (self.epoch, self.start, self.time) = (epoch, 0, 0);
+            self.clock.forget_readings();
         }
         if epoch == self.epoch && time > self.time {
             if self.has_moved {

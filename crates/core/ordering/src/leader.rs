@@ -7,6 +7,7 @@ use tidewater_admission::{CapacityFinder, Load};
 use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
+use tidewater_types::clock::ClockState;
 use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
 use tidewater_types::vertex::{Pressure, Vertex};
@@ -47,6 +48,8 @@ pub struct Leader {
     /// How much of the open block passed while the venue was starting. Its watermarks get their time after that.
     starting_us: Micros,
     full_until_us: Micros,
+    /// The longest outage since the last seal. A cold start is one, however short.
+    outage_us: Option<Micros>,
 }
 
 impl Leader {
@@ -76,12 +79,17 @@ impl Leader {
             successors: successors(now_us, view),
             proposed_us: None,
             starting_us: 0,
+            outage_us: (start != Start::Warm || view.is_starting_cold()).then_some(0),
             full_until_us: if was_full { now_us + FULL_US } else { 0 },
         }
     }
 
     pub fn note_arrivals(&mut self, now_us: Micros, receipts: &[Receipt], view: &View) {
         self.overlap.note_arrivals(now_us, receipts, view);
+    }
+
+    pub fn note_outage(&mut self, now_us: Micros, view: &View) {
+        self.outage_us = self.outage_us.max(outage::length_us(now_us, view));
     }
 
     /// Takes a vertex of any replica, unless it is an anchor of this term.
@@ -143,7 +151,13 @@ impl Leader {
     }
 
     /// Makes `own` an anchor, if that would order, seal or change anything. Returns it with its proof.
-    pub fn propose(&mut self, own: &mut Vertex, time: UnixMillis, view: &View) -> Option<Arc<Anchor>> {
+    pub fn propose(
+        &mut self,
+        own: &mut Vertex,
+        time: UnixMillis,
+        clock: ClockState,
+        view: &View,
+    ) -> Option<Arc<Anchor>> {
         let (now_us, timers, parent) = (own.round, &view.timers, view.chain.tip());
         // An anchor names the incarnations that it links to, if they are in its term and not caught up.
         for it in view.peers.all().filter(|it| it.incarnation != parent.members[it.author.index()]) {
@@ -174,9 +188,9 @@ impl Leader {
             self.full_until_us = now_us + FULL_US;
         }
         let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
-        let is_starting = outage::awaits_start(now_us, age_us, view);
+        let is_starting = outage::is_starting(view);
         self.starting_us = if is_starting { age_us } else { self.starting_us };
-        let is_held = is_starting || outage::would_be_hidden(now_us, time, view);
+        let is_held = is_starting || outage::is_seal_stuck(now_us, view);
         let added_us = if is_held { age_us } else { self.starting_us };
         let deadline_us = self.deadline.longest_block_us(age_us - self.starting_us, view);
         // A first anchor cannot wait, so it is the seal unless slow disks would be free again by the deadline.
@@ -196,9 +210,12 @@ impl Leader {
             longest_block_us: added_us + longest_block_us,
             outage_us: view.outage_us,
         };
-        let choices = Choices { time, constants, successors: self.successors, capacity, cancels };
+        let blocked_ms = outage::blocked_ms(self.outage_us, time, view);
+        let choices =
+            Choices { time, clock, blocked_ms, constants, successors: self.successors, capacity, cancels };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
+        assert!(anchor.time >= parent.time, "the clock never goes back");
         let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);
         // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
         let seals = anchor.start == Start::Warm && added_us == 0;
@@ -226,6 +243,13 @@ impl Leader {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
             tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, "sealing");
             (self.writer, self.written, self.starting_us) = Default::default();
+            self.outage_us = (anchor.start != Start::Warm).then_some(0);
+            if anchor.seal.blocked_ms > 0 && parent.seal.blocked_ms == 0 {
+                tracing::warn!(anchor.seal.blocked_ms, "makers could not cancel, so the venue reopens");
+            }
+            if anchor.seal.clock != parent.seal.clock {
+                tracing::warn!(state = ?anchor.seal.clock, "the venue's clock has changed its state");
+            }
             (self.successors, self.deadline) = (successors(now_us, view), Deadline::new(view));
         }
         Some(Arc::new(Anchor { proof, ..anchor }))

@@ -1,52 +1,88 @@
-//! Makes the gap between two seals show an outage as clients saw it. The engine reopens for makers by that gap, and
-//! knows only when seals were written, not when they committed or ran.
+//! Finds out for how long makers could not cancel. The leader says so in its seals, and the engine then reopens.
 //!
-//! | the leader seals nothing | because |
-//! |---|---|
-//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers |
-//! | While a running venue's shard has lost that quorum, until the gap is an outage and a reopening | Its makers cannot cancel. Each block then renews the reopening, and the other shards and the operator are served |
-//! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
-//! | While a committed seal waits, and no executor has made a block for a long block's time | So would those |
-//! | After a cold start with a clock that may lead the wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
-//! | After an outage, for one long block at most | A seal that was written as it began has made the gap too short |
+//! Makers cannot cancel:
+//!
+//! - in a cold start;
+//! - while no executor makes a block, for want of commits or because all are stalled;
+//! - while a shard has fewer than four workers, or their cancels get no certificate.
+//!
+//! A replica that was cut off sees an outage where there was none. So each tells the others what it sees, and the leader
+//! goes by the shortest.
 
-use std::sync::Arc;
-
-use tidewater_types::dag::{Anchor, Standing, Start};
-use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
+use tidewater_dag::quorum_reaches;
+use tidewater_policy::timers::Timers;
+use tidewater_types::batch::{LaneId, LaneKind};
+use tidewater_types::dag::Standing;
+use tidewater_types::{Height, Micros, QUORUM, REPLICAS, Shard, UnixMillis};
 
 use crate::primary::Primary;
 use crate::view::View;
 
-/// The shortest reopening.
-const REOPENING_US: Micros = 2_000_000;
+/// A gateway sends a cancel that is stuck to a second worker, so one worker's trouble is not its shard's.
+const STUCK_WORKERS: usize = 2;
 
+#[derive(Default)]
 pub struct Outage {
-    /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
-    /// It starts again if a shard lacks them for a long block's time.
-    pub is_starting: bool,
-    /// Since when some shard has had fewer than four workers in reach.
-    short_since_us: Option<Micros>,
-    /// The venue's clock may have been ahead of the wall clocks when it stopped.
-    pub is_unmeasured: bool,
     /// The newest block that this replica's executor has made.
     pub executed: Height,
+    /// Some executor in reach has caught up.
+    has_executor: bool,
     /// The newest committed block that any executor is known to have made, and since when.
     newest: Option<(Height, Micros)>,
-    /// The last gap between two such blocks that was long enough for an outage, and when it ended.
+    /// The newest seal that says an outage, and when it came. It has spoken for the time before that.
+    said: (Height, Micros),
+    /// The length of the last outage, and when it was last under way. Its end may bring a new leader, who must still say it.
     last: (Micros, Micros),
+    shards: Vec<Cancels>,
+    /// When every shard last had four workers, and some executor had caught up. Or else when this primary started.
+    whole_us: Option<Micros>,
+    has_been_whole: bool,
 }
 
-impl Default for Outage {
-    fn default() -> Self {
-        Self {
-            is_starting: true,
-            short_since_us: None,
-            is_unmeasured: false,
-            executed: Height(0),
-            newest: None,
-            last: (0, 0),
+/// The cancels of one shard, by the replica of each worker.
+#[derive(Clone, Default)]
+struct Cancels {
+    lanes: [Lane; REPLICAS],
+    /// When each worker first cut a batch of them since the shard's last certificate.
+    waiting_us: [Option<Micros>; REPLICAS],
+}
+
+/// The numbers of a worker's newest batch of cancels, and of its newest with a certificate.
+#[derive(Clone, Copy, Default)]
+struct Lane {
+    cut: u64,
+    certified: u64,
+}
+
+impl Cancels {
+    fn watch(&mut self, now_us: Micros, lanes: [Lane; REPLICAS]) {
+        let before = std::mem::replace(&mut self.lanes, lanes);
+        let has_moved = before.iter().zip(&lanes).any(|(before, lane)| lane.certified > before.certified);
+        for ((waiting_us, before), lane) in self.waiting_us.iter_mut().zip(before).zip(lanes) {
+            let since_us = waiting_us.filter(|_| !has_moved).or((lane.cut > before.cut).then_some(now_us));
+            *waiting_us = since_us.filter(|_| lane.cut > lane.certified);
         }
+    }
+
+    fn stuck_since_us(&self) -> Option<Micros> {
+        let waiting_us = self.waiting_us.iter().flatten();
+        waiting_us.clone().min().copied().filter(|_| waiting_us.count() >= STUCK_WORKERS)
+    }
+}
+
+impl Outage {
+    /// For how long this replica has seen that makers cannot cancel, or could not just now if no seal has said so.
+    fn seen_us(&self, now_us: Micros, timers: &Timers) -> Micros {
+        let (length_us, at_us) = self.last;
+        let is_unsaid = self.said.1 < at_us && now_us < at_us + timers.silence_us + timers.longest_block_us;
+        self.running_us(now_us).max(if is_unsaid { length_us } else { 0 })
+    }
+
+    fn running_us(&self, now_us: Micros) -> Micros {
+        let made_us =
+            self.newest.filter(|&(height, _)| height > Height(0)).map(|(_, at_us)| at_us.max(self.said.1));
+        let stuck_us = self.shards.iter().filter_map(Cancels::stuck_since_us);
+        now_us - stuck_us.chain(made_us).chain(self.whole_us).min().unwrap_or(now_us)
     }
 }
 
@@ -56,83 +92,104 @@ impl Primary {
         self.joined.as_ref().is_some_and(|joined| self.feed.reported() >= Some(joined.id.index))
     }
 
-    pub(crate) fn watch_for_outages(&mut self, now_us: Micros) {
-        let view = &self.view;
-        let has_quorum = |shard: usize| {
-            let mut own = view.holdings.heard_since(now_us.saturating_sub(view.timers.absence_us));
-            let own = own.any(|it| usize::from(it.0) == shard);
-            view.peers.heard(now_us).filter(|it| it.workers[shard].0 != 0).count() + usize::from(own)
-                >= QUORUM
-        };
-        let has_workers = (0..view.layout.shards.into()).all(has_quorum);
-        let is_short =
-            view.outage.short_since_us.is_some_and(|it| now_us > it + view.timers.longest_block_us);
-        let is_starting = (view.outage.is_starting || is_short)
-            && !(view.standing == Standing::Active && self.has_replayed() && has_workers);
-        let executed = view.peers.all().map(|it| it.gossip.executed).fold(view.outage.executed, Height::max);
-        let known = view.outage.newest.map_or(executed, |(newest, _)| newest.max(executed));
-        let height = known.min(view.chain.committed().height);
-        let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
-        outage.is_starting = is_starting;
-        outage.short_since_us = outage.short_since_us.or(Some(now_us)).filter(|_| !has_workers);
-        if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
-            && now_us - at_us > limit_us
-        {
-            outage.last = (now_us - at_us, now_us);
+    /// The newest block of this replica's executor, once that has caught up.
+    pub(crate) fn executed(&self) -> Option<Height> {
+        (self.view.standing == Standing::Active && self.has_replayed()).then_some(self.view.outage.executed)
+    }
+
+    pub(crate) fn watch_blocks(&mut self, now_us: Micros) {
+        let (own, limit_us) = (self.executed(), limit_us(&self.view));
+        let View { outage, peers, chain, .. } = &mut self.view;
+        let running_us = outage.running_us(now_us);
+        if running_us > limit_us && outage.has_been_whole {
+            outage.last = (running_us, now_us);
         }
-        outage.newest.get_or_insert((height, now_us));
+        outage.has_executor = own.is_some() || peers.heard(now_us).any(|it| it.gossip.executed.is_some());
+        let executed = peers.all().filter_map(|it| it.gossip.executed).fold(outage.executed, Height::max);
+        let known = outage.newest.map_or(executed, |(newest, _)| newest.max(executed));
+        let height = known.min(chain.committed().height);
+        outage.newest = outage.newest.filter(|&(newest, _)| newest == height).or(Some((height, now_us)));
+        if chain.tip().seal.blocked_ms > 0 && chain.tip().height != outage.said.0 {
+            outage.said = (chain.tip().height, now_us);
+        }
+    }
+
+    pub(crate) fn watch_shards(&mut self, now_us: Micros) {
+        let View { outage, peers, chain, holdings, me, timers, .. } = &mut self.view;
+        let own = holdings.incarnations(*me, &chain.tip().cut, now_us.saturating_sub(timers.absence_us));
+        let (watermarks, cut) = (holdings.watermarks(), &chain.committed().cut);
+        let mut is_whole = outage.has_executor;
+        outage.shards.resize(own.len(), Cancels::default());
+        for (shard, cancels) in outage.shards.iter_mut().enumerate() {
+            let others = peers.heard(now_us).map(|it| (it.author, it.workers[shard], it.watermarks[shard]));
+            let workers =
+                others.chain([(*me, own[shard], watermarks[shard])]).filter(|(_, run, _)| run.0 != 0);
+            is_whole &= workers.clone().count() >= QUORUM;
+            let mut lanes = [Lane::default(); REPLICAS];
+            for (replica, incarnation, watermark) in workers {
+                let lane =
+                    LaneId { shard: Shard(shard as u8), replica, kind: LaneKind::Cancels, incarnation };
+                let Some(committed) = cut.tip(lane) else { continue };
+                let receipts = peers.all().filter_map(|it| it.receipts.tip(lane)).chain([holdings.tip(lane)]);
+                let certified = quorum_reaches(receipts.map(|tip| tip.seq)).unwrap_or(0).max(committed.seq);
+                lanes[replica.index()] = Lane { cut: watermark.seqs[LaneKind::Cancels as usize], certified };
+            }
+            cancels.watch(now_us, lanes);
+        }
+        outage.whole_us = outage.whole_us.filter(|_| !is_whole).or(Some(now_us));
+        outage.has_been_whole |= is_whole;
     }
 }
 
-/// A longer gap is an outage. A pause itself makes links seem slow, so this goes by the last seal.
+/// What this replica tells the others. One that has never seen makers able to cancel cannot say since when they are not.
+pub fn seen_ms(now_us: Micros, view: &View) -> Option<u32> {
+    let is_witness = view.standing == Standing::Active && view.outage.has_been_whole;
+    is_witness.then(|| u32::try_from(view.outage.seen_us(now_us, &view.timers) / 1_000).unwrap_or(u32::MAX))
+}
+
+/// For how long makers have been unable to cancel, if that is an outage.
+pub fn length_us(now_us: Micros, view: &View) -> Option<Micros> {
+    let own_us = view.outage.seen_us(now_us, &view.timers);
+    let others_us = view.peers.heard(now_us).filter_map(|it| {
+        Some(1_000 * Micros::from(it.gossip.blocked_ms?) + now_us - view.peers.received_us(it.author))
+    });
+    match others_us.chain(view.outage.has_been_whole.then_some(own_us)).min() {
+        Some(seen_us) => (seen_us > limit_us(view)).then_some(seen_us),
+        None => Some(own_us),
+    }
+}
+
+/// What a seal at `time` says, if the replicas have timed an outage at `length_us`.
+pub fn blocked_ms(length_us: Option<Micros>, time: UnixMillis, view: &View) -> u32 {
+    let limit_us = limit_us(view);
+    let sealed = view.open_block().last().map_or(time, |it| it.time);
+    let gap_us = Some(time.saturating_sub(sealed).saturating_mul(1_000)).filter(|&it| it > limit_us);
+    // Where the gap between two blocks shows the same outage, clients can work the reopening out from that.
+    let said_us = gap_us.filter(|it| length_us.unwrap_or(0).saturating_sub(limit_us) <= *it).or(length_us);
+    // A new venue has no quotes to protect.
+    let said_us = said_us.filter(|_| view.chain.tip().height > Height(0));
+    said_us.map_or(0, |it| u32::try_from(it / 1_000).unwrap_or(u32::MAX).max(1))
+}
+
+/// A longer time is an outage. A pause itself makes links seem slow, so this goes by the last seal.
 fn limit_us(view: &View) -> Micros {
     1_000 * Micros::from(view.chain.committed().seal.outage_ms)
 }
 
-/// Whether no replica in reach could yet take a cancel and answer it.
-pub fn is_starting(now_us: Micros, view: &View) -> bool {
-    view.outage.is_starting && view.peers.heard(now_us).all(|it| it.gossip.is_starting)
+/// Whether nobody could be served yet: no executor in reach has caught up, or a new venue lacks workers.
+pub fn is_starting(view: &View) -> bool {
+    !view.outage.has_executor || view.chain.tip().height == Height(0) && !view.outage.has_been_whole
 }
 
-/// Whether a block that has been open for `age_us` must wait for that.
-///
-/// A reopening is as long as its gap. So if the shard comes back too soon after a block for another outage, the last
-/// one's reopening still has its shortest length to run.
-pub fn awaits_start(now_us: Micros, age_us: Micros, view: &View) -> bool {
-    is_starting(now_us, view) && (age_us <= limit_us(view) + REOPENING_US || has_a_cold_start(view))
-}
-
-/// The open block's anchors, newest first, back to the last seal.
-fn open_block(view: &View) -> impl Iterator<Item = &Arc<Anchor>> {
-    let tip = view.chain.tip();
-    let anchors = (0..=tip.id.index).rev().map_while(|index| view.chain.get(index));
-    anchors.take_while(|anchor| anchor.height == tip.height)
-}
-
-fn has_a_cold_start(view: &View) -> bool {
-    open_block(view).any(|it| it.start != Start::Warm)
-}
-
-/// Whether a seal at `time` would make an outage look shorter than it is.
-pub fn would_be_hidden(now_us: Micros, time: UnixMillis, view: &View) -> bool {
+/// Whether the last seal is stuck on its way to a block. Those behind it would trade unseen by the makers, who would not
+/// know what to cancel.
+pub fn is_seal_stuck(now_us: Micros, view: &View) -> bool {
     let (chain, timers) = (&view.chain, &view.timers);
-    let Some((made, made_us)) = view.outage.newest else { return false };
-    if made != chain.committed().height && now_us > made_us + timers.longest_block_us {
-        return true;
-    }
-    let (tip, is_waiting) = (chain.tip(), chain.tip().height != made);
-    let last_seal = || open_block(view).last().unwrap_or(tip);
-    let shown_us = || 1_000 * time.saturating_sub(last_seal().time);
-    if view.outage.is_unmeasured && has_a_cold_start(view) && shown_us() <= limit_us(view) {
-        return true;
-    }
-    let is_stuck = view.commits.waited_us(now_us, 0, timers) > timers.absence_us + 2 * timers.round_trip_us;
-    if tip.height != chain.committed().height && is_stuck && last_seal().id.term == chain.term() {
-        return true;
-    }
-    let (gap_us, ended_us) = view.outage.last;
-    let running_us = if is_waiting { now_us - made_us } else { 0 };
-    let seen_us = running_us.max(if now_us < ended_us + timers.longest_block_us { gap_us } else { 0 });
-    // A much shorter gap means that only this replica was out of touch.
-    seen_us > limit_us(view) && (limit_us(view) / 2..seen_us).contains(&shown_us())
+    let awaits_executors = view.outage.newest.is_some_and(|(made, at_us)| {
+        made != chain.committed().height && now_us > at_us + timers.longest_block_us
+    });
+    let awaits_votes = chain.tip().height != chain.committed().height
+        && view.commits.waited_us(now_us, 0, timers) > timers.absence_us + 2 * timers.round_trip_us
+        && view.open_block().last().is_some_and(|seal| seal.id.term == chain.term());
+    awaits_executors || awaits_votes
 }

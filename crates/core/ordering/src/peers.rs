@@ -1,7 +1,7 @@
 //! The newest vertex of every other replica, and what is known of the links to them.
 
 use std::cmp::Reverse;
-use std::ops::Deref;
+use std::ops::{Deref, RangeInclusive};
 use std::sync::Arc;
 
 use tidewater_dag::quorum_reaches;
@@ -269,12 +269,20 @@ impl Peers {
             + unreachable as u64 * (silence_us + round_trip_us + shared_us)
     }
 
-    /// This replica's clock and those of the live ones, each run forward from its last vertex.
-    pub fn clocks(&self, now: Now, layout: &Layout) -> Vec<UnixMillis> {
-        let others = self.live(now.mono_us).map(|it| {
-            let held_us = now.mono_us - self.received_us(it.author);
-            it.gossip.clock + (held_us + layout.round_trip_us(self.me, it.author) / 2) / 1_000
+    /// How long ago the newest vertex of `replica` was written, at most. It may have lain unread for its whole round trip.
+    pub fn age_us(&self, now_us: Micros, replica: ReplicaId) -> Option<Micros> {
+        let peer = &self.peers[replica.index()];
+        Some(now_us - peer.received_us + peer.echoed_us.and(peer.last_round_trip_us)?)
+    }
+
+    /// The least and the most that this replica's wall clock and those of the live ones may read.
+    pub fn clocks(&self, now: Now, layout: &Layout) -> Vec<RangeInclusive<UnixMillis>> {
+        let others = self.live(now.mono_us).filter_map(|it| {
+            let one_way_us = layout.round_trip_us(self.me, it.author) / 2;
+            let least_us = now.mono_us - self.received_us(it.author) + one_way_us;
+            let most_us = self.age_us(now.mono_us, it.author)?.saturating_sub(one_way_us).max(least_us);
+            Some(it.gossip.clock + least_us / 1_000..=it.gossip.clock + most_us / 1_000)
         });
-        others.chain([now.wall_ms]).collect()
+        others.chain([now.wall_ms..=now.wall_ms]).collect()
     }
 }

@@ -6,11 +6,12 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::planted::Bug;
 use tidewater_types::batch::Batch;
+use tidewater_types::clock::Reading;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
-use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
 use tidewater_types::seal::Rules;
@@ -32,9 +33,6 @@ use crate::speaker::Speaker;
 use crate::stranded;
 use crate::view::View;
 
-/// The leader's stamp clock runs evenly, and is set only when it is ahead of the venue's or this far behind.
-const STAMP_LAG_US: Micros = 6_000;
-
 pub(crate) enum Role {
     /// A candidate follows too, until it has won.
     Following,
@@ -52,7 +50,7 @@ pub struct Primary {
     /// The leader's is the venue's clock, less a little. Every other follows the leader's.
     pub(crate) stamp_clock: FollowedClock,
     /// The leader's last reading of that, with no guess added for the time that it took to come.
-    reached: Reading,
+    pub(crate) reached: Reading,
     pub(crate) divergence: Divergence,
     pub(crate) pruning: Pruning,
     pub(crate) catch_up: CatchUp,
@@ -183,9 +181,7 @@ impl Primary {
                     ToWorker::Demand(shard, demand),
                 );
             }
-            (NodeId::Executor(_), ToPrimary::SetClock(order)) => {
-                self.clock.obey(now_us, order, self.view.chain.tip().height.epoch());
-            }
+            (NodeId::Executor(_), ToPrimary::SetClock(order)) => self.order_clock(now_us, order),
             (NodeId::Worker(replica, shard), ToPrimary::Load { backlog_ms, is_throttling })
                 if replica == self.view.me =>
             {
@@ -233,9 +229,8 @@ impl Primary {
         self.view.trail.note(&heard.vertex, &self.view.timers);
         let is_leading = heard.vote.term == term && replica == term.leader;
         self.view.peers.record(now_us, heard);
-        if let Some(one_way_us) = self.view.peers.one_way_us(replica).filter(|_| is_leading) {
-            self.reached = reading;
-            self.stamp_clock.sample(now_us, Reading { time_us: reading.time_us + one_way_us, ..reading });
+        if is_leading {
+            self.hear_time(now_us, reading);
         }
         Ok(())
     }
@@ -308,7 +303,6 @@ impl Primary {
                 || Bug::RejoinWithoutBatches.is_planted())
         {
             view.standing = Standing::Active;
-            self.clock.note_caught_up();
             self.election.note_caught_up();
             tracing::info!(height = committed.height.0, "caught up");
         }
@@ -349,7 +343,7 @@ impl Primary {
             self.election.note_win(now_us);
             if start != Start::Warm {
                 let (epoch, start) = (self.view.chain.tip().height.epoch(), self.view.chain.term().number);
-                self.stamp_clock.set(now_us, Reading { epoch, start, time_us: 0 });
+                self.stamp_clock.set(now_us, Reading { epoch, start, ..Reading::default() });
             }
             let sealed_us = self.sealed_us.get(&self.view.chain.tip().height).copied().unwrap_or(now_us);
             self.role = Role::Leading(Box::new(Leader::new(now_us, sealed_us, start, &self.view)));
@@ -369,27 +363,6 @@ impl Primary {
             self.election.note_handover(successor);
             self.role = Role::HandingOver(successor);
         }
-    }
-
-    /// A follower keeps the venue's clock too, against the day that it leads.
-    fn keep_time(&mut self, now: Now) {
-        let (now_us, view) = (now.mono_us, &self.view);
-        let time_us = 1_000 * self.clock.read_in(now, view);
-        self.view.outage.is_unmeasured = self.clock.may_lead(now_us);
-        if !matches!(self.role, Role::Leading(_)) {
-            return;
-        }
-        let (epoch, stamp) = (self.view.chain.tip().height.epoch(), self.stamp_clock.read(now_us));
-        // This replica may never have heard the last leader.
-        let readings = self.view.peers.all().map(|it| it.gossip.stamp_clock).chain([stamp]);
-        let start = readings.filter(|it| it.epoch == epoch).map(|it| it.start).max().unwrap_or(0);
-        let lag_us =
-            time_us.checked_sub(stamp.time_us).filter(|_| (stamp.epoch, stamp.start) == (epoch, start));
-        if lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US) {
-            let time_us = time_us.saturating_sub(STAMP_LAG_US / 2);
-            self.stamp_clock.set(now_us, Reading { epoch, start, time_us });
-        }
-        self.reached = self.stamp_clock.read(now_us);
     }
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
@@ -466,7 +439,7 @@ impl Machine for Primary {
         self.rejoin()?;
         self.salvage(now_us);
         let floor = self.snapshot_needed();
-        self.watch_for_outages(now_us);
+        self.watch_blocks(now_us);
         // However few anchors an executor has left to run, it may have given their outcomes before it restarted.
         let replayed = self.has_replayed();
         let trading = self.is_trading() && replayed;
@@ -476,6 +449,9 @@ impl Machine for Primary {
         // A replay after a restart is no sign of load, and no gateway waits for it.
         self.view.load.note_backlog(now_us, self.feed.backlog_us(now_us).filter(|_| replayed));
         self.elect(now_us, out);
+        if let Role::Leading(leader) = &mut self.role {
+            leader.note_outage(now_us, &self.view);
+        }
         let mut wake_us = self.speak(now, out);
         if let Some(adoption) = self.election.adoption() {
             adoption.ask(now_us, &self.view, out);
@@ -495,6 +471,7 @@ impl Machine for Primary {
                 self.recalled = Vec::new();
             }
             self.election.note_holdings(now_us, &self.view);
+            self.watch_shards(now_us);
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }

@@ -98,8 +98,10 @@ impl Primary {
             ));
         }
         let lacks_snapshot = self.feed.snapshot() < self.snapshot_needed();
-        if view.standing == Standing::Active && outage::is_starting(now_us, view) {
-            return Some("an executor that has caught up, and four workers of each shard".into());
+        if view.standing == Standing::Active && outage::is_starting(view) {
+            return Some(
+                "an executor that has caught up, and in a new venue four workers of each shard".into(),
+            );
         }
         if view.standing == Standing::Active {
             return lacks_snapshot

@@ -17,6 +17,7 @@ use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::chain::Chain;
+use crate::outage;
 use crate::primary::{Primary, Role};
 use crate::quorum::Ballot;
 
@@ -93,8 +94,8 @@ impl Primary {
         let anchor = match &mut self.role {
             Role::Leading(leader) if may_anchor => {
                 let view = &self.view;
-                let time = self.clock.read_in(now, view);
-                leader.propose(&mut vertex, self.clock.set_back_to().unwrap_or(time), view)
+                let (time, clock) = self.clock.read_in(now, view);
+                leader.propose(&mut vertex, time, clock, view)
             }
             _ => None,
         };
@@ -194,8 +195,8 @@ impl Primary {
             base: self.dropped(),
             is_forced: self.election.is_forced(),
             has_executor: self.feed.reported().is_some(),
-            is_starting: view.outage.is_starting,
-            executed: view.outage.executed,
+            blocked_ms: outage::seen_ms(now_us, view),
+            executed: self.executed(),
             has_workers: self.has_workers(now_us),
             pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),

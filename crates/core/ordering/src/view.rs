@@ -1,8 +1,10 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
+use std::sync::Arc;
+
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
-use tidewater_types::dag::{Standing, Start};
+use tidewater_types::dag::{Anchor, Standing, Start};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
@@ -87,6 +89,18 @@ impl View {
         let unsynced = (self.chain.term(), self.chain.accepted().id);
         let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
+    }
+
+    /// The open block's anchors, newest first, back to the last seal.
+    pub fn open_block(&self) -> impl Iterator<Item = &Arc<Anchor>> {
+        let tip = self.chain.tip();
+        let anchors = (0..=tip.id.index).rev().map_while(|index| self.chain.get(index));
+        anchors.take_while(|anchor| anchor.height == tip.height)
+    }
+
+    /// Whether a cold start has begun, and the venue has sealed no block since it ended.
+    pub fn is_starting_cold(&self) -> bool {
+        self.open_block().any(|it| it.start != Start::Warm)
     }
 
     /// No anchor after this may be run or passed on.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::timers::Timers;
 use tidewater_policy::watermarks::WatermarkTracker;
-use tidewater_types::followed_clock::{FollowedClock, Reading};
+use tidewater_types::clock::Reading;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::seal::Rules;
@@ -14,10 +15,17 @@ use tidewater_types::{GatewayId, Height, Micros, NodeId, UnixMillis};
 
 const TELL_CLOCK_EVERY_US: Micros = 200_000;
 
+/// A time that is far beyond the newest commit may be a leap that is never committed.
+fn is_plausible(reached: Reading, committed_time: UnixMillis, timers: &Timers) -> bool {
+    reached.time_us / 1_000 < committed_time + timers.outage_us() / 1_000
+}
+
 #[derive(Default)]
 pub struct Arrivals {
     pub clock: FollowedClock,
     tell_clock_at_us: Micros,
+    /// The last cold start that every gateway was told of.
+    told_start: u64,
     tracker: WatermarkTracker<GatewayId>,
     /// When each gateway that uses this worker last sent to it.
     heard_us: BTreeMap<GatewayId, Micros>,
@@ -45,7 +53,7 @@ impl Arrivals {
     }
 
     /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
-    /// as those are behind. A time that is far beyond the newest commit may be a leap that is never committed.
+    /// as those are behind.
     pub fn tell_clock(
         &mut self,
         now_us: Micros,
@@ -54,11 +62,21 @@ impl Arrivals {
         timers: &Timers,
         out: &mut Outbox,
     ) {
-        let is_plausible = reached.time_us / 1_000 < committed_time + timers.outage_us() / 1_000;
-        if is_plausible && now_us >= self.tell_clock_at_us && !self.heard_us.is_empty() {
+        if is_plausible(reached, committed_time, timers)
+            && now_us >= self.tell_clock_at_us
+            && !self.heard_us.is_empty()
+        {
             self.tell_clock_at_us = now_us + TELL_CLOCK_EVERY_US;
             out.multicast(self.heard_us.keys().copied().map(NodeId::Gateway), ToGateway::Clock(reached));
         }
+    }
+
+    /// Whether `reached` is the first reading of a cold start. Every gateway must have it before the first block, since
+    /// it has counted an outage that the venue's clock may not have.
+    pub fn is_new_start(&mut self, reached: Reading, committed_time: UnixMillis, timers: &Timers) -> bool {
+        reached.time_us > 0
+            && is_plausible(reached, committed_time, timers)
+            && std::mem::replace(&mut self.told_start, reached.start) != reached.start
     }
 
     /// The gateway has forwarded all that it has read. With no `height`, it has left.

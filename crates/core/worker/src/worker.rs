@@ -221,6 +221,14 @@ impl Worker {
                 let (reached, committed_time) = (progress.reached, progress.time);
                 let knows_the_time = progress.active && !progress.cut_off;
                 self.follow(now_us, *progress)?;
+                if !self.is_cut_off
+                    && self.intake.arrivals.is_new_start(reached, committed_time, &self.timers)
+                {
+                    out.multicast(
+                        self.gateways.iter().copied().map(NodeId::Gateway),
+                        ToGateway::Clock(reached),
+                    );
+                }
                 if knows_the_time {
                     self.intake.arrivals.tell_clock(now_us, reached, committed_time, &self.timers, out);
                 }

@@ -73,7 +73,7 @@ pub struct Terms {
 pub struct Status {
     pub height: u64,
     pub time_ms: u64,
-    /// The operator has stopped all trading and withdrawals.
+    /// The operator has stopped all trading and withdrawals, or has yet to confirm a leap of the clock.
     pub stopped: bool,
     pub disks_full: bool,
     /// Until then, orders that would take liquidity are rejected.

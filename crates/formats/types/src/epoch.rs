@@ -37,7 +37,7 @@ impl Epoch {
     /// Its heights are below 2^53, and so are exact in any JSON parser.
     pub const LAST: Self = Self(9_000);
 
-    /// After a forced start, or when the clock is set back.
+    /// After a forced start.
     pub fn next(self) -> Self {
         Self(self.0 + 1)
     }

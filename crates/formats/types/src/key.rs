@@ -13,8 +13,8 @@ pub const KEY_LIFETIME_MS: u64 = 10_000;
 /// A key created further than this ahead of the venue's clock is refused.
 pub const KEY_FUTURE_MS: u64 = 1_000;
 
-/// What is added to keys' creation times where they are filed, once the venue's clock has been set back so
-/// often. Times then come twice, and places in the archive do not.
+/// What is added to keys' creation times where they are filed, if rules 2 or 3 set the venue's clock back so
+/// often. Times then came twice, and places in the archive do not.
 pub fn shift(set_backs: u32) -> u64 {
     u64::from(set_backs) << 48
 }

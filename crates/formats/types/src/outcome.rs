@@ -98,7 +98,7 @@ pub enum Rejection {
     Superseded,
     #[error("the venue is reopening after an outage, so no order may take liquidity yet")]
     Reopening,
-    #[error("the operator has stopped all trading and withdrawals")]
+    #[error("the operator has stopped all trading and withdrawals, or has yet to confirm the clock")]
     Stopped,
     #[error("the venue's disks are nearly full, so it takes cancels only")]
     DisksFull,

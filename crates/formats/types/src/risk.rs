@@ -23,7 +23,8 @@ pub enum Control {
         market: MarketId,
         price: Option<Price>,
     },
-    /// Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch.
+    /// Says that the replicas' wall clocks are right. The venue's leaps forward to them, or runs at half speed until
+    /// they have caught up.
     SetClock,
 }
 
@@ -47,7 +48,7 @@ pub struct Status {
     pub height: Height,
     /// The venue's clock at that block.
     pub time: UnixMillis,
-    /// The operator has stopped all trading and withdrawals.
+    /// The operator has stopped all trading and withdrawals, or has yet to confirm a leap of the clock.
     pub stopped: bool,
     pub disks_full: bool,
     /// Until then, orders that would take liquidity are rejected.

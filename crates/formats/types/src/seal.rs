@@ -1,8 +1,11 @@
 //! What an anchor tells the engine, besides its batches and its time.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::UnixMillis;
+use crate::clock::ClockState;
 
 /// The version of the engine's rules and of a batch's entries. A block runs under one version, and is only
 /// ever replayed under that one.
@@ -22,7 +25,7 @@ impl Rules {
 }
 
 /// The terms on which a block ends. No local setting reaches the engine but through these.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Seal {
     /// Every present lane has been ordered as far as this time. A take with a later stamp waits for the
     /// next block, since a cancel that arrived before it may still be on its way.
@@ -37,6 +40,9 @@ pub struct Seal {
     pub disks_full: bool,
     /// The cost a second that the machines were found to carry, while that limits the venue.
     pub capacity: Option<u32>,
+    /// Makers could not cancel for this long, up to some time since the last seal. 0 if that was no outage.
+    pub blocked_ms: u32,
+    pub clock: ClockState,
 }
 
 impl Default for Seal {
@@ -49,6 +55,58 @@ impl Default for Seal {
             outage_ms: 1_000,
             disks_full: false,
             capacity: None,
+            blocked_ms: 0,
+            clock: ClockState::Steady,
+        }
+    }
+}
+
+/// Set beside `trading` if `blocked_ms` and `clock` follow the other fields. Seals of rules 3 and before lack them, and
+/// must encode as they did, since vertices name each other by their hashes.
+const EXTENDED: u8 = 2;
+
+impl BorshSerialize for Seal {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock } = *self;
+        let extension = Some((blocked_ms, clock)).filter(|&it| it != Default::default());
+        let flags = u8::from(trading) | extension.map_or(0, |_| EXTENDED);
+        (complete, draw, flags, outage_ms, disks_full, capacity).serialize(writer)?;
+        extension.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Seal {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (complete, draw, flags, outage_ms, disks_full, capacity): (_, _, u8, _, _, _) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let is_extended = flags & EXTENDED != 0;
+        let extension =
+            if is_extended { BorshDeserialize::deserialize_reader(reader)? } else { Default::default() };
+        if flags > (EXTENDED | 1) || is_extended && extension == Default::default() {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a seal has unknown flags"));
+        }
+        let ((blocked_ms, clock), trading) = (extension, flags & 1 != 0);
+        Ok(Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::codec;
+
+    #[test]
+    fn a_seal_with_nothing_new_to_say_has_the_bytes_of_rules_3_and_every_seal_is_read_back() {
+        for trading in [false, true] {
+            let plain = Seal { complete: 5, draw: 6, trading, capacity: Some(7), ..Seal::default() };
+            assert_eq!(
+                codec::encode(&plain),
+                codec::encode(&(5_u64, 6_u64, trading, 1_000_u32, false, Some(7_u32)))
+            );
+            for seal in [plain, Seal { blocked_ms: 1, ..plain }, Seal { clock: ClockState::Easing, ..plain }]
+            {
+                assert_eq!(borsh::from_slice::<Seal>(&codec::encode(&seal)).unwrap(), seal);
+            }
         }
     }
 }

@@ -3,8 +3,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::clock::Reading;
 use crate::dag::{Anchor, AnchorId, Cut, Link, Standing, Term};
-use crate::followed_clock::Reading;
 use crate::{Digest, Height, Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis, codec};
 
 /// How far one worker's input has reached its lanes.
@@ -129,10 +129,10 @@ pub struct Gossip {
     pub has_executor: bool,
     /// All its workers run.
     pub has_workers: bool,
-    /// Since it started, it has yet to see its executor catch up while each shard has four workers.
-    pub is_starting: bool,
-    /// The newest block that the author's executor has made.
-    pub executed: Height,
+    /// For how long it has seen that makers cannot cancel. `None` if it has never seen that they can.
+    pub blocked_ms: Option<u32>,
+    /// The newest block that the author's executor has made, once that has caught up.
+    pub executed: Option<Height>,
     pub pressure: Pressure,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),

@@ -36,7 +36,7 @@ macro_rules! unpack {
 }
 pub(crate) use unpack;
 
-/// How often a connection that is in use asks for the venue's time, which may leap or be set back.
+/// How often a connection that is in use asks for the venue's time, which may leap or run slow.
 pub const PING_EVERY: Duration = Duration::from_secs(1);
 /// One that has been idle for this long is not used again, since the gateway will soon close it.
 const IDLE_TIME: Duration = Duration::from_secs(240);

@@ -58,7 +58,7 @@ impl Account {
             }
             span.after = page.rows.last().map(|row| row.cursor).or(span.after);
             rows.extend(page.rows);
-            // After the clock has been set back, later blocks may have earlier times.
+            // Where an earlier release set the clock back, later blocks may have earlier times.
             rows.sort_by_key(|row| row.time);
             if let Some(last) = rows.get(MOST_SHOWN - 1).map(|row| row.time) {
                 rows.retain(|row| row.time <= last);

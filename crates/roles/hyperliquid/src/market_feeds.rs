@@ -265,7 +265,7 @@ async fn poll(
                 );
             }
             Public::Candle(market, interval) => {
-                // The clock may have been set back.
+                // The last reading may have been ahead of a clock that runs slow.
                 let from = since.insert(since.map_or(channel.now(), |since| since.min(channel.now())));
                 for candle in data.candles(&coins.of(*market)?.name, interval, (Some(*from), None)).await? {
                     board.replace("candle", &candle);

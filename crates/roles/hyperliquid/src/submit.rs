@@ -92,7 +92,7 @@ impl Signed<'_> {
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),
-            // It may have run by another gateway's clock, or before the venue's was set back.
+            // It may have run by another gateway's clock, or before an earlier release set the venue's back.
             Verdict::Refused(refusal @ Refusal::KeyInFuture) => match Box::pin(self.channel.fate(key)).await?
             {
                 Fate::Ran { content, outcome } => {
@@ -104,7 +104,7 @@ impl Signed<'_> {
             Verdict::Refused(refusal) => Err(refusal.into()),
             Verdict::Ack | Verdict::InDoubt => Err(Failure::in_doubt()),
             Verdict::Expired => Err(Failure::declined(
-                "the nonce is over 10 s behind the venue's clock, or from before that was set back. \
+                "the nonce is over 10 s behind the venue's clock. \
                  This never ran, and never will",
             )),
             Verdict::TooOld => Err(Failure::new(
@@ -116,7 +116,7 @@ impl Signed<'_> {
 
     async fn has_expired(&self) -> Result<bool> {
         match self.expires_after {
-            // The venue's clock may have been set back since it was last read.
+            // The venue's clock may have run slow since it was last read.
             Some(time) if time < self.channel.now() => Ok(time < Box::pin(self.channel.read_clock()).await?),
             _ => Ok(false),
         }

@@ -16,6 +16,7 @@ pub enum Cause {
     NoQuorum,
     NoGateway,
     DisksFull,
+    UnconfirmedClock,
     Stopped,
     StaleOracle,
     /// Every market is halted, or none is listed.
@@ -72,6 +73,10 @@ impl Verdict {
             )
         } else if most("trading_disks_full") > 0.0 {
             (Cause::DisksFull, "the disks are nearly full. Cancels still run".into())
+        } else if most("trading_unconfirmed_clock") > 0.0 {
+            let why = "the venue was down for over 5 minutes, or its hosts' clocks are wrong. Check them, and run \
+                       `tidewater operator set-clock`. Cancels still run";
+            (Cause::UnconfirmedClock, why.into())
         } else if most("trading_stopped") > 0.0 {
             (Cause::Stopped, "the operator has stopped trading. Cancels still run".into())
         } else if open == 0.0 && stale > 0.0 {

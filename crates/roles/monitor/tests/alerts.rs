@@ -83,6 +83,10 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         (with_workers(venue(7, false, &[open]), 3), json!("no_quorum")),
         (venue(7, false, &[none]), json!("no_gateway")),
         (venue(6, true, &[open, ("trading_disks_full", 1.0), ("trading_stopped", 1.0)]), json!("disks_full")),
+        (
+            venue(6, true, &[none, ("trading_unconfirmed_clock", 1.0), ("trading_stopped", 1.0)]),
+            json!("unconfirmed_clock"),
+        ),
         (venue(6, true, &[none, ("trading_stopped", 1.0)]), json!("stopped")),
         (venue(6, true, &[none, ("markets_stale", 2.0), ("trading_reopening", 1.0)]), json!("stale_oracle")),
         (venue(6, true, &[none, ("markets_halted", 2.0)]), json!("no_market")),

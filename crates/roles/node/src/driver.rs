@@ -11,7 +11,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::{Mutex, oneshot, watch};
 
-use crate::epochs::{Epochs, is_outdated};
+use crate::epochs::Epochs;
 use crate::guard::Guard;
 use crate::roll_call;
 use crate::stop::Stop;
@@ -157,9 +157,7 @@ impl Driver {
                     roll_call::answer(from, &machine.status(now), &mut self.out);
                 }
                 Event::Message(from, mut message) => {
-                    if !is_outdated(&message, self.epochs.lineage.epoch)
-                        && self.guard.admit(from, &mut message, &mut self.out)
-                    {
+                    if self.guard.admit(from, &mut message, &mut self.out) {
                         machine.handle_message(now, from, message, &mut self.out);
                     }
                 }

@@ -15,7 +15,6 @@ use anyhow::Result;
 use tidewater_config::ClusterFile;
 use tidewater_ordering::Primary;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::peer::{Message, ToGateway};
 use tidewater_types::{Epoch, NodeId};
 
 use crate::backup;
@@ -133,13 +132,6 @@ impl Epochs {
     }
 }
 
-/// An executor links in a new epoch before it has run that epoch's first block. Its time may then be that of a clock
-/// that has been set back, and a gateway never takes a time back.
-#[inline]
-pub(crate) fn is_outdated(message: &Message, epoch: Epoch) -> bool {
-    matches!(message, Message::Gateway(ToGateway::Heartbeat { height, .. }) if height.epoch() < epoch)
-}
-
 fn lock(shared: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
     shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
@@ -188,19 +180,5 @@ fn keep_marking(marks: &Marks, mut marked: u64, stored: &AtomicU64) {
         if index > marked && marks.set_stored(index).is_ok() {
             marked = index;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tidewater_types::Height;
-
-    use super::*;
-
-    #[test]
-    fn a_gateway_hears_no_time_of_an_epoch_that_has_ended() {
-        let beat =
-            |epoch| ToGateway::Heartbeat { serving: true, height: Height(7).in_epoch(Epoch(epoch)), time: 1 };
-        assert_eq!([0, 1].map(|epoch| is_outdated(&beat(epoch).into(), Epoch(1))), [true, false]);
     }
 }

@@ -33,7 +33,9 @@
 //! - reads what workers write, and sees that each batch was on four replicas' disks by the time that it
 //!   committed;
 //! - sees that a replica which claims to have caught up holds the batches;
-//! - holds the venue's clock to true time, unless four clocks have been ahead.
+//! - holds the venue's clock to true time, unless four clocks have been ahead, and sees that it never goes back, nor
+//!   leaps far unconfirmed;
+//! - sees that a seal says an outage after each cold start, and none while blocks and batches flow.
 //!
 //! | of every 50 seeds | kind | faults | promises held to |
 //! |---|---|---|---|
@@ -54,7 +56,7 @@
 //! | Processes | Kills, pauses, power cuts of any part or of everything, workers that start late, replicas lost for good |
 //! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, late messages from dead processes |
 //! | Disks | Slow, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
-//! | Clocks | Wrong by up to an hour |
+//! | Clocks | One site's or most sites' wrong by hours; the operator confirms them, right or not |
 //!
 //! The ambushes include an anchor whose batches are lost with two workers' disks, a cut-off replica with the
 //! only good disk, and three wrong clocks while two right ones are away. Those on the cold start bring back
@@ -93,10 +95,6 @@ use std::thread;
 pub use clients::Kind;
 pub use nemesis::{Ambush, Blow};
 pub use outcome::{Coverage, Outcome};
-pub use story::clock_steps::{
-    page_through_clock_steps, restart_on_clocks_that_hide_it, restart_on_slow_clocks, restart_while_easing,
-    step_clocks,
-};
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};
 pub use story::{describe, restart_between_continents, run, run_ambush};

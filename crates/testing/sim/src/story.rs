@@ -1,6 +1,7 @@
 //! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
 
-pub mod clock_steps;
+#[cfg(test)]
+mod clocks;
 #[cfg(test)]
 mod draining;
 #[cfg(test)]
@@ -8,6 +9,7 @@ mod gaps;
 pub mod histories;
 #[cfg(test)]
 mod hung_disks;
+#[cfg(test)]
 mod pages;
 #[cfg(test)]
 mod short_shard;
@@ -20,7 +22,7 @@ use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
 use tidewater_config::Topology;
 use tidewater_types::action::Operation;
-use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::risk::Control;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Action, Effect, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
@@ -285,20 +287,17 @@ impl<'a> Story<'a> {
 
     /// Has the venue follow the wall clocks, and waits until the clients have its new time.
     fn set_clock(&mut self) -> Result<(), Failure> {
-        let world = &mut self.world;
-        let epoch = world.witness.newest.height.epoch();
         // An operator acts on the complaint, which comes once the replicas have told each other their clocks.
-        world.run_for(world.scenario.beat_us() / 2)?;
-        world.set_clock();
-        world.run_for(world.scenario.beat_us() / 2)?;
+        self.world.run_for(self.world.scenario.beat_us() / 2)?;
+        // An earlier command may still have held, and moved the clock.
+        let new = Height(self.world.witness.newest.height.0 + 1);
+        self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))?;
+        self.world.witness.time.is_confirmed = true;
+        self.operate("the clock to be set", vec![Operation::Control(Control::SetClock)])?;
+        self.world.run_for(self.world.scenario.beat_us() / 2)?;
         // An expiry counts against the venue unless the client had seen a block from after the leap.
-        let leapt = Height(world.witness.newest.height.0 + 1);
-        self.wait_for("a block after the leap", |world, _| world.clients.have_seen(leapt))?;
-        if self.world.witness.newest.height.epoch() != epoch {
-            // The clock went back, and no key from the first second after that ever runs.
-            self.world.run_for(KEY_FUTURE_MS * MS + self.world.scenario.beat_us())?;
-        }
-        Ok(())
+        let leapt = Height(self.world.witness.newest.height.0 + 1);
+        self.wait_for("a block after the leap", |world, _| world.clients.have_seen(leapt))
     }
 
     fn end_the_reopening(&mut self) -> Result<(), Failure> {

@@ -1,6 +1,8 @@
 //! Watches what no client can: every anchor that any primary commits, and every block that any
 //! executor seals, the moment that it happens. A fork shows here even if its side dies unheard.
 
+mod time;
+
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::sync::Arc;
@@ -14,6 +16,7 @@ use tidewater_types::query::past::Cursor;
 use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId};
 
+use self::time::Time;
 use crate::MS;
 use crate::node::EPOCH_MS;
 use crate::outcome::Coverage;
@@ -47,6 +50,9 @@ pub struct Witness {
     pub fills: Vec<Cursor>,
     /// Most replicas' clocks have been ahead, so the venue's may be.
     pub clock_may_lead: bool,
+    pub time: Time,
+    /// The furthest that any primary has had its workers' clocks.
+    pub latest_stamp_us: Micros,
     pub has_gone_back: bool,
     events: Recorder,
     blocks: BlockRecorder,
@@ -68,6 +74,8 @@ impl Witness {
             newest: BlockHeader::default(),
             fills: Vec::new(),
             clock_may_lead: false,
+            time: Time::default(),
+            latest_stamp_us: 0,
             has_gone_back: false,
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
@@ -119,6 +127,9 @@ impl Witness {
             return Ok(());
         }
         self.events.record(&Event::Header { at_us, gateway: None, source, header });
+        if !self.headers.contains_key(&header.height) {
+            self.time.block_made();
+        }
         if *self.headers.entry(header.height).or_insert(header) != header {
             return Err(format!("diverged: {source} sealed another block {}", header.height));
         }
@@ -139,6 +150,10 @@ impl Witness {
                     && self.failure.is_none()
                 {
                     self.failure = self.proofs.check(anchor, coverage).err();
+                    if let Some((_, parent)) = self.anchors.get(&(anchor.id.index - 1)) {
+                        self.failure =
+                            self.failure.take().or(self.time.committed(parent, anchor, coverage).err());
+                    }
                 }
             }
             Message::Executor(ToExecutor::StateOffer(StateOffer::Ready { .. })) => {
@@ -154,9 +169,11 @@ impl Witness {
     /// Takes every vertex, heard or not.
     pub fn vertex(&mut self, replica: ReplicaId, mut difference: &[u8]) {
         let read = self.differs.entry(replica).or_default().read(&mut difference);
-        let (_, vertex): (Gossip, Vertex) = read.expect("a primary writes whole differences");
+        let (gossip, vertex): (Gossip, Vertex) = read.expect("a primary writes whole differences");
+        self.latest_stamp_us = self.latest_stamp_us.max(gossip.stamp_clock.time_us);
         self.check_standing(replica, &vertex);
         if let Some(anchor) = &vertex.anchor {
+            self.time.proposed(anchor);
             (self.proposing, self.proposal) = (self.proposing.max(vertex.term), Some(anchor.clone().into()));
         }
         self.vertices.insert(replica, vertex);

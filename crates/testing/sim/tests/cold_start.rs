@@ -33,25 +33,3 @@ fn a_cold_start_between_continents_takes_ten_round_trips_at_most_and_keeps_every
         assert!(outcome.failure.is_none(), "{outcome}");
     }
 }
-
-#[test]
-fn a_cold_start_reopens_while_the_clock_is_ahead_on_purpose() {
-    (0..2).for_each(|seed| tidewater_sim::restart_while_easing(seed).unwrap());
-}
-
-#[test]
-#[should_panic(expected = "known issue: wrong clocks hide")]
-fn known_issue_a_cold_start_reopens_though_the_clocks_show_a_short_outage() {
-    match tidewater_sim::restart_on_clocks_that_hide_it(0) {
-        Err(it) if it.contains("no reopening") => panic!("known issue: wrong clocks hide the outage"),
-        other => other.unwrap(),
-    }
-}
-
-/// That shard's makers cannot cancel, as if it lacked four workers. Only a gap between blocks brings a reopening.
-#[test]
-#[should_panic(expected = "known issue: blocks go on")]
-fn known_issue_blocks_stop_while_a_shards_workers_are_cut_from_each_other() {
-    let gap_us = time(Some(Blow::CutWorkersApart), false, 0).unwrap().longest_gap_us;
-    assert!(gap_us > 2 * STALLED_US, "known issue: blocks go on, at most {gap_us} us apart");
-}

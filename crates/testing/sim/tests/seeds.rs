@@ -96,7 +96,7 @@ fn a_stall_of_every_executor_is_an_outage() {
 }
 
 #[test]
-fn a_venue_whose_clock_is_set_back_by_an_hour_trades_on_and_closes_its_books() {
+fn a_venue_that_eases_a_lead_of_an_hour_trades_on_and_closes_its_books() {
     assert_all_pass(0..12, |seed| run_ambush(Ambush::SetFourClocksBack, seed));
 }
 

@@ -63,18 +63,3 @@ fn no_failure_of_workers_that_leaves_a_quorum_holds_commits_up_for_100_ms() {
         }
     });
 }
-
-#[test]
-fn trading_goes_on_while_all_clocks_step_back_and_forward() {
-    tidewater_sim::step_clocks(0).unwrap();
-}
-
-#[test]
-fn a_cold_start_on_slow_clocks_takes_the_gateways_back_with_it_and_reopens() {
-    (0..4).for_each(|seed| tidewater_sim::restart_on_slow_clocks(seed).unwrap());
-}
-
-#[test]
-fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step() {
-    (0..4).for_each(|seed| tidewater_sim::page_through_clock_steps(seed).unwrap());
-}

@@ -16,6 +16,7 @@
 //! | `behind`, `current` | It stops voting, or votes for each parent again |
 //! | `strict`, `cold`, `new-term` | In `a`'s row: no overlap; a term that was won by a cold start, or by a takeover |
 //! | `overloaded` | In `a`'s row: this anchor's seal may pass the heavy lanes |
+//! | `old-rules` | In `a`'s row, as a term begins: its leader has rules 3 |
 
 use std::sync::Arc;
 
@@ -26,6 +27,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_dag::{Choices, HistoryWriter, Sequencer, Verifier};
 use tidewater_types::batch::{LaneKind, Tip};
 use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Link, Proof, Standing, Start, Term};
+use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{Epoch, Height, Incarnation, REPLICAS, ReplicaId};
 
@@ -109,7 +111,8 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
             term = Term { number: term.number + 1, leader: ReplicaId(0), incarnation: FIRST_RUN };
             let start = if own_cell.contains("cold") { Start::Cold } else { Start::Warm };
             let sealed_us = sequencer.as_ref().map_or(0, Sequencer::sealed_us);
-            sequencer = Some(Sequencer::new(start, Epoch(0), sealed_us, &parent));
+            let rules = if own_cell.contains("old-rules") { Rules::V3 } else { Rules::CURRENT };
+            sequencer = Some(Sequencer::new(start, Epoch(0), sealed_us, &parent).of_rules(rules));
         }
         let sequencer = sequencer.as_mut().expect("the first column begins a term");
         let mut chains: Vec<_> = pens
@@ -135,8 +138,15 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
         };
         let mut cancels = parent.cut.clone();
         cancels.0[B].tips = pens[0].wants;
-        let choices =
-            Choices { time, constants, successors: parent.successors, capacity: None, cancels: &cancels };
+        let choices = Choices {
+            time,
+            constants,
+            successors: parent.successors,
+            capacity: None,
+            blocked_ms: 0,
+            clock: Default::default(),
+            cancels: &cancels,
+        };
         let before = is_first.then(|| sequencer.clone());
         let anchor = sequencer.next(&parent, &history, &own, &linked, choices);
         changes.push(describe(&parent, &anchor));
@@ -241,7 +251,7 @@ impl Pen {
             "active" => vertex.standing = Standing::Active,
             "low" => vertex.disk_low = true,
             "behind" | "current" => self.is_behind = name == "behind",
-            "overloaded" => {}
+            "overloaded" | "old-rules" => {}
             "strict" => self.is_strict = true,
             "cold" | "new-term" => {}
             _ => panic!("no such word: {word}"),

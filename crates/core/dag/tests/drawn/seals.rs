@@ -347,18 +347,35 @@ fn disks_are_full_once_fewer_than_four_have_room() {
 }
 
 #[test]
-fn the_block_that_sets_the_clock_back_has_no_batches() {
+fn the_block_in_which_rules_3_set_the_clock_back_has_no_batches() {
     check(
         "
-        ms | 8  | 5                | 2                        | 3
-        a  | o1 | o2               | o3                       |
-        b  | o1 | o2               | o3                       |
-        c  | o1 | o2               | o3                       |
-        d  | o1 | o2               | o3                       |
-        e  |    |                  |                          |
-        f  |    |                  |                          |
-        g  |    |                  |                          |
-        => | o1 | o2 seals11 to7   | seals1000000000012 to1   | o3
+        ms | 8            | 5                | 2                        | 3
+        a  | o1 old-rules | o2               | o3                       |
+        b  | o1           | o2               | o3                       |
+        c  | o1           | o2               | o3                       |
+        d  | o1           | o2               | o3                       |
+        e  |              |                  |                          |
+        f  |              |                  |                          |
+        g  |              |                  |                          |
+        => | o1           | o2 seals11 to7   | seals1000000000012 to1   | o3
         ",
     );
+}
+
+#[test]
+fn today_it_stands_still_instead() {
+    let drawing = "
+        ms | 8 | 5 | 9
+        a  |   |   |
+        b  |   |   |
+        c  |   |   |
+        d  |   |   |
+        e  |   |   |
+        f  |   |   |
+        g  |   |   |
+        => |   |   |
+        ";
+    let (stored, _) = crate::drawing::sequence(drawing, 0);
+    assert_eq!(Vec::from_iter(stored.iter().map(|it| it.own.anchor.as_ref().unwrap().time)), [8, 8, 9]);
 }

@@ -9,7 +9,7 @@ use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
-use crate::clock::{SetBack, Timers};
+use crate::clock::Timers;
 use crate::limits::MAX_GRANTS_PER_OWNER;
 use crate::store::{Bits, Keyed, Row, Table};
 
@@ -75,19 +75,6 @@ impl Grants {
             .sorted()
             .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
         grants
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        let before = std::mem::take(self);
-        for grant in before.table.sorted() {
-            let mut grant = grant.clone();
-            if let Some(terms) = &mut grant.terms {
-                terms.expires = terms.expires.map(|at| back.deadline(at, grant.latest));
-            }
-            self.put(Grant { latest: back.key(grant.latest), ..grant });
-        }
-        self.version = before.version + 1;
-        self.lapse(back.to);
     }
 
     /// Changes whenever an agent may have lost authority.

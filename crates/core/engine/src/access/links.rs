@@ -12,7 +12,6 @@ use tidewater_types::{Key, Rejection, SenderId, UnixMillis};
 
 use super::Access;
 use crate::block::name_of;
-use crate::clock::SetBack;
 use crate::limits::in_range;
 use crate::store::{Keyed, Row, Table};
 
@@ -51,24 +50,6 @@ impl Links {
         let mut links = Self::default();
         table.sorted().for_each(|row| links.put(row.clone()));
         links
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        for row in std::mem::take(self).table.sorted() {
-            self.put(match *row {
-                LinkRow::Hold(link, label, until) => LinkRow::Hold(link, label, back.time(until)),
-                LinkRow::Expiry(order, at) => LinkRow::Expiry(order, back.time(at)),
-                LinkRow::Signers(link, ref signers) => {
-                    let moved = signers.iter().map(|&(signer, by)| {
-                        (
-                            Signer { expires: signer.expires.map(|at| back.deadline(at, by)), ..signer },
-                            back.key(by),
-                        )
-                    });
-                    LinkRow::Signers(link, moved.collect())
-                }
-            });
-        }
     }
 
     fn put(&mut self, row: LinkRow) {

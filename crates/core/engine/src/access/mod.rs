@@ -23,7 +23,6 @@ use self::protection::Protectors;
 use self::registry::{Fact, Registry, Subject};
 use self::senders::Senders;
 use crate::accounts::Accounts;
-use crate::clock::SetBack;
 use crate::store::{Visit, Whole};
 
 #[derive(Default)]
@@ -94,14 +93,6 @@ impl Access {
     pub fn forget(&mut self, now: UnixMillis) {
         self.links.forget(now);
         self.grants.forget(now);
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        self.protectors.set_back(back);
-        self.senders.set_back(back);
-        self.grants.set_back(back);
-        self.registry.set_back(back);
-        self.links.set_back(back);
     }
 
     /// The limits of the sender's grant, if it may trade this account in this market.

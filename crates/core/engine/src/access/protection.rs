@@ -7,7 +7,6 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::orders::{MAX_WINDOW_MS, Protection};
 use tidewater_types::{Key, Rejection, SenderId, UnixMillis};
 
-use crate::clock::SetBack;
 use crate::limits::in_range;
 use crate::store::{Keyed, Row, Table};
 
@@ -78,15 +77,6 @@ impl Protectors {
         self.table.insert(Protector { sender, set_by: key, terms, fills: Vec::new(), has_tripped: false });
         self.tripped.remove(&sender);
         Ok(())
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        for slot in self.table.sorted().filter_map(|it| self.table.find(it.sender)).collect::<Vec<_>>() {
-            self.table.update(slot, |it| {
-                it.set_by = back.key(it.set_by);
-                it.fills.iter_mut().for_each(|(end, _)| *end = back.time(*end));
-            });
-        }
     }
 
     pub fn take_unswept(&mut self) -> BTreeSet<SenderId> {

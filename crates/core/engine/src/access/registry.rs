@@ -9,7 +9,6 @@ use tidewater_types::admin::{Activity, Logout, Payment};
 use tidewater_types::login::Generation;
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
-use crate::clock::SetBack;
 use crate::store::{Bits, Keyed, Row, Table};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -101,18 +100,6 @@ impl Registry {
         let mut registry = Self::default();
         table.sorted().for_each(|&fact| registry.put(fact));
         registry
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        for mut fact in self.table.sorted().copied().collect::<Vec<_>>() {
-            if let Fact::Freeze { by, .. }
-            | Fact::Restriction { by, .. }
-            | Fact::Credential(_, Credential { next_from: by, .. }) = &mut fact
-            {
-                *by = back.key(*by);
-                self.put(fact);
-            }
-        }
     }
 
     /// Takes the place of any fact about the same subject.

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
-use crate::clock::{SetBack, Timers};
+use crate::clock::Timers;
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
 use crate::store::{Keyed, Numbered, Row, Table};
 
@@ -46,17 +46,6 @@ impl Senders {
         }
         let minted = table.iter().map(|sender| sender.minted as usize).sum();
         Self { table, switches, minted }
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        for slot in 0..self.table.len() as u32 {
-            self.table.update(slot, |row| {
-                row.dead_man = row.dead_man.map(|at| back.deadline(at, row.dead_man_key));
-                row.dead_man_key = back.key(row.dead_man_key);
-            });
-        }
-        *self = Self::restore(std::mem::take(&mut self.table));
-        self.switches.advance(back.to);
     }
 
     pub fn len(&self) -> usize {

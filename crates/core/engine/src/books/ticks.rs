@@ -73,7 +73,7 @@ impl Cut {
     }
 }
 
-/// Ticks have numbers of their own, which never go back with the clock, and pass over idle time. They last for 34
+/// Ticks have numbers of their own, which pass over idle time. They last for 34
 /// years of orders in every tick.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Ticks {
@@ -87,13 +87,9 @@ pub struct Ticks {
 }
 
 impl Ticks {
-    /// Keeps the floor near the clock, however that has moved.
+    /// Keeps the floor near the clock.
     pub fn follow(&mut self, now: UnixMillis) {
-        let now = now / TICK_MS;
-        if now < self.floor {
-            self.close_all(now);
-        }
-        self.raise_floor(now.saturating_sub(MOST_OPEN_TICKS));
+        self.raise_floor((now / TICK_MS).saturating_sub(MOST_OPEN_TICKS));
     }
 
     /// The priority of an order that is committed at `now`.

@@ -11,7 +11,6 @@ mod stranded;
 
 use std::hash::BuildHasher;
 use std::mem;
-use std::ops::Range;
 
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
@@ -246,22 +245,6 @@ impl Keys {
             let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
             self.retired.push(RetiredKeys { created, bucket: None });
         }
-    }
-
-    /// The creation times of the keys in memory, in order.
-    pub fn times(&self) -> impl Iterator<Item = Range<UnixMillis>> {
-        self.buckets.iter().map(|bucket| bucket.number * BUCKET_MS..(bucket.number + 1) * BUCKET_MS)
-    }
-
-    /// Retires every key, and starts again at `now`. Call only between blocks, when no key is queued.
-    pub fn set_back(&mut self, now: UnixMillis, set_backs: u32) {
-        if let Some(last) = self.buckets.last() {
-            self.retire((last.number + 1) * BUCKET_MS + KEY_LIFETIME_MS + KEY_GRACE_MS);
-        }
-        let created = self.shift + self.horizon..shift(set_backs);
-        self.retired.extend((!created.is_empty()).then_some(RetiredKeys { created, bucket: None }));
-        (self.shift, self.horizon) = (shift(set_backs), 0);
-        self.retire(now);
     }
 
     pub fn retired_until(&self) -> u64 {

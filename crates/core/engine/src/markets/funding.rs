@@ -35,7 +35,7 @@ impl Market {
     }
 
     /// Each sample stands for the time until the next, so a market pays only for the time that it was open. An hour
-    /// that the clock has been set back in has more samples, and still counts as one.
+    /// that older rules set the clock back in has more samples, and still counts as one.
     pub fn set_rate(&mut self, at: UnixMillis) {
         let rate_ppb =
             self.hourly_rate_ppb() * i64::from(self.funding.samples).min(SAMPLES_PER_HOUR) / SAMPLES_PER_HOUR;

@@ -18,7 +18,6 @@ pub use self::bounds::Bounds;
 pub use self::funding::Funding;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 pub use self::oracle::Prices;
-use crate::clock::SetBack;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
 use crate::store::{Table, Visit};
 
@@ -135,17 +134,6 @@ impl Markets {
                 let from = now.saturating_add(LIQUIDATION_PAUSE_MS);
                 self.change(id, |market| (market.was_closed, market.liquidates_from) = (false, from));
             }
-        }
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        for id in self.ids() {
-            self.change(id, |market| {
-                market.prices.set_back(back);
-                market.funding.at = market.funding.at.min(back.to);
-                market.liquidates_from = back.time(market.liquidates_from);
-                market.old_leverages.set_back(back);
-            });
         }
     }
 

@@ -3,7 +3,6 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::UnixMillis;
 
-use crate::clock::SetBack;
 use crate::limits::MARGIN_NOTICE_MS;
 
 /// Leverages above the terms', each with the time at which its notice ends. The highest is first, and ends first.
@@ -28,9 +27,5 @@ impl OldLeverages {
 
     pub fn end(&mut self, now: UnixMillis) {
         self.0.retain(|&(_, until)| now < until);
-    }
-
-    pub fn set_back(&mut self, back: SetBack) {
-        self.0.iter_mut().for_each(|(_, until)| *until = back.time(*until));
     }
 }

@@ -9,7 +9,7 @@ use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
 
 use super::Markets;
 use super::market::Market;
-use crate::clock::{Clock, SetBack};
+use crate::clock::Clock;
 use crate::limits::{FAR_PRICE_WAIT_MS, PRICE_SLOT_MS};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -59,11 +59,6 @@ pub struct Prices {
 }
 
 impl Prices {
-    pub fn set_back(&mut self, back: SetBack) {
-        (self.marked_at, self.key) = (back.time(self.marked_at), back.key(self.key));
-        self.replaced.iter_mut().for_each(|it| it.at = back.time(it.at));
-    }
-
     pub fn new(marked_at: UnixMillis) -> Self {
         Self { marked_at, key: Key::default(), pending: None, replaced: Vec::new() }
     }

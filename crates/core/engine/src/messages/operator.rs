@@ -72,7 +72,7 @@ impl Engine {
                 self.controls.decide(Setting::Reopening, key, &self.clock)?;
                 self.controls.reopen_at(self.clock.now().saturating_add(in_ms.into()));
             }
-            Control::SetClock => self.clock.ask_to_be_set(self.block.parent().height.epoch()),
+            Control::SetClock => self.clock.ask_to_be_set(self.block.height()),
             Control::SetTerms { market, terms } => self.set_terms(market, terms, key)?,
             Control::Delist { market, price } => self.delist(market, price)?,
         }

@@ -31,6 +31,11 @@ impl Engine {
         }
     }
 
+    /// Whether the venue takes only cancels and exits until the operator confirms a leap of its clock.
+    pub fn awaits_clock(&self) -> bool {
+        self.controls.awaits_clock()
+    }
+
     pub fn is_listed(&self, market: MarketId) -> bool {
         self.markets.get(market).is_ok()
     }

@@ -1,13 +1,12 @@
 //! The life of a block: commits move the clock, and a seal runs all that waited for it, phase by phase.
 
-mod set_back;
 mod take_turns;
 mod takes;
 
 use std::mem;
 
 use tidewater_types::block::{Block, OrderRef};
-use tidewater_types::peer::Notice;
+use tidewater_types::peer::{ClockOrder, Notice};
 use tidewater_types::seal::Seal;
 use tidewater_types::{Action, Entry, Fate, GatewayId, Height, UnixMillis};
 
@@ -20,12 +19,22 @@ use crate::pipeline::pipeline;
 const CHANGES_PER_COMMIT: usize = sized(256, 1);
 
 impl Engine {
-    /// Moves the venue's clock on. It goes back only at the end of a block that begins an epoch.
+    /// Moves the venue's clock on.
     pub fn advance(&mut self, time: UnixMillis) {
         self.clock.advance(time);
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT);
+    }
+
+    /// What the primary should do with the clock.
+    pub fn take_clock_order(&mut self) -> Option<ClockOrder> {
+        self.clock.take_order()
+    }
+
+    /// How many times older rules set the clock back. The archive files keys by that and their creation times.
+    pub fn set_backs(&self) -> u32 {
+        self.clock.set_backs()
     }
 
     /// Moves the open block to the epoch of `height`. Call it before each seal.
@@ -40,9 +49,6 @@ impl Engine {
             // After a restore or a forced start, what has run in this block was given a height that no block has.
             self.keys.renumber(Height(self.block.parent().height.0 + 1), self.block.height());
         }
-        let set_back = self.set_back_due();
-        // No take may wait for a time that will not come.
-        let terms = if set_back.is_some() { Seal { complete: UnixMillis::MAX, ..terms } } else { terms };
         self.controls.follow_seal(&terms, self.clock.now(), &mut self.block);
         self.run_phases(&terms, notify);
         self.answer_echoes(notify);
@@ -51,7 +57,6 @@ impl Engine {
         self.keys.retire(self.clock.now());
         self.fences.forget(self.clock.now());
         self.access.forget(self.clock.now());
-        set_back.into_iter().for_each(|back| self.set_back(back));
         self.trading().note_overdue();
         self.accounts.assert_balanced();
         assert_eq!(self.queues.len(), self.queues.of(Phase::Takes).len(), "only takes wait for a later seal");

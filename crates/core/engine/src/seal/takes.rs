@@ -2,8 +2,7 @@
 //!
 //! A take runs only once all that arrived before it has been committed, so that it can't pass a cancel. One that a
 //! seal does not cover *waits* for a later seal. So does one whose holder has had its [turn](super::take_turns). What
-//! waits is state. Its key must outlast the seal, so a take that would wait past its key's deadline, or across a
-//! set-back of the clock, is rejected as late.
+//! waits is state. Its key must outlast the seal, so a take that would wait past its key's deadline is rejected as late.
 
 use std::collections::BTreeMap;
 use std::{cmp, mem};
@@ -47,11 +46,11 @@ impl Engine {
             .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }))
             .collect();
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
-        let (mut turns, is_set_back) = (TakeTurns::new(self, seal), self.set_back_due().is_some());
+        let mut turns = TakeTurns::new(self, seal);
         pipeline(self, &takes, |engine, _, &(ref entry, mut claim), _| {
             if turns.is_over(engine, entry.sender, &takes) && !engine.is_hopeless(entry, claim) {
                 claim.waited_ms += if claim.has_waited { turns.span_ms } else { 0 };
-                let loses_key = is_set_back || entry.key.deadline() < engine.clock.now();
+                let loses_key = entry.key.deadline() < engine.clock.now();
                 claim.veto = Some(match claim.waited_ms {
                     LONGEST_TURN_WAIT_MS.. => Rejection::Overloaded,
                     _ if loses_key => Rejection::Late,

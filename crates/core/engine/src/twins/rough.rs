@@ -1,4 +1,4 @@
-//! The usual seeded traffic, made rougher: fuller books, more sweeps and timers, long blocks, old keys and set-backs.
+//! The usual seeded traffic, made rougher: fuller books, more sweeps and timers, long blocks, old keys and new epochs.
 
 use rand::prelude::*;
 use tidewater_types::action::Operation;
@@ -80,9 +80,8 @@ impl Rough {
         seal.capacity = (self.has_budgets && self.traffic.one_in(2)).then_some(10);
         if self.traffic.one_in(80) {
             self.epoch = self.epoch.next();
-            self.traffic.now -= [500, 20_000, 100_000][self.below(3) as usize];
+            self.traffic.now += [500, 20_000, 100_000][self.below(3) as usize];
             commits.push((self.traffic.now, Vec::new()));
-            seal.complete = seal.complete.min(self.traffic.now);
         }
         Input { commits, epoch: self.epoch, seal }
     }

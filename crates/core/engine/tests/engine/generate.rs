@@ -136,7 +136,10 @@ impl Traffic {
         let complete = self.pick(&[u64::MAX, self.now, self.now - 1, self.now - 3, self.now - 400]);
         let (trading, disks_full) = (!self.one_in(50), self.one_in(150));
         let outage_ms = self.mostly(u32::MAX, &[0, 1_000, 5_000]);
-        Seal { complete, draw: self.rng.random(), trading, outage_ms, disks_full, capacity: None }
+        let draw: u64 = self.rng.random();
+        let blocked_ms = [1, 3_000].get(draw as usize % 400).copied().unwrap_or(0);
+        let clock = if draw % 200 == 2 { clock::ClockState::Unconfirmed } else { clock::ClockState::Steady };
+        Seal { complete, draw, trading, outage_ms, disks_full, capacity: None, blocked_ms, clock }
     }
 
     fn recent(&mut self) -> Entry {

@@ -1,6 +1,7 @@
 mod admin;
 mod arrival;
 mod cancels;
+mod clock;
 mod collusion;
 mod cost;
 mod crashes;

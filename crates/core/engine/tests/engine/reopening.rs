@@ -60,6 +60,42 @@ fn a_reopening_lasts_as_long_as_the_gap_within_its_bounds() {
 }
 
 #[test]
+fn or_as_long_as_a_seal_says_that_makers_could_not_cancel() {
+    for (gap_ms, blocked_ms, lasts_ms) in
+        [(10, 1, 2_000), (10, 7_000, 7_000), (9_000, 7_000, 9_000), (10, u32::MAX, 60_000)]
+    {
+        let (mut venue, ann, _) = exposed();
+        let take = venue.send(ann.0, Action::Place(order(ann.1, Sell, 1, 9_300)));
+        venue.wait(gap_ms);
+        venue.seal_on(Seal { blocked_ms, ..Seal::default() });
+        assert_eq!(venue.effect(ann.0, take), Effect::Rejected(Reopening));
+        assert_eq!(time_to_liquidation(&mut venue, ann), lasts_ms);
+    }
+}
+
+#[test]
+fn while_the_clock_is_unconfirmed_only_cancels_run_whatever_else_the_operator_says() {
+    let (mut venue, ann, bob) = exposed();
+    let unconfirmed = Seal { clock: clock::ClockState::Unconfirmed, ..Venue::SEAL };
+    venue.seal_on(unconfirmed);
+    venue.engine = restored(&venue.engine.snapshot());
+    venue.operate(control(Control::StartTrading));
+    venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_300))]));
+    let actions = [
+        Action::Place(order(bob.1, Sell, 1, 9_300)),
+        Action::Place(post_only(bob.1, Buy, 1, 9_200)),
+        Action::Withdraw { account: bob.1, amount: Money(DOLLAR) },
+    ];
+    let keys = actions.map(|action| venue.send(bob.0, action));
+    let cancel = venue.send(ann.0, Action::CancelAll { account: None, market: None, agent: None });
+    venue.seal_on(unconfirmed);
+    assert_eq!(keys.map(|key| venue.effect(bob.0, key)), [Effect::Rejected(Stopped); 3]);
+    assert_eq!(venue.effect(ann.0, cancel), Effect::Swept { orders: 0 });
+    assert!(venue.engine.status().stopped && venue.engine.awaits_clock());
+    assert_eq!(time_to_liquidation(&mut venue, ann), 2_000);
+}
+
+#[test]
 fn a_take_from_before_an_outage_does_not_match_in_a_cold_starts_block() {
     let (mut venue, ann, _) = exposed();
     let take = venue.send(ann.0, Action::Place(order(ann.1, Sell, 1, 9_300)));

@@ -12,7 +12,7 @@ const RICH: i128 = 1 << 50;
 const LATE: Effect = Effect::Rejected(Rejection::Late);
 
 /// Seals a block that retires the keys of more takes than their holder's turn allows.
-fn lose_keys(sets_back: bool) -> (Venue, Vec<Entry>, Vec<Record>) {
+fn lose_keys() -> (Venue, Vec<Entry>, Vec<Record>) {
     let mut venue = Venue::new();
     let [(maker, book), (taker, account)] = [(); 2].map(|()| venue.open(RICH));
     venue.seal();
@@ -21,13 +21,7 @@ fn lose_keys(sets_back: bool) -> (Venue, Vec<Entry>, Vec<Record>) {
     let probe = Order { time_in_force: TimeInForce::FillOrKill, ..order(account, Side::Buy, 2_000, 10_000) };
     let takes: Vec<Entry> = (0..200).map(|_| venue.entry(taker, Action::Place(probe))).collect();
     takes.iter().for_each(|take| _ = venue.commit(take.clone()));
-    if sets_back {
-        venue.now -= 60_000;
-        venue.wait(0);
-        venue.engine.enter_epoch_of(Height(0).in_epoch(Epoch(1)));
-    } else {
-        venue.wait(12_100);
-    }
+    venue.wait(12_100);
     let records = venue.seal_on(Seal { capacity: Some(1_000_000), ..Venue::SEAL });
     (venue, takes, records)
 }
@@ -42,14 +36,12 @@ fn effects(records: &[Record]) -> Vec<(Key, Effect)> {
 
 #[test]
 fn a_take_does_not_wait_for_its_turn_once_its_key_is_over() {
-    for sets_back in [false, true] {
-        let (mut venue, takes, records) = lose_keys(sets_back);
-        let effects = effects(&records);
-        assert_eq!(effects.len(), takes.len());
-        assert_eq!([effects[0].1, effects[199].1], [Effect::Rejected(Rejection::CannotFill), LATE]);
-        venue.engine = restored(&venue.engine.snapshot());
-        venue.seal();
-    }
+    let (mut venue, takes, records) = lose_keys();
+    let effects = effects(&records);
+    assert_eq!(effects.len(), takes.len());
+    assert_eq!([effects[0].1, effects[199].1], [Effect::Rejected(Rejection::CannotFill), LATE]);
+    venue.engine = restored(&venue.engine.snapshot());
+    venue.seal();
 }
 
 /// An engine that has seen agents cancel their orders in 39 markets, and one restored since. Each seals a block that

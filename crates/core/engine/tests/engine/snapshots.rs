@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "bdfe2cdec72dfd5899ced3c8e0643fcf9984f39c194619a6332bc1ed2014e47c"
+        "c29db54303a01b0572f2550c6142b9a8068498ec8b97357b5e718c3e825e26bc"
     );
 }
 

@@ -19,6 +19,20 @@ pub fn public_key(number: u32) -> PublicKey {
     PublicKey(Digest::of(&number.to_le_bytes()).0)
 }
 
+pub fn spec(symbol: &str) -> MarketSpec {
+    MarketSpec {
+        symbol: symbol.into(),
+        tick_micros: 10_000,
+        lot_micros: 1_000_000,
+        min_size: Size(1),
+        band_bps: 1000,
+        max_leverage: 10,
+        maker_fee_ppm: 200,
+        taker_fee_ppm: 500,
+        price: Price(10_000),
+    }
+}
+
 pub fn genesis() -> Genesis {
     Genesis { operator: public_key(0), oracle: public_key(1) }
 }
@@ -112,6 +126,8 @@ impl Venue {
         outage_ms: u32::MAX,
         disks_full: false,
         capacity: None,
+        blocked_ms: 0,
+        clock: clock::ClockState::Steady,
     };
 
     /// With the market of the examples in `docs/trading.md`.
@@ -132,17 +148,7 @@ impl Venue {
     }
 
     pub fn list(&mut self, symbol: &str) {
-        self.operate(Operation::ListMarket(MarketSpec {
-            symbol: symbol.into(),
-            tick_micros: 10_000,
-            lot_micros: 1_000_000,
-            min_size: Size(1),
-            band_bps: 1000,
-            max_leverage: 10,
-            maker_fee_ppm: 200,
-            taker_fee_ppm: 500,
-            price: Price(10_000),
-        }));
+        self.operate(Operation::ListMarket(spec(symbol)));
     }
 
     pub fn wait(&mut self, ms: u64) {

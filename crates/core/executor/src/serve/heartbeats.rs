@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_types::clock::ClockState;
+use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToGateway};
-use tidewater_types::{GatewayId, Height, NodeId, UnixMillis};
+use tidewater_types::{GatewayId, Height, NodeId};
 
 use super::Notices;
 
@@ -14,7 +16,7 @@ pub struct Heartbeats {
     gateways: BTreeMap<GatewayId, bool>,
     followers: BTreeSet<NodeId>,
     has_newcomers: bool,
-    told: (bool, Height),
+    told: (bool, Height, ClockState),
 }
 
 impl Heartbeats {
@@ -27,16 +29,12 @@ impl Heartbeats {
         self.has_newcomers |= up;
     }
 
-    pub fn poll(
-        &mut self,
-        serving: bool,
-        height: Height,
-        time: UnixMillis,
-        notices: &Notices,
-        out: &mut Outbox,
-    ) {
-        let (was_serving, told_height) = std::mem::replace(&mut self.told, (serving, height));
-        let (changed, advanced) = (serving != was_serving, serving && height != told_height);
+    pub fn poll(&mut self, serving: bool, anchor: &Anchor, notices: &Notices, out: &mut Outbox) {
+        let (height, time, clock) = (anchor.height, anchor.time, anchor.seal.clock);
+        let (was_serving, told_height, told_clock) =
+            std::mem::replace(&mut self.told, (serving, height, clock));
+        let changed = (serving, clock) != (was_serving, told_clock);
+        let advanced = serving && height != told_height;
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
             return;
         }
@@ -48,6 +46,6 @@ impl Heartbeats {
             let lacks_block = advanced && !notices.has_announced(gateway, height);
             (!std::mem::replace(greeted, true) || changed || lacks_block).then_some(NodeId::Gateway(gateway))
         });
-        due.for_each(|gateway| out.send(gateway, ToGateway::Heartbeat { serving, height, time }));
+        due.for_each(|gateway| out.send(gateway, ToGateway::Heartbeat { serving, height, time, clock }));
     }
 }

@@ -58,7 +58,11 @@ fn oldest_input(world: &World, node: NodeId) -> u64 {
 
 /// Only the follower still has the first block, in which that key ran.
 fn venue_with_an_archive() -> (World, Key) {
-    let mut world = World::with_venue(1, discarding());
+    venue_with_an_archive_under(Rules::CURRENT)
+}
+
+fn venue_with_an_archive_under(rules: Rules) -> (World, Key) {
+    let mut world = World::with_venue_under(rules, 1, discarding());
     start_archive(&mut world, None);
     let key = world.junk(1, 1);
     world.trade_ms(25_000, 20);
@@ -123,9 +127,10 @@ fn a_new_archive_gets_from_the_store_what_a_restore_did_not_undo() {
 
 #[test]
 fn an_archive_that_was_long_away_takes_all_back_if_only_the_clock_was_set() {
-    let (mut world, _) = venue_with_an_archive();
+    let (mut world, _) = venue_with_an_archive_under(Rules::V3);
     let (end, former) = (world.header(ARCHIVE).height.0, world.kill(ARCHIVE));
     world.set_clock_back(600_000);
+    world.upgrade();
     world.trade_ms(25_000, 20);
     assert!(oldest_input(&world, NODE) > end + 1);
     start_archive(&mut world, Some(former));

@@ -105,7 +105,15 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
         let mut own = vertex(term.leader, links);
         let linked = std::array::from_fn(|at| Some(if at == 0 { &own } else { &*others[at - 1] }));
         let Anchor { constants, successors, ref cut, .. } = *parent;
-        let choices = Choices { time: world.time(), constants, successors, capacity: None, cancels: cut };
+        let choices = Choices {
+            time: world.time(),
+            constants,
+            successors,
+            capacity: None,
+            blocked_ms: 0,
+            clock: Default::default(),
+            cancels: cut,
+        };
         let before = sequencer.clone();
         let mut anchor = sequencer.next(&parent, &others, &own, &linked, choices);
         assert_eq!(anchor.height, Height(number));

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewater_archive::{Archive, Kind, NewPiece, Piece};
 use tidewater_store::FakeDisk;
 use tidewater_types::Height;
+use tidewater_types::seal::Rules;
 use tidewater_verify::{VerifyError, verify};
 
 use crate::history::remove;
@@ -102,9 +103,10 @@ fn blocks_without_input_are_checked_by_their_hashes() {
 
 #[test]
 fn a_missing_start_a_missing_end_and_missing_fates_are_gaps() {
-    let mut world = World::with_venue(1, frequent());
+    let mut world = World::with_venue_under(Rules::V3, 1, frequent());
     world.trade_ms(3_000, 1);
     world.set_clock_back(60_000);
+    world.upgrade();
     world.trade_ms(14_000, 1);
     let (input, records) = (world.files(executor(0), "input"), world.files(executor(0), "records"));
     let (first, last) =
@@ -163,9 +165,10 @@ fn the_quick_check_of_a_backup_finds_missing_fates_too() {
 
 #[test]
 fn damage_to_any_one_file_is_found() {
-    let mut world = World::with_venue(1, frequent());
+    let mut world = World::with_venue_under(Rules::V3, 1, frequent());
     world.trade_ms(2_000, 1);
     world.set_clock_back(60_000);
+    world.upgrade();
     world.trade_ms(2_000, 1);
     for name in world.files(executor(0), "").into_iter().filter(|name| name != "hashes") {
         let disk = world.node(executor(0)).disk.copy();

@@ -150,7 +150,8 @@ impl Machine for Gateway {
                     copies.declined(from, Ticket(ticket), decline, &mut cx);
                 }
             }
-            ToGateway::Heartbeat { serving, height, time } => {
+            ToGateway::Heartbeat { serving, height, time, clock } => {
+                self.venue.hear_clock_state(now, height, clock);
                 self.progressed(now, from, Some(height), time);
                 self.routes.peers_of(from).expect("found above").set_fit(from, serving);
                 if serving && self.routes.executor() == Some(from) {

@@ -94,12 +94,15 @@ fn a_gateway_that_starts_in_an_outage_takes_neither_the_last_block_nor_its_time_
 }
 
 #[test]
-fn a_time_from_before_a_set_back_is_forgotten_in_the_new_epoch() {
+fn a_time_from_before_a_restore_is_forgotten_in_the_new_epoch() {
     let mut rig = Rig::new();
     let (old, time) = (rig.height(), rig.venue_ms());
     let new = Height(old.0 + 1).in_epoch(Epoch(1));
     for (replica, height, time) in [(1, old, time + 60_000), (0, new, time), (3, old, time + 60_000)] {
-        rig.hear(executor(replica), peer::ToGateway::Heartbeat { serving: true, height, time });
+        rig.hear(
+            executor(replica),
+            peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+        );
     }
     rig.send(CLIENT, Request::Ping { id: 0 });
     assert_eq!(rig.take_replies(), [Reply::Pong { id: 0, time, height: new }]);
@@ -112,7 +115,12 @@ fn error_ms(rig: &mut Rig) -> u64 {
 }
 
 fn hear_two_hours_ahead(rig: &mut Rig, epoch: Epoch) {
-    let reading = followed_clock::Reading { epoch, start: 0, time_us: (rig.venue_ms() + 7_200_000) * 1_000 };
+    let reading = clock::Reading {
+        epoch,
+        start: 0,
+        state: Default::default(),
+        time_us: (rig.venue_ms() + 7_200_000) * 1_000,
+    };
     rig.hear(NodeId::Worker(ReplicaId(0), Shard(0)), peer::ToGateway::Clock(reading));
 }
 
@@ -120,7 +128,10 @@ fn hear_two_hours_ahead(rig: &mut Rig, epoch: Epoch) {
 fn a_workers_reading_of_another_epoch_is_not_heard() {
     let mut rig = Rig::new();
     let (height, time) = (Height(rig.height().0 + 1).in_epoch(Epoch(1)), rig.venue_ms());
-    rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time });
+    rig.hear(
+        executor(0),
+        peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+    );
     for epoch in [Epoch(0), Epoch(2)] {
         hear_two_hours_ahead(&mut rig, epoch);
         assert_eq!(error_ms(&mut rig), 0);

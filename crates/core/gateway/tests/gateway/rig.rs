@@ -340,13 +340,27 @@ impl Rig {
                     && self.watermarks.get(&node).is_some_and(Option::is_some)
                 {
                     let (epoch, time_us) = (self.height().epoch(), self.venue_ms() * 1_000);
-                    self.hear(node, ToGateway::Clock(followed_clock::Reading { epoch, start: 0, time_us }));
+                    self.hear(
+                        node,
+                        ToGateway::Clock(clock::Reading {
+                            epoch,
+                            start: 0,
+                            state: Default::default(),
+                            time_us,
+                        }),
+                    );
                 }
             } else if let Some(Fault::StuckAt(height)) = fault {
-                self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });
+                self.hear(
+                    node,
+                    ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS, clock: Default::default() },
+                );
             } else if let Some(Fault::BehindBy(blocks)) = fault {
                 let height = Height(self.height().0 - blocks);
-                self.hear(node, ToGateway::Heartbeat { serving: true, height, time });
+                self.hear(
+                    node,
+                    ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+                );
             } else {
                 if self.attached.contains(&node) {
                     self.hear(node, ToGateway::Executed { time, notices: Vec::new(), sealed });
@@ -363,7 +377,15 @@ impl Rig {
                         self.hear(node, ToGateway::Block(block.clone()));
                     }
                 }
-                self.hear(node, ToGateway::Heartbeat { serving: fit, height: self.height(), time });
+                self.hear(
+                    node,
+                    ToGateway::Heartbeat {
+                        serving: fit,
+                        height: self.height(),
+                        time,
+                        clock: Default::default(),
+                    },
+                );
             }
         }
     }

@@ -80,7 +80,7 @@ impl Rig {
         let mut own = Vertex { round: self.now_us + PACE_US, term, ..vertex(self.view.me, &self.view) };
         let mut leader = Leader::new(self.now_us, self.now_us, Start::Warm, &self.view);
         self.view.peers.all().for_each(|it| own.links[it.author.index()] = it.link());
-        leader.propose(&mut own, 0, &self.view).unwrap()
+        leader.propose(&mut own, 0, Default::default(), &self.view).unwrap()
     }
 }
 

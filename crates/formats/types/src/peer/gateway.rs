@@ -4,8 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::Logout;
 use crate::block::{Block, BlockHeader, OrderRef};
+use crate::clock::{ClockState, Reading};
 use crate::detail::Detail;
-use crate::followed_clock::Reading;
 use crate::login::Login;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
@@ -34,12 +34,13 @@ pub enum ToGateway {
         notices: Vec<Notice>,
         sealed: Option<BlockHeader>,
     },
-    /// From an executor: when the link comes up, when `serving` changes, and for each block that the
+    /// From an executor: when the link comes up, when `serving` or `clock` changes, and for each block that the
     /// gateway is not sent in an `Executed`. It is serving once it has caught up.
     Heartbeat {
         serving: bool,
         height: Height,
         time: UnixMillis,
+        clock: ClockState,
     },
     /// Whose keys these were, as of a block that was sealed at `time`.
     Identified {

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::batch::{LaneId, Tip};
 use crate::dag::Anchor;
 use crate::vertex::Watermark;
-use crate::{Digest, Epoch, Height, Incarnation, Micros, UnixMillis};
+use crate::{Digest, Height, Incarnation, Micros, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToPrimary {
@@ -78,12 +78,10 @@ pub struct Stored {
 /// What the engine asks of the venue's clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClockOrder {
-    /// The operator has said, in this epoch, that the replicas' wall clocks are right.
-    Set(Epoch),
-    /// The times before this have been lived through once already.
+    /// The operator has said, in this block, that the replicas' wall clocks are right.
+    Set(Height),
+    /// An earlier release used the times before this, and then set its clock back.
     SkipTo(UnixMillis),
-    /// It is ahead because of such a skip, and should run slow until it no longer is.
-    Ease,
 }
 
 /// A worker has synced all of `lane` up to `tip`, whose batch has this `watermark`.

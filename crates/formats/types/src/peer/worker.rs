@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId, Tip};
-use crate::followed_clock::Reading;
+use crate::clock::Reading;
 use crate::login::Signatory;
 use crate::venue::Policy;
 use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};

@@ -112,7 +112,8 @@ taking_traders               1 while this gateway for traders is ready
 term                         The highest term that this replica has promised
 trading_disks_full           1 while nearly full disks allow only cancels
 trading_reopening            1 while orders may rest, and none trades
-trading_stopped              1 while the operator has stopped trading
+trading_stopped              1 while the operator has stopped trading, or has yet to confirm the clock
+trading_unconfirmed_clock    1 while only cancels run, until the operator confirms a leap of the clock
 turn_lateness_seconds        How late this worker's turns run, for want of CPU
 venue_time_seconds           The venue's clock at the newest commit, as Unix time
 vertices                     Vertices that this primary has sent

@@ -36,6 +36,8 @@ pub type Ticket = usize;
 pub struct Intent {
     pub entry: Entry,
     pub effect: Option<Effect>,
+    /// The last reply to any of its copies.
+    pub verdict: Option<Verdict>,
     /// When the first outcome came.
     pub answered_us: Option<Micros>,
     /// The only gateway that it may go to.
@@ -68,6 +70,8 @@ pub struct Clients {
     pub told: Option<UnixMillis>,
     /// The last answer that is neither a fate nor an audit.
     pub answer: Option<Answer>,
+    /// The venue's clock runs slow, so the block that came soonest no longer tells it best.
+    pub is_easing: bool,
     random: Random,
     desks: Vec<Desk>,
     registered: u32,
@@ -94,6 +98,7 @@ impl Clients {
             highest: Height(0),
             told: None,
             answer: None,
+            is_easing: false,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
             registered: SenderId::ORACLE.0 + 1,
@@ -164,7 +169,7 @@ impl Clients {
         through: Option<GatewayId>,
         retries: u32,
     ) -> Ticket {
-        self.intents.push(Intent { entry, effect: None, answered_us: None, through, retries });
+        self.intents.push(Intent { entry, effect: None, verdict: None, answered_us: None, through, retries });
         self.send(now_us, self.intents.len() - 1);
         self.intents.len() - 1
     }
@@ -208,6 +213,7 @@ impl Clients {
         self.ask(sender, Query::Fate { key }, Some(ticket));
     }
 
+    #[cfg(test)]
     pub fn ping(&mut self) {
         if let Some((gateway, _)) = self.route(SenderId::ORACLE, None) {
             self.call(gateway, Call::Request(Request::Ping { id: 0 }));
@@ -250,9 +256,10 @@ impl Clients {
             }
             Reply::Answer { id, answer } => self.answered(at_us, gateway, id, answer),
             Reply::Feed { update: Update::Header { header, .. }, .. } => {
+                let read = (header.height.epoch(), header.time.saturating_sub(at_us / MS));
+                let is_newest = self.desks.iter().all(|desk| desk.seen < header.height);
+                self.clock_ms = if self.is_easing && is_newest { read } else { self.clock_ms.max(read) };
                 self.desk(gateway).seen = header.height;
-                self.clock_ms =
-                    self.clock_ms.max((header.height.epoch(), header.time.saturating_sub(at_us / MS)));
             }
             Reply::Pong { time, .. } => self.told = Some(time),
             Reply::FeedEnded { .. } => self.desk(gateway).following = false,
@@ -281,6 +288,7 @@ impl Clients {
         if verdict != Verdict::Ack {
             self.desk(gateway).open.remove(&copy);
         }
+        ticket.inspect(|&ticket| self.intents[ticket].verdict = Some(verdict.clone()));
         if let (Some(ticket), Verdict::Outcome { outcome, .. }) = (ticket, &verdict) {
             self.intents[ticket].effect = Some(outcome.effect);
             self.intents[ticket].answered_us.get_or_insert(at_us);

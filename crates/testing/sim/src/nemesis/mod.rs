@@ -2,6 +2,7 @@
 //! are beside it.
 
 mod ambush;
+mod clocks;
 mod cold_start;
 mod holes;
 mod hub;

@@ -39,8 +39,13 @@ impl Nemesis {
         } else {
             self.pause(world, &workers, late_us);
         }
-        let is_shown = self.compare_gaps(world, |_| Ok(()))? > Timers::of(&world.scenario.layout).outage_us();
-        if is_shown { Ok(()) } else { Err("blocks went on while a shard could not cancel".into()) }
+        let said_us = self.compare_gaps(world, |_| Ok(()))?;
+        // A replica that is silent is taken for dead only after a while, and the last seal comes before the end.
+        let timers = Timers::of(&world.scenario.layout);
+        if said_us + timers.silence_us + timers.longest_block_us < late_us {
+            return Err(format!("a shard could not cancel for {late_us} us, and the seals say {said_us}"));
+        }
+        Ok(())
     }
 
     /// The leader loses its quorum for just over the length of an outage, and may go on writing seals.
@@ -68,13 +73,14 @@ impl Nemesis {
     }
 
     /// Runs until well after the faults, with `check` at each step. The longest gap in which no executor made a block,
-    /// if it is an outage, must show in the blocks' times. Returns the longest gap in those.
+    /// if it is an outage, must show in the blocks' times or be said by a seal. Returns the longest that is.
     fn compare_gaps(
         &mut self,
         world: &mut World,
         check: impl Fn(&mut World) -> Result<(), Failure>,
     ) -> Result<Micros, Failure> {
         let (mut last, mut seen_us, mut shown_us) = ((world.witness.newest, world.now_us()), 0, 0);
+        world.witness.time.said_ms = 0;
         while world.now_us() < self.clear_us + 8 * world.scenario.beat_us() {
             world.run_for(2 * MS)?;
             check(world)?;
@@ -85,10 +91,11 @@ impl Nemesis {
                 last = (next, world.now_us());
             }
         }
+        shown_us = shown_us.max(Micros::from(world.witness.time.said_ms) * MS);
         let timers = Timers::of(&world.scenario.layout);
         if seen_us > timers.outage_us() + timers.round_trip_us + SLACK_US && shown_us <= timers.outage_us() {
             let (seen_ms, shown_ms) = (seen_us / MS, shown_us / MS);
-            return Err(format!("no block came for {seen_ms} ms, and their times show only {shown_ms}"));
+            return Err(format!("no block came for {seen_ms} ms, and the chain shows only {shown_ms}"));
         }
         Ok(shown_us)
     }

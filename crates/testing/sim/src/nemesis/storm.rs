@@ -4,6 +4,7 @@ use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
+use super::clocks::Leaps;
 use super::{Disk, Nemesis, Target};
 use crate::scenario::pick;
 use crate::world::{Failure, World};
@@ -51,7 +52,9 @@ impl Nemesis {
             WEIGHTS.map(|(kind, weight)| (kind, weight * pick(&mut world.random, &[0, 1, 1, 4])));
         weights[0].1 += 1;
         let mean_gap_us = beat_us / pick(&mut world.random, &[1, 2, 4]);
+        let mut leaps = Leaps::new(world, self.founded);
         while world.now_us() < end_us {
+            leaps.strike(world);
             let kind =
                 weights.choose_weighted(&mut world.random, |&(_, weight)| weight).expect("one has weight").0;
             let longest_us = pick(&mut world.random, &[beat_us / 8, beat_us, 4 * beat_us]);

@@ -19,8 +19,6 @@ pub enum Blow {
     CutOffThree,
     /// Up to three workers of a shard are severed or frozen at once. Mostly they are the leader's and its neighbours'.
     FailWorkers,
-    /// A shard's workers reach only those of their own region, and their primaries.
-    CutWorkersApart,
     /// So many replicas are killed. When the blow ends, all but those that stay `away` are being started again.
     Restart {
         killed: usize,
@@ -60,14 +58,6 @@ impl Nemesis {
                 } else {
                     self.pause(world, &workers, span_us);
                 }
-            }
-            Blow::CutWorkersApart => {
-                let all = Vec::from_iter(ReplicaId::all());
-                let regions = [0..3, 3..5, 5..7].map(|it| Target::workers(world, &all[it], Shard(1)));
-                for (one, other) in [(0, 1), (0, 2), (1, 2)] {
-                    self.cut(world, &regions[one], &regions[other], true, span_us);
-                }
-                return Ok(all);
             }
             Blow::Restart { killed, away } => {
                 let (killed, down_us) = (replicas(world, killed), world.random.random_range(0..span_us));

@@ -70,19 +70,27 @@ fn on_slow_disks_a_takeover_at_any_moment_of_a_block_leaves_no_gap_near_four_syn
     }
 }
 
-/// A sync that began while the disks were slow still takes its time, and no leader can know that it is the last.
+/// A sync that began while the disks were slow still takes its time, and no leader can know that it is the last. If
+/// that is a seal's, begun just before they recover, the next seal still comes 1.75 slow syncs after it.
 #[test]
 fn disks_that_recover_at_any_moment_of_a_block_stall_nothing_once_their_slow_syncs_have_ended() {
     for (seed, after_us) in (0..).zip((0..SYNC_US * 2).step_by(75 * MS as usize)) {
         play(seed, Topology::Continental, |world| {
             slow_every_disk(world);
             (0..4).for_each(|_| _ = next_block_us(world));
-            world.run_for(after_us).unwrap();
+            let sealed = |world: &World| world.witness.proposal.as_ref().map(|it| it.height);
+            world.run_for(after_us.saturating_sub(25 * MS)).unwrap();
+            let before = sealed(world);
+            world.run_for(after_us.min(25 * MS)).unwrap();
+            let first_us = if sealed(world) == before { 200 * MS } else { 250 * MS };
             world.nodes.iter_mut().for_each(|node| node.slow_disk = (0, 0));
             world.run_for(SYNC_US).unwrap();
             for block in 0..4 {
                 let gap_us = next_block_us(world);
-                assert!(gap_us <= 200 * MS, "seed {seed}: {gap_us} us before block {block}");
+                assert!(
+                    gap_us <= if block == 0 { first_us } else { 200 * MS },
+                    "seed {seed}: {gap_us} us before block {block}"
+                );
             }
         });
     }

@@ -1,16 +1,21 @@
-//! One shard has no quorum of workers, so its makers cannot cancel.
+//! One shard's cancels get no certificate, so its makers' quotes must not be hit. All else goes on.
 
 use rand::SeedableRng;
 use tidewater_config::Topology;
-use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Action, Effect, Entry, MarketId, NodeId, Price, QUORUM, ReplicaId, SenderId, Shard};
+use tidewater_types::{
+    Action, Effect, Entry, MarketId, Micros, NodeId, Price, QUORUM, ReplicaId, SenderId, Shard,
+};
 
 use super::Story;
+use crate::clients::Traders;
 use crate::scenario::{Profile, Scenario};
+use crate::world::World;
 use crate::{MS, Random};
 
-#[test]
-fn a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_had_time() {
+const STALLED_US: Micros = 250 * MS;
+
+/// `strike` takes shard 0 out until the time that it is given. The oracle is of the other.
+fn play(strike: impl Fn(&mut World, Micros, u64)) {
     for seed in 0..8 {
         let mut random = Random::seed_from_u64(seed);
         let mut scenario = Scenario::draw(seed, Profile::Calm, &mut random);
@@ -18,39 +23,76 @@ fn a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_ha
         scenario.layout.shards = 2;
         let mut story = Story::new(&scenario, random);
         story.found().unwrap();
-        let world = &mut story.world;
-        world.run_for(1_000 * MS).unwrap();
-        // The oracle is of the other shard. The seeds end the fault at different times after a block.
-        let back_us = world.now_us() + (16_000 + 400 * seed) * MS;
+        story.world.run_for(1_000 * MS).unwrap();
+        // The seeds end the fault at different times after a block.
+        let back_us = story.world.now_us() + (16_000 + 410 * seed) * MS;
+        strike(&mut story.world, back_us, seed);
+
+        let maker = Traders::senders().into_iter().find(|it| it.holder.shard(2) == Shard(0)).unwrap().id;
+        let (start_us, mut prices) = (story.world.now_us(), Vec::new());
+        while story.world.now_us() + 100 * MS < back_us {
+            let (now_us, world) = (story.world.now_us(), &mut story.world);
+            let cancel = Action::CancelAll { account: None, market: None, agent: None };
+            let price = Action::Prices(vec![(MarketId(0), Price(1_000))]);
+            let [_, price] = [(maker, cancel), (SenderId::ORACLE, price)].map(|(sender, action)| {
+                let key = world.clients.key(now_us, 0);
+                world.clients.submit(now_us, Entry { sender, key, action }, None, 0)
+            });
+            world.run_for(100 * MS).unwrap();
+            if now_us > start_us + 2_000 * MS {
+                prices.push((price, now_us));
+                let seal = world.witness.proposal.as_ref().unwrap().seal;
+                assert!(
+                    seal.blocked_ms > 0,
+                    "seed {seed}: takes run {} us into the fault",
+                    now_us - start_us
+                );
+            }
+        }
+
+        story.world.run_for(back_us + 8_000 * MS - story.world.now_us()).unwrap();
+        for (ticket, sent_us) in prices {
+            let price = &story.world.clients.intents[ticket];
+            let is_prompt = price.answered_us.is_some_and(|at_us| at_us < sent_us + 2 * STALLED_US);
+            assert!(price.effect == Some(Effect::Done) && is_prompt, "seed {seed}: {:?}", price.verdict);
+        }
+        assert!(story.status().unwrap().reopening_until.is_some(), "seed {seed}: makers had too little time");
+        story.world.run_for(14_000 * MS).unwrap();
+        assert_eq!(story.status().unwrap().reopening_until, None, "seed {seed}");
+    }
+}
+
+fn restart_primary(world: &mut World, replica: ReplicaId) {
+    for node in [NodeId::Primary(replica), NodeId::Executor(replica)] {
+        let index = world.index(node);
+        world.stop(index, false);
+        world.start_at(world.now_us() + 10 * MS, index);
+    }
+}
+
+#[test]
+fn a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_had_time() {
+    play(|world, back_us, seed| {
         let workers = world.nodes.iter_mut().filter(|node| matches!(node.id, NodeId::Worker(_, Shard(0))));
         workers.take(QUORUM).for_each(|node| node.paused_until_us = back_us);
         // In half the seeds every primary restarts meanwhile, so no leader has seen the venue whole.
-        for replica in ReplicaId::all() {
-            for node in
-                [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().filter(|_| seed % 2 == 1)
-            {
-                let index = world.index(node);
-                world.stop(index, false);
-                world.start_at(world.now_us() + 10 * MS, index);
-            }
+        for replica in ReplicaId::all().filter(|_| seed % 2 == 1) {
+            restart_primary(world, replica);
             world.run_for(700 * MS).unwrap();
         }
+    });
+}
 
-        let (key, action) =
-            (world.clients.key(world.now_us(), 0), Action::Prices(vec![(MarketId(0), Price(1_000))]));
-        let mut copies = Vec::new();
-        while world.now_us() + 100 * MS < back_us {
-            let entry = Entry { sender: SenderId::ORACLE, key, action: action.clone() };
-            copies.push(world.clients.submit(world.now_us(), entry, None, 0));
-            world.run_for(100 * MS).unwrap();
+#[test]
+fn so_does_one_whose_workers_are_cut_from_each_other() {
+    play(|world, back_us, _| {
+        let workers = Vec::from_iter(ReplicaId::all().map(|it| world.index(NodeId::Worker(it, Shard(0)))));
+        // Three, two and two.
+        let side = |place: usize| place.saturating_sub(1) / 2;
+        for (one, &from) in workers.iter().enumerate() {
+            for (_, &to) in workers.iter().enumerate().filter(|&(other, _)| side(one) != side(other)) {
+                world.network.path(from, to).cut_until_us = back_us;
+            }
         }
-        let has_run = copies.iter().any(|&copy| world.clients.intents[copy].effect == Some(Effect::Done));
-        assert!(has_run, "seed {seed}: the price did not run");
-
-        world.run_for(back_us + 1_900 * MS - world.now_us()).unwrap();
-        let Answer::Status(status) = story.ask(Query::Status).unwrap() else {
-            panic!("seed {seed}: no status")
-        };
-        assert!(status.reopening_until.is_some(), "seed {seed}: makers had under 2 s");
-    }
+    });
 }

@@ -6,10 +6,11 @@ mod links;
 
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
+use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
-use tidewater_types::peer::{ClockOrder, ToPrimary};
-use tidewater_types::{GatewayId, Micros, NodeId, ReplicaId};
+use tidewater_types::peer::ToPrimary;
+use tidewater_types::{GatewayId, Micros, NodeId};
 
 pub use self::duplicates::Unheard;
 use crate::agenda::Agenda;
@@ -88,6 +89,8 @@ impl<'a> World<'a> {
     pub fn run_for(&mut self, span_us: Micros) -> Result<(), Failure> {
         let until_us = self.now_us() + span_us;
         while self.now_us() < until_us {
+            self.witness.time.tick(self.now_us());
+            self.clients.is_easing = self.witness.time.state == ClockState::Easing;
             let due_us = self.clients.act(self.now_us());
             self.place_calls();
             while let Some((order, (index, event))) = self.agenda.next(until_us.min(due_us)) {
@@ -151,19 +154,6 @@ impl<'a> World<'a> {
         self.nodes[index].stop(&mut self.random);
         if let NodeId::Gateway(gateway) = self.nodes[index].id {
             self.clients.disconnected(self.now_us(), gateway);
-        }
-    }
-
-    /// What the operator's `set-clock` has each executor tell its primary.
-    pub fn set_clock(&mut self) {
-        let order = ClockOrder::Set(self.witness.newest.height.epoch());
-        for replica in ReplicaId::all() {
-            let (index, now_us) = (self.index(NodeId::Primary(replica)), self.now_us());
-            let now = self.nodes[index].now(now_us);
-            if let Some(program) = &mut self.nodes[index].program {
-                let (from, message) = (NodeId::Executor(replica), ToPrimary::SetClock(order).into());
-                program.machine().handle_message(now, from, message, &mut Outbox::default());
-            }
         }
     }
 

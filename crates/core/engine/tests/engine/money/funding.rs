@@ -2,14 +2,11 @@
 
 use tidewater_engine::limits::{FUNDING_STEPS_PER_BLOCK, SMALL_SWEEP};
 use tidewater_types::Side::{Buy, Sell};
-use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use super::RICH;
 use crate::desk::A;
-use crate::venue::{DOLLAR, START, Venue, order, post_only};
-
-const CAP_PPB: i64 = 5_000_000;
+use crate::venue::{DOLLAR, Venue, order, post_only};
 
 fn sample(venue: &mut Venue, times: usize) {
     for _ in 0..times {
@@ -27,25 +24,6 @@ fn cancelled_orders_set_no_rate() {
     venue.send(ann.0, Action::CancelAll { account: None, market: None, agent: None });
     sample(&mut venue, 1);
     assert_eq!(venue.risk(A).next_funding_rate_ppb, 12_500);
-}
-
-#[test]
-fn an_hour_that_the_clock_was_set_back_in_is_charged_as_one() {
-    let mut venue = Venue::new();
-    let ann = venue.open(RICH);
-    venue.seal();
-    venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 100, 10_500)));
-    venue.wait(7_200_000);
-    sample(&mut venue, 600);
-    venue.now = START + 3_600_000;
-    venue.engine.advance(venue.now);
-    let height = venue.engine.header().height;
-    venue.engine.enter_epoch_of(height.in_epoch(height.epoch().next()));
-    venue.seal_on(Seal { complete: venue.now, ..Venue::SEAL });
-    sample(&mut venue, 717);
-    venue.wait(15_000);
-    venue.seal();
-    assert_eq!(venue.risk(A).funding_rate_ppb, CAP_PPB);
 }
 
 #[test]

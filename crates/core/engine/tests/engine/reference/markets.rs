@@ -59,6 +59,7 @@ impl Pause {
 #[derive(Clone, Default)]
 pub struct Controls {
     pub stopped: bool,
+    pub unconfirmed: bool,
     pub disks_full: bool,
     pub reopens: u64,
     traded_at: Option<u64>,
@@ -163,7 +164,7 @@ impl Exchange {
 
     pub fn check_open(&self) -> Result<(), Rejection> {
         ensure(!self.controls.disks_full, DisksFull)?;
-        ensure(!self.controls.stopped, Stopped)
+        ensure(!self.controls.stopped && !self.controls.unconfirmed, Stopped)
     }
 
     pub fn check_trading(&self, market: MarketId) -> Result<(), Rejection> {
@@ -289,16 +290,23 @@ impl Exchange {
     pub fn begin_seal(&mut self, seal: Seal) {
         let (controls, now) = (&mut self.controls, self.now);
         let before = controls.traded_at.unwrap_or(now);
-        if now - before > 1_000 && now - before > seal.outage_ms.into() {
-            controls.reopens = controls.reopens.max(now.saturating_add((now - before).clamp(2_000, 60_000)));
+        let is_outage = now - before > 1_000 && now - before > seal.outage_ms.into();
+        for outage in [if is_outage { now - before } else { 0 }, seal.blocked_ms.into()] {
+            if outage > 0 {
+                controls.reopens = controls.reopens.max(now.saturating_add(outage.clamp(2_000, 60_000)));
+            }
+        }
+        if is_outage || seal.blocked_ms > 0 {
+            let began = if is_outage { before } else { now }.min(now - u64::from(seal.blocked_ms));
             let newest = controls.newest.entry("reopen".into()).or_default();
-            *newest = Key::new(before, 0).max(*newest);
+            *newest = Key::new(began, 0).max(*newest);
         }
         if seal.trading {
             controls.traded_at = Some(now);
         }
         controls.disks_full = seal.disks_full;
-        controls.pause.follow(!controls.stopped && !controls.disks_full, now);
+        controls.unconfirmed = seal.clock == clock::ClockState::Unconfirmed;
+        controls.pause.follow(!controls.stopped && !controls.unconfirmed && !controls.disks_full, now);
     }
 
     pub fn tend_markets(&mut self) {

@@ -1,0 +1,317 @@
+//! Stories in which all wall clocks go wrong together. The oracle and the traders take their time from a gateway, as the
+//! SDKs do, and must go on trading.
+
+use rand::{Rng, SeedableRng};
+use tidewater_config::Topology;
+use tidewater_types::client::Verdict;
+use tidewater_types::clock::ClockState;
+use tidewater_types::machine::WRONG_CLOCKS;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::risk::Status;
+use tidewater_types::{
+    AccountId, Action, Effect, Entry, Height, Key, MarketId, Micros, Money, NodeId, Price, REPLICAS, Refusal,
+    SenderId,
+};
+
+use super::Story;
+use crate::clients::{Kind, Traders};
+use crate::node::EPOCH_MS;
+use crate::scenario::{Profile, Scenario};
+use crate::world::Failure;
+use crate::{MS, Random};
+
+const STEP_MS: i64 = 2_000;
+/// Steering takes twenty times as long as the step.
+const SECONDS_PER_STEP: u64 = 42;
+const TOLERANCE_MS: u64 = 250;
+const HOUR_MS: i64 = 3_600_000;
+
+fn tell(seeds: u64, play: impl Fn(&mut Story, &mut Traders) -> Result<(), Failure>) {
+    for seed in 0..seeds {
+        let mut random = Random::seed_from_u64(seed);
+        let mut scenario = Scenario::draw(seed, Profile::Calm, &mut random);
+        if seed == 1 {
+            scenario.set_topology(Topology::Metro);
+        }
+        let mut story = Story::new(&scenario, random);
+        story.found().unwrap();
+        story.world.witness.clock_may_lead = true;
+        let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+        play(&mut story, &mut traders).unwrap_or_else(|failure| panic!("seed {seed}: {failure}"));
+    }
+}
+
+#[test]
+fn trading_goes_on_while_all_clocks_step_back_and_forward() {
+    tell(1, step);
+}
+
+/// The gateways have counted the outage, and must go back to the venue's time.
+#[test]
+fn a_cold_start_reopens_on_clocks_that_are_far_behind() {
+    tell(12, |story, traders| restart_and_reopen(story, traders, -30_000));
+}
+
+/// They are behind by a little less than the outage, and so seem right.
+#[test]
+fn a_cold_start_reopens_though_the_clocks_show_a_short_outage() {
+    tell(12, |story, traders| restart_and_reopen(story, traders, -3_700));
+}
+
+#[test]
+fn a_cold_start_reopens_while_the_clock_eases_and_it_eases_on() {
+    tell(2, |story, traders| {
+        story.set_wall_clocks(-20_000);
+        story.set_clock()?;
+        restart_and_reopen(story, traders, -20_000)?;
+        assert_eq!(story.world.witness.time.state, ClockState::Easing);
+        Ok(())
+    });
+}
+
+#[test]
+fn a_lead_is_eased_away_in_twice_its_length_through_changes_of_leader_while_trading_goes_on() {
+    tell(2, |story, traders| {
+        story.set_wall_clocks(-8_000);
+        story.set_clock()?;
+        let end_us = story.world.now_us() + 16_500 * MS;
+        // A follower misses the first seconds of it.
+        let follower = usize::from(story.world.witness.leader().0 + 1) % REPLICAS;
+        story.world.nodes[follower].paused_until_us = story.world.now_us() + 3_000 * MS;
+        while story.world.now_us() < end_us {
+            story.trade_by_a_gateways_time(traders)?;
+            story.world.run_for(3_000 * MS)?;
+            let leader = story.world.index(NodeId::Primary(story.world.witness.leader()));
+            story.world.nodes[leader].paused_until_us = story.world.now_us() + 500 * MS;
+            story.world.run_for(1_000 * MS)?;
+        }
+        assert_eq!((story.world.witness.time.state, story.complaints()), (ClockState::Steady, Vec::new()));
+        story.expect_the_wall_clocks_time()
+    });
+}
+
+#[test]
+fn a_cold_start_that_finds_the_clocks_far_on_takes_only_cancels_until_the_operator_confirms_them() {
+    tell(4, |story, traders| {
+        // Its executors replay this at the start, when it must not count.
+        story.set_clock()?;
+        let before = story.world.witness.newest.time;
+        story.restart(500 * MS, 24 * HOUR_MS)?;
+        // Another start changes nothing.
+        story.restart(500 * MS, 24 * HOUR_MS)?;
+        story.world.run_for(3_000 * MS)?;
+        assert!(story.world.witness.newest.time < before + 60_000 && story.status()?.stopped);
+        let complaints = story.complaints();
+        assert!(complaints.len() == REPLICAS && complaints.iter().all(|it| it.contains("only cancels")));
+        let time = story.ask_the_time()?;
+        for (kind, key) in [Kind::Quote, Kind::Take].into_iter().zip([0, 1].map(|it| Key::new(time, it))) {
+            let (sender, action) = traders.harmless(kind, key);
+            let verdict = story.verdict_of(Entry { sender, key, action })?;
+            assert!(matches!(&verdict, Verdict::Refused(Refusal::Invalid(why)) if why.contains("set-clock")));
+        }
+        story.cancel_all()?;
+
+        story.set_clock()?;
+        story.expect_the_wall_clocks_time()?;
+        let status = story.status()?;
+        assert!(!status.stopped && status.reopening_until.is_some() && story.complaints().is_empty());
+        story.end_the_reopening()?;
+        story.trade_by_a_gateways_time(traders)
+    });
+}
+
+#[test]
+fn one_that_was_misled_by_them_needs_no_command_once_they_are_right() {
+    tell(4, |story, traders| {
+        story.restart(2_000 * MS, 9_000 * HOUR_MS)?;
+        assert!(story.status()?.stopped);
+        story.set_wall_clocks(0);
+        story.world.run_for(8_000 * MS)?;
+        story.expect_the_wall_clocks_time()?;
+        story.trade_by_a_gateways_time(traders)
+    });
+}
+
+/// The clocks are ahead by less than the outage, and then by more. Either way its times would have come again, had
+/// `set-clock` put the venue's clock back to theirs.
+#[test]
+fn a_key_that_expired_in_an_outage_never_runs_after_set_clock() {
+    for lead_ms in [8_000, 25_000] {
+        tell(1, |story, _| {
+            story.set_wall_clocks(lead_ms);
+            story.set_clock()?;
+            let key = Key::new(story.ask_the_time()? + 9_000, 0);
+            let action = Action::Withdraw { account: AccountId(0), amount: Money(1) };
+            let entry = Entry { sender: Traders::senders()[0].id, key, action };
+            story.restart(21_000 * MS, lead_ms)?;
+            assert_eq!(story.verdict_of(entry.clone())?, Verdict::Expired);
+            story.set_wall_clocks(-10_000);
+            story.set_clock()?;
+            while EPOCH_MS + story.world.now_us() / MS < key.deadline() + 12_000 {
+                assert_eq!(story.verdict_of(entry.clone())?, Verdict::Expired);
+                story.world.run_for(1_000 * MS)?;
+            }
+            Ok(())
+        });
+    }
+}
+
+/// What was sent to a primary lies unread while it is paused, and its round trips seem that long.
+#[test]
+fn a_pause_of_primaries_raises_no_complaint_of_clocks_and_puts_no_stamp_ahead() {
+    tell(2, |story, _| {
+        let world = &mut story.world;
+        for (paused, span_ms) in [(1, 5_000), (3, 5_000)].into_iter().chain([(REPLICAS, 800); 40]) {
+            let end_us = world.now_us() + span_ms * MS + world.random.random_range(0..200 * MS);
+            for node in &mut world.nodes[..paused] {
+                node.paused_until_us = end_us + world.random.random_range(0..20 * MS);
+            }
+            world.run_for(end_us + 20 * MS - world.now_us())?;
+            for _ in 0..400 {
+                world.run_for(MS)?;
+                let now_us = world.now_us();
+                let statuses = world.nodes[..REPLICAS].iter_mut().filter_map(|node| node.status(now_us));
+                let errors = statuses.flat_map(|it| it.metrics).filter(|it| it.name == "clock_error_seconds");
+                let error_s = errors.map(|it| it.value.abs()).fold(0.0, f64::max);
+                assert!(error_s < 0.5, "a primary takes the clocks to be {error_s} s apart");
+                let lead_us = world.witness.latest_stamp_us.saturating_sub(EPOCH_MS * MS + now_us);
+                assert!(lead_us < 50 * MS, "stamps are {lead_us} us ahead");
+            }
+        }
+        Ok(())
+    });
+}
+
+/// The operator has the venue follow its clocks forward, and then ease after them. They then step, and it is steered.
+#[test]
+fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step() {
+    tell(4, |story, _| {
+        for (error_ms, is_followed) in
+            [(0, false), (60_000, true), (56_000, true), (90_000, true), (88_000, false)]
+        {
+            story.set_wall_clocks(error_ms);
+            if is_followed {
+                story.set_clock()?;
+                story.end_the_reopening()?;
+            }
+            let before = story.world.witness.fills.len();
+            story.start_trading();
+            story
+                .world
+                .run_until("ten fills", 10_000 * MS, |world| world.witness.fills.len() > before + 10)?;
+            story.stop_trading();
+        }
+        story.world.run_for(1_000 * MS)?;
+        story.check_pages()
+    });
+}
+
+fn restart_and_reopen(story: &mut Story, traders: &mut Traders, error_ms: i64) -> Result<(), Failure> {
+    story.trade_by_a_gateways_time(traders)?;
+    story.restart(4_000 * MS, error_ms)?;
+    story.cancel_all()?;
+    let until = story.status()?.reopening_until.ok_or("no reopening follows the outage")?;
+    story.world.run_until("the reopening to end", 8_000 * MS, |world| world.witness.newest.time >= until)?;
+    story.trade_by_a_gateways_time(traders)
+}
+
+fn step(story: &mut Story, traders: &mut Traders) -> Result<(), Failure> {
+    for error_ms in [-STEP_MS, 0] {
+        story.set_wall_clocks(error_ms);
+        let end_us = story.world.now_us() + SECONDS_PER_STEP * 1_000 * MS;
+        while story.world.now_us() < end_us {
+            story.trade_by_a_gateways_time(traders)?;
+            story.world.run_for(2_000 * MS)?;
+        }
+        story.expect_the_wall_clocks_time()?;
+    }
+    Ok(())
+}
+
+impl Story<'_> {
+    fn set_wall_clocks(&mut self, error_ms: i64) {
+        self.world.nodes.iter_mut().for_each(|node| node.clock_error_ms = error_ms);
+    }
+
+    /// Stops every primary for a while, and starts them on clocks with this error.
+    fn restart(&mut self, down_us: Micros, error_ms: i64) -> Result<(), Failure> {
+        let world = &mut self.world;
+        for index in 0..world.nodes.len() {
+            if matches!(world.nodes[index].id, NodeId::Primary(_) | NodeId::Executor(_)) {
+                world.stop(index, false);
+                world.start_at(world.now_us() + down_us, index);
+            }
+        }
+        self.set_wall_clocks(error_ms);
+        self.world.run_for(down_us)?;
+        self.wait_until_ready()?;
+        let new = Height(self.world.witness.newest.height.0 + 1);
+        self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))
+    }
+
+    fn complaints(&mut self) -> Vec<String> {
+        let now_us = self.world.now_us();
+        let waits = self.world.nodes.iter_mut().filter_map(|node| node.status(now_us)?.waiting_for);
+        waits.filter(|it| it.starts_with(WRONG_CLOCKS)).collect()
+    }
+
+    pub(super) fn status(&mut self) -> Result<Status, Failure> {
+        match self.ask(Query::Status)? {
+            Answer::Status(status) => Ok(status),
+            other => Err(format!("the status is {other:?}")),
+        }
+    }
+
+    fn expect_the_wall_clocks_time(&mut self) -> Result<(), Failure> {
+        let told = self.ask_the_time()?;
+        let wall =
+            (EPOCH_MS + self.world.now_us() / MS).strict_add_signed(self.world.nodes[0].clock_error_ms);
+        if told.abs_diff(wall) > TOLERANCE_MS {
+            return Err(format!("a gateway tells {told} where the wall clocks read {wall}"));
+        }
+        Ok(())
+    }
+
+    fn cancel_all(&mut self) -> Result<(), Failure> {
+        let key = Key::new(self.ask_the_time()?, 7);
+        self.expect(
+            Traders::senders()[0].id,
+            key,
+            Action::CancelAll { account: None, market: None, agent: None },
+        )
+    }
+
+    fn verdict_of(&mut self, entry: Entry) -> Result<Verdict, Failure> {
+        let ticket = self.world.clients.submit(self.world.now_us(), entry, None, 0);
+        self.wait_for("a verdict", |world, _| world.clients.is_idle())?;
+        self.world.clients.intents[ticket].verdict.clone().ok_or("no verdict came".into())
+    }
+
+    fn ask_the_time(&mut self) -> Result<u64, Failure> {
+        self.world.clients.ping();
+        self.wait_for("a pong", |world, _| world.clients.told.is_some())?;
+        Ok(self.world.clients.told.take().expect("just waited for"))
+    }
+
+    fn trade_by_a_gateways_time(&mut self, traders: &mut Traders) -> Result<(), Failure> {
+        let time = self.ask_the_time()?;
+        let key = Key::new(time, 0);
+        let prices = Action::Prices([0, 1].map(|market| (MarketId(market), Price(1_000))).into());
+        for (sender, action) in [(SenderId::ORACLE, prices), traders.harmless(Kind::Take, key)] {
+            self.expect(sender, key, action)?;
+        }
+        Ok(())
+    }
+
+    /// Sends one copy, which must run.
+    fn expect(&mut self, sender: SenderId, key: Key, action: Action) -> Result<(), Failure> {
+        let ticket = self.world.clients.submit(self.world.now_us(), Entry { sender, key, action }, None, 0);
+        self.wait_for("an outcome", |world, _| world.clients.intents[ticket].effect.is_some())?;
+        match self.world.clients.intents[ticket].effect {
+            Some(Effect::Rejected(cause)) => {
+                Err(format!("sender {sender} was rejected at {}: {cause}", key.created()))
+            }
+            _ => Ok(()),
+        }
+    }
+}

@@ -1,0 +1,108 @@
+//! Holds the committed anchors to what the venue promises of its clock, and of the outages that its seals say.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::clock::ClockState;
+use tidewater_types::dag::{Anchor, AnchorId, Start};
+use tidewater_types::{Height, Micros, REPLICAS, UnixMillis};
+
+use crate::MS;
+use crate::outcome::Coverage;
+use crate::world::Failure;
+
+const LONGEST_LEAP_MS: u64 = 300_000;
+/// An outage lasts over 1 s. A replica may learn of its end later than the witness does.
+const SILENCE_US: Micros = 700 * MS;
+/// A leader may say an outage this long after its end.
+const SAYING_US: Micros = 1_500 * MS;
+
+#[derive(Default)]
+pub struct Time {
+    /// The operator has said `set-clock`.
+    pub is_confirmed: bool,
+    /// As of the newest commit.
+    pub state: ClockState,
+    /// The longest outage that a seal has said, since this was last taken.
+    pub said_ms: u32,
+    now_us: Micros,
+    /// When the last block was made, and when each shard last had a batch committed.
+    made_us: Micros,
+    moved_us: Vec<Micros>,
+    /// The last time at which any of those had been long ago, or a cold start was under way.
+    blocked_us: Micros,
+    /// Seals that said an outage when there had been none. Those of a leader that was cut off never commit.
+    groundless: BTreeSet<AnchorId>,
+    /// A cold start has begun since the last seal.
+    is_cold: bool,
+    /// The time of the last seal.
+    sealed: UnixMillis,
+}
+
+impl Time {
+    pub fn tick(&mut self, now_us: Micros) {
+        self.now_us = now_us;
+        if self.moved_us.iter().chain([&self.made_us]).any(|at_us| now_us > at_us + SILENCE_US)
+            || self.is_cold
+        {
+            self.blocked_us = now_us;
+        }
+    }
+
+    pub fn block_made(&mut self) {
+        self.made_us = self.now_us;
+    }
+
+    pub fn proposed(&mut self, anchor: &Anchor) {
+        if anchor.start == Start::Warm
+            && anchor.seal.blocked_ms > 0
+            && self.now_us > self.blocked_us + SAYING_US
+        {
+            self.groundless.insert(anchor.id);
+        }
+    }
+
+    pub fn committed(
+        &mut self,
+        parent: &Anchor,
+        anchor: &Anchor,
+        coverage: &mut Coverage,
+    ) -> Result<(), Failure> {
+        let index = anchor.id.index;
+        let Some(leap_ms) = anchor.time.checked_sub(parent.time) else {
+            return Err(format!("the clock goes back at anchor {index}"));
+        };
+        let is_new = parent.height == Height(0) || !anchor.seal.trading || !parent.seal.trading;
+        if leap_ms > LONGEST_LEAP_MS + self.now_us / MS && !is_new && !self.is_confirmed {
+            return Err(format!("the clock leaps by {leap_ms} ms at anchor {index}, unconfirmed"));
+        }
+        self.moved_us.resize(anchor.cut.shards().into(), 0);
+        let shards = parent.cut.0.chunks(REPLICAS).zip(anchor.cut.0.chunks(REPLICAS));
+        for (at_us, (before, after)) in self.moved_us.iter_mut().zip(shards) {
+            *at_us = if before != after { self.now_us } else { *at_us };
+        }
+        self.is_cold |= anchor.start != Start::Warm;
+        if anchor.height == parent.height {
+            return Ok(());
+        }
+        let has_gap = anchor.time > std::mem::replace(&mut self.sealed, anchor.time) + 1_000;
+        let (was_cold, is_said) = (self.is_cold, anchor.seal.blocked_ms > 0);
+        (self.is_cold, self.state) = (anchor.start != Start::Warm, anchor.seal.clock);
+        self.said_ms = self.said_ms.max(anchor.seal.blocked_ms);
+        coverage.add("outages said", (is_said && parent.seal.blocked_ms == 0).into());
+        for (name, state) in
+            [("unconfirmed leaps", ClockState::Unconfirmed), ("leads eased", ClockState::Easing)]
+        {
+            coverage.add(name, (anchor.seal.clock == state && parent.seal.clock != state).into());
+        }
+        if was_cold && !is_said && parent.height > Height(0) {
+            Err(format!("block {} follows a cold start, and says no outage", anchor.height))
+        } else if !was_cold && !has_gap && self.groundless.contains(&anchor.id) {
+            Err(format!(
+                "block {} says an outage of {} ms, and there was none",
+                anchor.height, anchor.seal.blocked_ms
+            ))
+        } else {
+            Ok(())
+        }
+    }
+}
