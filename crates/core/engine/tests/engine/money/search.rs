@@ -4,6 +4,7 @@
 //! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
 
 mod paths;
+mod plants;
 mod scenarios;
 
 use std::collections::BTreeMap;
@@ -46,6 +47,8 @@ struct Search {
     halvings: u32,
     /// Whether the engine is restored from a snapshot after every block.
     always_restores: bool,
+    /// Falsifies each block before it is judged.
+    plant: fn(&mut [Record]),
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
     /// Withdrawals, less deposits and the funding that the outsider paid.
@@ -98,6 +101,7 @@ impl Search {
             is_quoting,
             halvings,
             always_restores: false,
+            plant: |_| {},
             prices,
             taken,
         }
@@ -115,7 +119,8 @@ impl Search {
         let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
         let prices = spoken.map(|(market, &(price, _))| (MarketId(market), Price(price))).collect();
         self.venue.send(SenderId::ORACLE, Action::Prices(prices));
-        let records: Vec<Record> = self.venue.seal();
+        let mut records = self.venue.seal();
+        (self.plant)(&mut records);
         for change in changes(&records) {
             match change.cause {
                 Cause::Deposit | Cause::Withdrawal { .. } => {
@@ -392,7 +397,7 @@ impl Search {
 fn search(
     markets: &RangeInclusive<u16>,
     seeds: u64,
-    run: fn(&mut Search) -> Verdict,
+    run: &(impl Fn(&mut Search) -> Verdict + Sync),
 ) -> BTreeMap<&'static str, (usize, u64)> {
     let share = |first| {
         let finding = |seed| run(&mut Search::new(markets, seed)).err().map(|finding| (seed, finding));
@@ -410,7 +415,7 @@ fn search(
 /// `MONEY_SEEDS=100000` runs more seeds. A longer course takes one in `rarity` of them.
 fn assert_nothing_found(markets: RangeInclusive<u16>, rarity: u64, run: fn(&mut Search) -> Verdict) {
     let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
-    let found = search(&markets, seeds / rarity, run);
+    let found = search(&markets, seeds / rarity, &run);
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }
 
