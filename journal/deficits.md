@@ -101,7 +101,8 @@ stayed slow because a share is rounded up to a millionth, so the large position 
 as spent. One with a little equity left then kept a ring open and was never dealt to, so an account is spent only while it has less than one lot's loss.
 
 Doubling an account's cuts would bound every ring, but hands the inflated deficit to any outsider that the next member has lost to. It was not built. Closing at once is
-safe only because a closed ring has no such outsider, and no cover. A ring of over 256 accounts is not recognised, and still goes a lot at a time.
+safe only because a closed ring has no such outsider, and no cover. A ring of 256 accounts ends within five blocks. A longer one is not recognised: 258, in as many markets, had not ended
+after 1,000. Remembering every account would make each returning deficit read all those of a crash.
 
 ## What is left
 

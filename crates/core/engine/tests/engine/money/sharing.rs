@@ -1,6 +1,6 @@
 //! Winners share a deficit in proportion to their profit from the move, and it does not go round for long.
 
-use tidewater_engine::limits::{DEALT_PIECES, MAX_LIQUIDATION_STEPS};
+use tidewater_engine::limits::{DEALT_PIECES, MAX_CUT_ACCOUNTS, MAX_LIQUIDATION_STEPS};
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::risk::Terms;
 use tidewater_types::*;
@@ -146,4 +146,11 @@ fn a_deficit_that_goes_round_a_ring_ends_within_two_blocks_of_the_jump() {
             assert!(blocks <= 2 && profit == 0, "{members} with {way_out:?}: {blocks} blocks, {profit}");
         }
     }
+}
+
+/// In a longer one, the first is forgotten before its deficit returns.
+#[test]
+fn the_longest_ring_that_is_remembered_ends_within_five_blocks() {
+    let (blocks, profit) = ring(MAX_CUT_ACCOUNTS as u16, (A, 0));
+    assert!(blocks <= 5 && profit == 0, "{blocks} blocks, {profit}");
 }
