@@ -6,7 +6,7 @@ use tidewater_types::client::{CertificateHash, login_message};
 use tidewater_types::{Side, TimeInForce};
 
 use crate::page::browser::Browser;
-use crate::support::{BOB, MARK, Venue, WebSocket, order};
+use crate::support::{ALICE, BOB, MARK, Venue, WebSocket, order};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_page_reads_the_market_logs_in_and_trades() {
@@ -24,7 +24,7 @@ async fn a_page_reads_the_market_logs_in_and_trades() {
         "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.002';
          it.price.value = '50010'; document.forms[0].requestSubmit()"
     ));
-    browser.await_text("#outcome", r#""average_price":"50007""#);
+    browser.await_text("#outcome", "Placed: 0.001 filled at 50007, 0.001 resting");
     browser.await_text("#ticker", "bid 50010, ask none");
     // The page's WebSocket has logged in too, and follows her account.
     crate::eventually("her feed", async || {
@@ -68,10 +68,10 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
              }};
              document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"
         ));
-        browser.await_text("#outcome", r#""type":"placed""#);
+        browser.await_text("#outcome", "Placed: ");
         let is_repeated = format!("return sent.length > {placed} && sent.every(it => it === sent[0])");
         assert_eq!(browser.run(&is_repeated), true, "the outcome is not that of one message, sent again");
-        assert_eq!(alice.open_orders(crate::support::ALICE).await.unwrap().len(), placed);
+        assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), placed);
     }
 
     bob.execute(order(BOB, Side::Sell, MARK - 1, TimeInForce::ImmediateOrCancel)).await.unwrap();
@@ -79,7 +79,48 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
 
     // No ping gets an answer, as at a frozen gateway.
     browser.run("window.send = WebSocket.prototype.send; WebSocket.prototype.send = () => {}");
-    browser.await_text("#ticker", "Disconnected");
+    browser.await_text("#ticker", "Disconnected: the gateway shows no new blocks");
     browser.run("WebSocket.prototype.send = window.send");
     browser.await_text("#ticker", "mark 50000");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_lists_and_cancels_orders_and_says_what_went_wrong() {
+    let venue = Venue::start().await;
+    let (alice, browser) = (venue.login("alice", 0).await, Browser::start());
+    let page = format!("file://{}/sdk/browser/index.html", env!("CARGO_MANIFEST_DIR"));
+    browser.open(&page);
+    browser.await_text("#ticker", "?gateway=HOST:PORT");
+    let mute = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    browser.open(&format!("{page}?gateway={}", mute.local_addr().unwrap()));
+    browser.await_text("#ticker", "is down, or this browser does not trust its certificate");
+
+    let bid = |price| order(ALICE, Side::Buy, price, TimeInForce::PostOnly);
+    alice.execute(bid(MARK - 5)).await.unwrap();
+    browser.open(&format!("{page}?gateway={}", venue.cluster.file().gateways[0].http));
+    browser.await_text("#ticker", "mark 50000");
+    let secret = hex::encode(venue.key("alice").to_bytes());
+    browser.run(&format!(
+        "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.list.click()"
+    ));
+    browser.await_text("#orders", "buy 0.001 BTC-PERP at 49995");
+    browser.run("document.querySelector('#orders button').click()");
+    browser.await_text("#outcome", "Cancelled");
+    browser.await_text("#orders", "No open orders");
+    assert_eq!(alice.open_orders(ALICE).await.unwrap(), []);
+    alice.execute(bid(MARK - 6)).await.unwrap();
+    browser.await_text("#orders", "at 49994");
+
+    // The page is told an old time, so its order is past its deadline when it arrives.
+    browser.run(
+        "const it = document.forms[0].elements, real = fetch; it.size.value = '0.001'; it.price.value = '49000';
+         window.fetch = async (url, how) => {
+             const response = await real(url, how);
+             if (url.pathname !== '/v1/challenge') return response;
+             const answer = await response.json();
+             return Response.json({ ...answer, time_ms: answer.time_ms - 10100 });
+         };
+         document.forms[0].requestSubmit()",
+    );
+    browser.await_text("#outcome", "Expired: it did not reach the venue in time");
 }
