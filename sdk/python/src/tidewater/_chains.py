@@ -12,7 +12,7 @@ from uuid import UUID
 
 from .actions import Action, Cancel, CancelMany, OrderName
 from .errors import Failure, FateUnknown
-from .outcomes import Outcome, Placed, Rejected
+from .outcomes import Outcome, Placed, Rejected, Unknown
 
 # Links that are remembered after they have failed to replace their order. The oldest are forgotten first.
 _MOST_FAILED = 1 << 16
@@ -53,9 +53,13 @@ def cancel_of(sender: int, name: OrderName) -> Action:
     return Cancel(name.key) if name.sender == sender else CancelMany([name])
 
 
+def _is_unclear(fate: Outcome | Failure) -> bool:
+    return isinstance(fate.effect, Unknown) if isinstance(fate, Outcome) else isinstance(fate, FateUnknown)
+
+
 def is_gone(fate: Outcome | Failure) -> bool:
     """Whether the order of a cancel with this fate can no longer rest."""
-    if isinstance(fate, Failure):
+    if _is_unclear(fate) or isinstance(fate, Failure):
         return False
     return not isinstance(fate.effect, Rejected) or fate.effect.reason == "order_gone"
 
@@ -75,7 +79,7 @@ class Chains:
     def settle(self, key: UUID, fate: Outcome | Failure) -> None:
         link = self._unsettled.pop(key, None)
         if link and link.predecessor and not (isinstance(fate, Outcome) and isinstance(fate.effect, Placed)):
-            self._failed[key] = self._live_from(link.predecessor) + [key] * isinstance(fate, FateUnknown)
+            self._failed[key] = self._live_from(link.predecessor) + [key] * _is_unclear(fate)
             if len(self._failed) > _MOST_FAILED:
                 self._failed.popitem(last=False)
 

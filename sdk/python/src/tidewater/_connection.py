@@ -36,6 +36,7 @@ class Socket(ClientConnection):
 class Connection:
     def __init__(self, socket: Socket, hello: wire.Hello) -> None:
         self.closed = False
+        self.gateway = hello.gateway
         self.heard_s = self._read_s = asyncio.get_running_loop().time()
         """When a request was last answered. A feed does not show that the gateway reads."""
         self.newest_outcome = (0, 0.0)
@@ -160,10 +161,13 @@ class Connection:
     def _deliver(self, reply: wire.Reply) -> None:
         match reply:
             case wire.Copy():
-                if outcome := reply.verdict.outcome:
-                    self.newest_outcome = max(self.newest_outcome, (outcome.height, self._read_s))
-                if reply.verdict.type != "ack":
+                if reply.verdict.type in wire.FINAL_VERDICTS:
+                    if outcome := reply.verdict.outcome:
+                        self.newest_outcome = max(self.newest_outcome, (outcome.height, self._read_s))
                     self._finish(reply.id, reply)
+                elif reply.verdict.type != "ack":
+                    # A verdict of a later release leaves its copy in doubt.
+                    self._finish(reply.id, None)
             case wire.Feed() | wire.FeedEnded():
                 feed = self._feeds.get(reply.id)
                 if feed is not None and feed.qsize() < _FEED_DEPTH:

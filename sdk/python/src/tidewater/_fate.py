@@ -19,7 +19,7 @@ from ._link import Link
 from ._reader import Reader
 from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, CancelAll, OrderName, Place, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
     Expired,
     Failure,
@@ -63,6 +63,11 @@ _Copy: TypeAlias = tuple[Connection, asyncio.Future[wire.Reply | None]]
 
 def _verdict_of(reply: wire.Reply | None) -> wire.Verdict:
     return reply.verdict if isinstance(reply, wire.Copy) else _IN_DOUBT
+
+
+def _may_pass(fate: Outcome | Failure) -> bool:
+    """Whether the same action may fare better under a new key."""
+    return fate.problem.code in _WORTH_RETRYING if isinstance(fate, Refused) else isinstance(fate, Failure)
 
 
 class Tracker:
@@ -123,23 +128,41 @@ class Tracker:
         orders, held = self._shared.chains.cancel(self._cancels)
         if not orders and not held:
             return self.fate
-        cancels = (cancel_of(self._reader.id, name) for name in orders)
-        others = [Tracker(self._link, self._reader, self._shared, self._pauses, it) for it in cancels]
+        others = {self._cancel(name).fate: name for name in orders}
         reported: asyncio.Future[Outcome | Failure] = self._loop.create_future()
 
-        def report(_all: object) -> None:
+        def report(task: asyncio.Task[Outcome | Failure]) -> None:
+            self._shared.tasks.discard(task)
             for chain_link in held:
                 chain_link.release()
-            # A cancel is not reported as done while an earlier order of its chain may rest.
-            fate, are_gone = self.fate.result(), all(is_gone(it.fate.result()) for it in others)
-            reported.set_result(fate if are_gone or isinstance(fate, Failure) else FateUnknown(self.key))
+            reported.set_result(FateUnknown(self.key) if task.cancelled() else task.result())
 
-        asyncio.gather(self.fate, *(other.fate for other in others)).add_done_callback(report)
+        self._shared.tasks.add(task := asyncio.create_task(self._outlast(others)))
+        task.add_done_callback(report)
         return reported
+
+    def _cancel(self, name: OrderName) -> "Tracker":
+        return Tracker(self._link, self._reader, self._shared, self._pauses, cancel_of(self._reader.id, name))
+
+    async def _outlast(self, others: dict[asyncio.Future[Outcome | Failure], OrderName]) -> Outcome | Failure:
+        """A cancel is not reported as done while an earlier order of its chain may rest. Once it has run,
+        those orders' cancels are made again under new keys, for as long as the client's patience."""
+        await asyncio.wait([self.fate, *others])
+        backoff, give_up_s = Backoff(), self._loop.time() + self._link.options.patience_s
+        while isinstance(self.fate.result(), Outcome):
+            left = [fate for fate in others if not is_gone(fate.result())]
+            if not left:
+                break
+            if self._loop.time() >= give_up_s or not all(_may_pass(fate.result()) for fate in left):
+                return FateUnknown(self.key)
+            await asyncio.sleep(backoff.next_wait_s())
+            others = {self._cancel(others[fate]).fate: others[fate] for fate in left}
+            await asyncio.wait(others)
+        return self.fate.result()
 
     def _send(self, connection: Connection) -> _Copy:
         self._sent_s, reply = self._loop.time(), connection.call(self._request, self._deadline_s)
-        if self._class in ("cancel", "exit") and len(self._link.options.gateways) > 1:
+        if self._class in ("cancel", "exit"):
             SecondCopy(self._link, connection, self._request, reply, self._retry_until_s, self._doubt)
         return connection, reply
 

@@ -74,14 +74,16 @@ class Keeper:
         due_s = now_s + self._options.silence_s / 8
         while first := self._link.first:
             self._pair.heard(first.heard_s)
-            if self._link.has_doubted or self._link.resting or self._pair.wants_second(now_s):
+            # One address often leads to one gateway, so a second is sought there only in trouble.
+            wants_spare = self._link.resting and not self._link.has_one_address
+            if self._link.has_doubted or wants_spare or self._pair.wants_second(now_s):
                 self._link.has_doubted, self._second_until_s = False, now_s + _LINGER_S
             step_s, step = self._pair.next()
             if step_s > now_s:
                 due_s = min(due_s, step_s)
                 break
             self._take(now_s, step)
-        wanted = min(len(set(self._gateways)), 2 if now_s < self._second_until_s else 1)
+        wanted = 2 if now_s < self._second_until_s else 1
         if len(self._slots) > wanted:
             self._close(self._slots[-1])
         while len(self._slots) < wanted and now_s >= self._dial_at_s:
@@ -114,7 +116,8 @@ class Keeper:
         answered(now_s, pong.height)
         if pong.height > slot.height:
             slot.height, slot.stuck_since_s = pong.height, now_s
-        if len(self._gateways) > 1 and asked_s > slot.stuck_since_s + self._options.silence_s:
+        is_stuck = asked_s > slot.stuck_since_s + self._options.silence_s
+        if is_stuck and slot.connection and self._link.may_leave(slot.connection):
             self._leave(slot, "it shows no new blocks")
         self._publish()
 
@@ -129,7 +132,7 @@ class Keeper:
             is_beside = gateway in regions and first is not None and regions[gateway] == regions.get(first)
             return is_shunned, is_beside, failed_s if is_shunned else 0
 
-        slot = _Slot(min((it for it in self._gateways if it != first), key=rank), now_s)
+        slot = _Slot(min([it for it in self._gateways if it != first] or self._gateways, key=rank), now_s)
         slot.task = asyncio.create_task(session.run(self._link, slot.gateway, partial(self._opened, slot)))
         slot.task.add_done_callback(partial(self._ended, slot))
         self._tasks.add(slot.task)
@@ -161,6 +164,8 @@ class Keeper:
         self._failures += 1
         if self._failures >= len(self._gateways):
             self._failures, self._dial_at_s = 0, now_s + self._backoff.next_wait_s()
+        if self._link.has_one_address and self._link.first and slot is not self._slots[0]:
+            self._second_until_s, self._dial_at_s = -math.inf, now_s + self._options.silence_s / 2
         self._close(slot)
 
     def _close(self, slot: _Slot) -> None:

@@ -23,6 +23,8 @@ _LONGEST_DETOUR_S = 2
 class Link:
     def __init__(self, options: Options) -> None:
         self.options = options
+        self.has_one_address = len(set(options.gateways)) == 1
+        """It may still lead to several gateways, through a load balancer or through DNS."""
         self.tls = options.tls_context()
         self.clock = Clock()
         self.pair = Pair(options.silence_s)
@@ -32,7 +34,7 @@ class Link:
         self.closed = False
         self.resting = Resting()
         self.has_doubted = False
-        """A copy has come back in doubt since the keeper last looked, so a second gateway is wanted."""
+        """A gateway has let the client down since the keeper last looked, so a second is wanted."""
         self.keys: dict[int, SigningKey] = {}
         """Every connection logs these in."""
         self._numbers: set[int] = set()
@@ -89,18 +91,26 @@ class Link:
             return "a restore has given a key the number of another"
         return None
 
-    async def other_than(self, doubted: Connection, sender: int) -> Connection | None:
-        """Another connection, if one can be had soon. The `doubted` one may be cut off from the workers."""
-        if len(set(self.options.gateways)) == 1:
-            return None
+    def _seek_other_than(self, doubted: Connection) -> Connection | None:
         self.has_doubted = True
         self.review.set()
+        return next(
+            (it for it in (self.first, self.second) if it and it is not doubted and not it.closed), None
+        )
+
+    def may_leave(self, ailing: Connection) -> bool:
+        """Leaving puts the copies in flight in doubt, so a lone address must first lead elsewhere."""
+        return not self.has_one_address or self._seek_other_than(ailing) is not None
+
+    async def other_than(self, doubted: Connection, sender: int) -> Connection | None:
+        """Another connection, if one can be had soon. The `doubted` one may be cut off from the workers."""
         with suppress(TimeoutError):
             async with asyncio.timeout(min(_LONGEST_DETOUR_S, self.options.silence_s)):
                 while not self.closed:
-                    for other in (self.first, self.second):
-                        if other and other is not doubted and not other.closed:
-                            return None if await self.log_in(other, sender) or other.closed else other
+                    if other := self._seek_other_than(doubted):
+                        return None if await self.log_in(other, sender) or other.closed else other
+                    if self.has_one_address:
+                        break
                     await self._changed.wait()
         return None
 

@@ -3,7 +3,7 @@
 from collections.abc import Iterable
 from uuid import UUID
 
-from .outcomes import Effect, Placed, Quoted, Rejected
+from .outcomes import Effect, Placed, Quoted, Rejected, Unknown
 
 # Of one sender. Past this, its orders are no longer told apart.
 _MOST_KEYS = 1024
@@ -26,7 +26,7 @@ class Resting:
         rests = isinstance(effect, Placed) and effect.resting > 0
         if rests and len(keys) < _MOST_KEYS:
             keys.add(key)
-        elif rests or isinstance(effect, Quoted):
+        elif rests or isinstance(effect, Quoted | Unknown):
             self._unnamed[sender] = max(self._unnamed.get(sender, key), key)
         elif removes_all:
             keys = {order for order in keys if order > key}

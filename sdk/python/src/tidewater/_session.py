@@ -9,6 +9,7 @@ from websockets.asyncio.client import connect
 
 from . import _wire as wire
 from ._connection import Connection, LeaveGateway, Socket
+from ._dial import dial
 from ._link import Link
 
 _MAX_REPLY_BYTES = 256 << 20
@@ -19,21 +20,25 @@ _LOGINS_IN_FLIGHT = 64
 async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> None:
     """Calls `ready` once the first senders are logged in. The exception says why the connection ended."""
     began_s = time.monotonic()
-    socket = await connect(
-        f"wss://{gateway}/v1/ws?batch=true",
-        ssl=link.tls,
-        proxy=None,
-        compression=None,
-        ping_interval=None,
-        open_timeout=link.options.silence_s,
-        max_size=_MAX_REPLY_BYTES,
-        create_connection=Socket,
-    )
+    async with asyncio.timeout(link.options.silence_s):
+        socket = await connect(
+            f"wss://{gateway}/v1/ws?batch=true",
+            sock=await dial(gateway),
+            ssl=link.tls,
+            proxy=None,
+            compression=None,
+            ping_interval=None,
+            open_timeout=None,
+            max_size=_MAX_REPLY_BYTES,
+            create_connection=Socket,
+        )
     try:
         async with asyncio.timeout(link.options.silence_s):
             hello = wire.decode(await socket.recv())[0]
         if not isinstance(hello, wire.Hello) or hello.version != wire.PROTOCOL_VERSION:
             raise LeaveGateway(f"it began with {hello}")
+        if link.has_one_address and link.first and link.first.gateway == hello.gateway:
+            raise LeaveGateway("it led to the same gateway again")
         link.clock.observe(hello.height, hello.time_ms, time.monotonic() - began_s)
         await _serve(link, Connection(cast(Socket, socket), hello), ready)
     finally:
@@ -53,10 +58,9 @@ async def _serve(link: Link, connection: Connection, ready: Callable[[Connection
             watch.cancel()
             ready(connection)
             tasks.create_task(_keep_logged_in(link, connection))
-            # Leaving the only gateway would gain nothing, and put every copy in flight in doubt.
-            if len(link.options.gateways) > 1:
-                await connection.unavailable.wait()
-                raise LeaveGateway("it cannot reach a quorum")
+            while await connection.unavailable.wait() and not link.may_leave(connection):
+                connection.unavailable.clear()
+            raise LeaveGateway("it cannot reach a quorum")
     finally:
         connection.close()
 

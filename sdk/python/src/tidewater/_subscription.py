@@ -9,7 +9,7 @@ from . import _wire as wire
 from ._connection import Connection, Feed
 from ._link import Link
 from ._time import Backoff
-from .errors import QueryFailed, Unreachable
+from .errors import QueryFailed
 from .views import Header
 
 U = TypeVar("U")
@@ -18,24 +18,19 @@ _ReadHeader: TypeAlias = Callable[[int | None], Awaitable[Header]]
 
 async def _present(link: Link, read_header: _ReadHeader) -> int:
     """A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old
-    block as its newest, but its clock runs on. If no other is shown in time, this gives that one.
+    block as its newest, but its clock runs on.
 
     Those after it must not be passed over by their times: a block that an outage holds up keeps its time."""
-    backoff, highest, asked_ms = Backoff(), 0, 1 << 64
-    try:
-        async with link.patiently():
-            while True:
-                pong = await (await link.connection()).call({"type": "ping"})
-                if isinstance(pong, wire.Pong) and pong.height > 0:
-                    # The clock may be set back meanwhile.
-                    highest, asked_ms = max(highest, pong.height), min(asked_ms, pong.time_ms)
-                    if (header := await read_header(None)).time_ms >= asked_ms:
-                        return header.height
-                await asyncio.sleep(backoff.next_wait_s())
-    except Unreachable:
-        if highest == 0:
-            raise
-        return highest
+    backoff, asked_ms = Backoff(), 1 << 64
+    async with link.patiently():
+        while True:
+            pong = await (await link.connection()).call({"type": "ping"})
+            if isinstance(pong, wire.Pong) and pong.height > 0:
+                # A restore may set the clock back meanwhile.
+                asked_ms = min(asked_ms, pong.time_ms)
+                if (header := await read_header(None)).time_ms >= asked_ms:
+                    return header.height
+            await asyncio.sleep(backoff.next_wait_s())
 
 
 class Subscription(Generic[U]):

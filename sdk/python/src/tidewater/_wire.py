@@ -6,6 +6,7 @@ from typing import TypeAlias
 import msgspec
 
 from . import market, outcomes, past, streams, views
+from ._later import known_part
 from ._tagged import Plain, Tagged
 from .actions import PerClass
 
@@ -15,6 +16,7 @@ PUBLIC = 2**32 - 2
 MAX_MESSAGE_BYTES = 64 * 1024
 UNREADABLE = "unreadable"
 """The SDK's own code for a reply whose form it does not know."""
+FINAL_VERDICTS = {"outcome", "refused", "in_doubt", "expired", "key_reused", "too_old", UNREADABLE}
 
 
 class Verdict(Plain):
@@ -57,6 +59,7 @@ class AnswerBody(Plain):
 
 class Hello(Tagged):
     version: int
+    gateway: int
     challenge: str
     time_ms: int
     height: int
@@ -120,7 +123,8 @@ class _Envelope(Plain):
 
 
 def decode(message: bytes | str) -> list[Reply]:
-    """A reply that this SDK cannot read becomes the failure of its own call, and spoils no other."""
+    """What is newer than this SDK is skipped. A reply that it still cannot read fails its own call,
+    and spoils no other."""
     try:
         return _decoder.decode(message)
     except msgspec.ValidationError:
@@ -129,8 +133,9 @@ def decode(message: bytes | str) -> list[Reply]:
 
 
 def _decode_one(raw: msgspec.Raw) -> list[Reply]:
+    known = known_part(msgspec.json.decode(raw))
     try:
-        return _decoder.decode(b"[" + raw + b"]")
+        return [] if known is None else _decoder.decode(encode([known]))
     except msgspec.ValidationError as error:
         problem = outcomes.Problem(UNREADABLE, f"this SDK cannot read the gateway's reply: {error}")
         match msgspec.json.decode(raw, type=_Envelope):

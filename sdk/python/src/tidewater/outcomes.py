@@ -65,9 +65,14 @@ class Quoted(Tagged):
     asks: list[int]
 
 
+class Unknown(Tagged):
+    """The message ran, with an effect that is newer than this SDK."""
+
+
 Effect: TypeAlias = (
     Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected | PartlyPriced | Quoted
-)
+    | Unknown
+)  # fmt: skip
 
 
 class RefusedPrice(Plain):

@@ -17,6 +17,7 @@ class Ran(Tagged):
     sender: int
     key: UUID
     action: Action | None
+    """`None` if it named a market that does not exist, or is newer than this SDK."""
     account: int | None
     effect: Effect
 

@@ -33,7 +33,9 @@ def self_signed(path: Path) -> Path:
         datetime.now(UTC),
     )
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
-    names = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
+    names = x509.SubjectAlternativeName(
+        [x509.IPAddress(ip_address("127.0.0.1")), x509.DNSName("gateway.test")]
+    )
     certificate = builder.add_extension(names, critical=False).sign(key, None)
     secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
     path.write_bytes(certificate.public_bytes(Encoding.PEM) + secret)
@@ -59,7 +61,7 @@ class Peer:
 
         logged_in, cut_ms = False, clock()["time_ms"] - 1
         first = clock() | {"height": 0 if is_starting else HEIGHT - 1}
-        await self.reply("hello", version=1, challenge="00" * 32, **first)
+        await self.reply("hello", version=1, gateway=self.gateway, challenge="00" * 32, **first)
         async for request in (request async for message in self.socket for request in json.loads(message)):
             if self.frozen:
                 continue

@@ -15,6 +15,8 @@ AMBIGUOUS: Json = {
     "type": "outcome",
     "outcome": {"height": 101, "effect": {"type": "rejected", "reason": "ambiguous", "message": "which?"}},
 }
+THROTTLE: Json = {"class": "cancel", "rate_per_s": 1, "retry_after_ms": 2_500}
+THROTTLED: Json = {"type": "refused", "error": {"code": "throttled", "message": "no", "throttle": THROTTLE}}
 IN_DOUBT: Json = {"type": "in_doubt"}
 
 
@@ -88,3 +90,22 @@ async def test_a_cancel_is_not_done_while_an_order_of_its_chain_may_rest(tmp_pat
         await peer.judge(RAN)
         assert (await asyncio.wait_for(peer.judge(REFUSED), 50))["action"]["order"] == str(first.key)
         assert isinstance(await cancel.fate(), tw.FateUnknown)
+
+
+@pytest.mark.parametrize("failure", [THROTTLED, {"type": "expired"}])
+async def test_a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel(
+    tmp_path: Path, failure: Json
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login(gateways=venue.options.gateways[:1], retry_for_s=2)
+        first, _, third = await chain_of_three(sender)
+        cancel = await sender.submit(tw.Cancel(third.key))
+        await peer.request("submit")
+        await peer.judge(RAN)
+        failed = await peer.judge(failure)
+        async with asyncio.timeout(20):
+            # No link goes out meanwhile.
+            again = await peer.judge(RAN)
+        assert (again["action"], again["key"] != failed["key"]) == (failed["action"], True)
+        assert failed["action"] == {"type": "cancel", "order": str(first.key)}
+        assert (await cancel).height == 101

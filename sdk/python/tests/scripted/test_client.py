@@ -283,13 +283,18 @@ async def test_a_reply_that_cannot_be_read_fails_only_its_own_call(venue: Venue)
     )
     query = asyncio.create_task(sender.block(1))
     ids = [(await peer.request(kind))["id"] for kind in ("subscribe", "submit", "submit", "query")]
-    new = {"type": "from_the_future"}
+    # Each is of a known kind, and lacks its fields.
+    outcome = {"height": 1, "effect": {"type": "placed"}}
     replies = [
-        new,
-        {"type": "feed", "id": ids[0], "height": 1, "update": new},
-        {"type": "copy", "id": ids[1], "verdict": {**RAN, "outcome": {"height": 1, "effect": new}}},
+        {
+            "type": "feed",
+            "id": ids[0],
+            "height": 1,
+            "update": {"type": "account", "records": [{"type": "fill"}]},
+        },
+        {"type": "copy", "id": ids[1], "verdict": {**RAN, "outcome": outcome}},
         {"type": "copy", "id": ids[2], "verdict": RAN},
-        {"type": "answer", "id": ids[3], "answer": {"type": "block", "block": new}},
+        {"type": "answer", "id": ids[3], "answer": {"type": "block", "block": {}}},
     ]
     await peer.socket.send(json.dumps(replies))
     assert (await plain, type(await odd.fate())) == (DONE, tw.FateUnknown)
@@ -340,9 +345,8 @@ async def test_now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up(
     assert (await watching).cursor == HEIGHT + 10
 
 
-async def test_a_subscription_that_begins_in_an_outage_skips_no_block(venue: Venue) -> None:
-    sender, peer = await venue.login(patience_s=5)
-    peer.is_stuck = True
+async def test_a_subscription_skips_no_block_that_an_outage_has_held_up(venue: Venue) -> None:
+    sender, peer = await venue.login()
     trades = await sender.watch_trades("A")
     assert trades.cursor == 101
     await send_trades(peer, await peer.request("subscribe"), range(101, 104))
@@ -357,28 +361,11 @@ async def test_a_subscription_that_begins_in_an_outage_skips_no_block(venue: Ven
     assert heights == [101, 102, 103]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a long cut looks like an outage")
-async def test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long(venue: Venue) -> None:
-    sender, peer = await venue.login(patience_s=5)
-    peer.is_stuck, called_ms, present = True, time.time_ns() // 10**6, HEIGHT + 10
-
-    async def heal() -> None:
-        await asyncio.sleep(6)
-        peer.height, peer.is_stuck = present - 1, False
-        while True:
-            request = await peer.requests.get()
-            if request["type"] == "subscribe":
-                await send_trades(peer, request, range(request["from"], present + 1))
-            elif request["type"] == "query":
-                # The venue sealed a block in every second, and all before `present` before the call.
-                await peer.answer_header(
-                    request, called_ms + 900 + 1000 * (request["query"]["height"] - present)
-                )
-
-    healing = asyncio.create_task(heal())
-    height, _ = await asyncio.wait_for(anext(await sender.watch_trades("A")), 50)
-    healing.cancel()
-    assert height == present
+async def test_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long(venue: Venue) -> None:
+    sender, peer = await venue.login(patience_s=3)
+    peer.is_stuck = True
+    with pytest.raises(tw.Unreachable):
+        await sender.watch_trades("A")
 
 
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:
