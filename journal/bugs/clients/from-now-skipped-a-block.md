@@ -8,4 +8,4 @@
 - **Cost:** A client cannot tell an outage from a cut of all its gateways. If such a cut outlasts its patience, the first
   blocks are from before the call. Their heights show that, while nothing shows a gap. To fail the call would break
   programs that start in an outage.
-- **Test:** `a_subscription_that_begins_in_an_outage_skips_no_block`, in both SDKs' scripted tests.
+- **Test:** `a_subscription_skips_no_block_that_an_outage_has_held_up`, in both SDKs' scripted tests.

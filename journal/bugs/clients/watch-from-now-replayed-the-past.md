@@ -7,13 +7,11 @@
 - **Fix:** They take it from a block that was sealed after the call began, by the gateway's clock. A first fix asked only
   for a new block since the hello, and another test showed that a gateway which was cut off later passed that. `height`
   waits for a gateway that knows of a block.
-- **Cost:** Subscribing from now waits for one block. With no quorum it waits for the client's patience, and then
-  starts after the newest block that was shown. So a cut of all the client's gateways that outlasts its patience still
-  replays the blocks since the cut.
-- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up`.
-  `test_known_issue_now_is_not_taken_from_a_gateway_that_is_cut_off_for_long` shows what is left. At first no fix could have
-  passed it, since it gave the SDK no turn after the cut healed. It now serves the blocks and their headers, and asserts on
-  the first that is delivered. Passing over blocks by their times passes it, but
-  [loses those that an outage held up](from-now-skipped-a-block.md), which is worse.
-- **Also tried:** Waiting for a new block, however long that takes, passes that test. But the call then hangs through any outage,
-  past the client's patience, and so did the program that first showed this bug. That was undone.
+- **Cost:** Subscribing from now waits for one block, and with no quorum fails with `Unreachable` after the client's patience.
+- **Also tried:** Until 0.4.0 it then fell back to the newest block that was shown, so a cut that outlasted the patience still
+  replayed the blocks since the cut. Waiting however long it takes hung the caller through any outage. Passing over blocks by
+  their times [loses those that an outage held up](from-now-skipped-a-block.md). Failing was the option that nobody had tried.
+- **The gateway made the same guess:** one that was cut off ended a subscription with no `from` at the cursor of its own old
+  block, from which a client of the plain APIs would resume elsewhere. It now refuses with no cursor.
+- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up` and
+  `..._that_is_cut_off_for_long`. In the gateway's, `a_gateway_with_no_new_block_gives_no_cursor_for_now`.

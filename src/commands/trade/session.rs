@@ -200,6 +200,7 @@ pub fn explain(effect: &json::Effect) -> String {
         E::Listed { market_id } => format!("listed as market {market_id}"),
         E::Quoted { ref bids, ref asks } => format!("quoting bids in slots {bids:?}, asks in slots {asks:?}"),
         E::Done => "done".into(),
+        E::Unknown => "it ran, with an effect that is newer than this program".into(),
         E::PartlyPriced { refused, market_id, ref market, ref message, .. } => {
             let market = market.clone().unwrap_or_else(|| format!("market {market_id}"));
             format!("prices refused: {refused}, the first for {market}: {message}")

@@ -36,6 +36,8 @@ impl Client {
         assert_eq!((&hello["is"], &hello["version"]), (&json!("Hello"), &json!(1)));
         let challenge = hex::decode(hello["challenge"].as_str().unwrap()).unwrap();
         let message = [b"tidewater login v1", &challenge[..], &certificate_hash(venue).0].concat();
+        client.send(&json!({ "is": "Extend" })).await;
+        client.send(&json!({ "is": "Explain" })).await;
         for (sender, name) in ["operator", "oracle", "alice", "bob", "agent"].into_iter().enumerate() {
             let (key, signature) = (venue.key(name), venue.key(name).sign(&message).to_bytes());
             let login = json!({ "is": "Login", "version": 1, "public_key": public(&key), "signature": hex::encode(signature) });
@@ -60,14 +62,14 @@ impl Client {
         reply
     }
 
-    /// The first reply to `request`, other than an ack.
+    /// The first reply to `request`, other than an ack or a detail.
     async fn call(&mut self, mut request: Value) -> Value {
         self.next_id += 1;
         request["id"] = self.next_id.into();
         self.send(&request).await;
         loop {
             let reply = self.receive().await;
-            if reply["id"] == request["id"] && reply["verdict"]["is"] != "Ack" {
+            if reply["id"] == request["id"] && reply["verdict"]["is"] != "Ack" && reply["is"] != "Detail" {
                 return reply;
             }
         }
@@ -106,10 +108,11 @@ impl Client {
 
     async fn ask(&mut self, query: Value) -> Value {
         self.note("Query", &query);
-        let asker = if query["is"] == "Fate" { ALICE } else { OPERATOR };
+        let asker =
+            if ["Fate", "Details"].contains(&query["is"].as_str().unwrap()) { ALICE } else { OPERATOR };
         let answer =
             self.call(json!({ "is": "Query", "asker": asker, "query": query })).await["answer"].take();
-        assert_eq!(answer["is"], query["is"], "{answer}");
+        assert_eq!(answer["is"], query["is"], "{query}: {answer}");
         answer
     }
 
@@ -147,18 +150,22 @@ pub async fn sends_asks_and_follows_everything(venue: &Venue) {
         assert_eq!(first["is"], "Feed", "{first}");
     }
     trade_and_read(client).await;
+    quote_and_label(client).await;
     delegate(client).await;
     operate(client).await;
     client.send(&json!({ "is": "Unsubscribe", "id": 1 })).await;
     assert_eq!(client.call(json!({ "is": "Ping" })).await["is"], "Pong");
 
-    // The last rows are what a sweep has removed, which a released client learns of order by order.
     for (is, part) in [
         ("Header", "state"),
         ("BookSnapshot", "bids"),
         ("Levels", "49990"),
         ("Trades", "49990"),
+        ("Tickers", "mark"),
         ("Block", "SetBudgets"),
+        ("Block", "Credit"),
+        ("Account", "Balance"),
+        ("Account", "Quoted"),
         ("Account", "taker_side"),
         ("Account", r#""cause":{"is":"CancelAll"}"#),
         ("Account", r#""cause":{"is":"Revoked"}"#),
@@ -173,7 +180,7 @@ pub async fn sends_asks_and_follows_everything(venue: &Venue) {
 }
 
 async fn trade_and_read(client: &mut Client) {
-    client.expect(ORACLE, json!({ "is": "Prices", "of": [{ "market": 0, "price": MARK }] }), "Done").await;
+    client.expect(ORACLE, json!({ "is": "Prices", "of": [[0, MARK]] }), "Done").await;
     let bid = place(0, "Buy", 49_990, 5, "PostOnly");
     let (key, outcome) = client.expect(ALICE, bid.clone(), "Placed").await;
     assert_eq!(client.submit(ALICE, &key, &bid).await["outcome"], outcome);
@@ -191,20 +198,37 @@ async fn trade_and_read(client: &mut Client) {
 
     let account = json!({ "market": 0, "size": 2, "cost": 99_980_000 });
     assert_eq!(client.ask(json!({ "is": "Account", "account": 0 })).await["of"]["positions"][0], account);
-    assert_eq!(client.ask(json!({ "is": "Audit" })).await["of"]["accounts"][0]["positions"][0], account);
+    assert_eq!(client.ask(json!({ "is": "Audit" })).await["of"]["accounts"][0][1][0], account);
     assert_eq!(client.ask(json!({ "is": "Markets" })).await["of"][0]["open_interest"], 2);
     let book = client.ask(json!({ "is": "Book", "market": 0, "depth": 5 })).await;
-    assert_eq!(book["of"]["bids"], json!([{ "price": 49_990, "size": 3 }]));
+    assert_eq!(book["of"]["bids"], json!([[49_990, 3]]));
     let orders = client.ask(json!({ "is": "OpenOrders", "account": 0 })).await;
     assert_eq!(orders["orders"][0]["order"]["key"], key);
     let fills = client.ask(json!({ "is": "Fills", "account": 0, "from": take["height"] })).await;
-    assert_eq!(fills["fills"][0]["fill"]["maker"]["order"]["key"], key);
+    assert_eq!(fills["fills"][0][1]["maker"]["order"]["key"], key);
     let header = client.ask(json!({ "is": "Header", "height": take["height"] })).await;
     let block = client.ask(json!({ "is": "Block", "height": take["height"] })).await;
     assert_eq!(block["of"]["header"], header["of"]);
     assert!(block["of"]["body"].as_array().unwrap().iter().any(|record| record["is"] == "Fill"), "{block}");
-    assert_eq!(client.ask(json!({ "is": "Policy" })).await["of"]["budgets"], "052d1919");
-    client.ask(json!({ "is": "Share" })).await;
+    assert_eq!(client.ask(json!({ "is": "Policy" })).await["of"]["budgets"], json!([5, 45, 25, 25]));
+    for is in ["Share", "Status", "Risk", "Accounts", "Signers", "Usage", "LabelledOrders", "WorkingOrders"] {
+        client.ask(json!({ "is": is, "account": 0 })).await;
+    }
+    client.ask(json!({ "is": "Details", "key": key })).await;
+    client.ask(json!({ "is": "Admin", "of": { "is": "Sender", "sender": ALICE } })).await;
+    let span = json!({ "newest_first": false, "limit": 100 });
+    for is in wire::variants("MarketQuery") {
+        let query = json!({ "is": is, "market": 0, "span": span, "minutes": 1, "limit": 10 });
+        assert_eq!(client.ask(json!({ "is": "Market", "of": query })).await["of"]["is"], is);
+    }
+    for is in wire::variants("PastQuery") {
+        let (all, height) = (json!({ "is": "All" }), &take["height"]);
+        let query = json!({
+            "is": is, "account": 0, "span": span, "lines": all, "which": all, "from_number": 1, "sender": ALICE,
+            "key": key, "height": height,
+        });
+        client.ask(json!({ "is": "Past", "of": query })).await;
+    }
 
     let replace = json!({ "is": "Replace", "old": key, "order": order(0, "Buy", 49_980, 4, "PostOnly") });
     let (key, _) = client.expect(ALICE, replace, "Placed").await;
@@ -218,7 +242,29 @@ async fn trade_and_read(client: &mut Client) {
     client.expect(ALICE, json!({ "is": "Withdraw", "account": 0, "amount": 1_000_000 }), "Done").await;
 }
 
+async fn quote_and_label(client: &mut Client) {
+    let placement = json!({ "order": order(0, "Buy", 49_000, 2, "PostOnly") });
+    let (key, _) = client.expect(ALICE, json!({ "is": "PlaceWith", "of": placement }), "Placed").await;
+    let ladder =
+        json!({ "account": 0, "market": 0, "bids": [[48_000, 1]], "asks": [], "cancels_only": false });
+    let signer = json!({ "address": "00".repeat(20) });
+    for (action, effect) in [
+        (json!({ "is": "CancelMany", "orders": [{ "sender": ALICE, "key": key }] }), "Swept"),
+        (json!({ "is": "PlaceLabelled", "of": { "placement": placement, "label": "a" } }), "Placed"),
+        (json!({ "is": "CancelLabelled", "of": "a" }), "Swept"),
+        (json!({ "is": "Quote", "of": ladder }), "Quoted"),
+        (json!({ "is": "Protect", "of": { "limit": 1_000_000_000, "window_ms": 1_000 } }), "Done"),
+        (json!({ "is": "AddAccount" }), "Opened"),
+        (json!({ "is": "Transfer", "of": { "from": 0, "to": 2, "amount": 5 } }), "Done"),
+        (json!({ "is": "SetSigner", "of": signer }), "NotAuthorised"),
+    ] {
+        client.expect(ALICE, action, effect).await;
+    }
+}
+
 async fn delegate(client: &mut Client) {
+    let grant = json!({ "account": 0, "agent": AGENT, "markets": [], "limits": { "max_distance_bps": 5 } });
+    client.expect(ALICE, json!({ "is": "GrantWithin", "of": grant }), "Done").await;
     client
         .expect(ALICE, json!({ "is": "Grant", "account": 0, "agent": AGENT, "markets": [0] }), "Done")
         .await;
@@ -230,7 +276,8 @@ async fn delegate(client: &mut Client) {
     let minted = SigningKey::from_bytes(&[7; 32]);
     let proof = minted.sign(&[b"tidewater mint v1".as_slice(), &ALICE.to_le_bytes()].concat()).to_bytes();
     let mint = json!({ "is": "MintAgent", "public_key": public(&minted), "proof": hex::encode(proof) });
-    client.expect(ALICE, mint, "Registered").await;
+    let (_, minted) = client.expect(ALICE, mint, "Registered").await;
+    client.expect(ALICE, json!({ "is": "RetireKey", "agent": minted["effect"]["sender"] }), "Swept").await;
 }
 
 async fn operate(client: &mut Client) {
@@ -247,9 +294,14 @@ async fn operate(client: &mut Client) {
         (json!({ "is": "ListMarket", "of": spec }), "Listed"),
         (json!({ "is": "Halt", "market": 1 }), "Done"),
         (json!({ "is": "Resume", "market": 1 }), "Done"),
+        (json!({ "is": "Control", "of": { "is": "Delist", "market": 1 } }), "Done"),
+        (
+            json!({ "is": "Admin", "of": { "is": "Credit", "account": 1, "amount": 1, "reference": "a" } }),
+            "Done",
+        ),
         (json!({ "is": "SetWeight", "holder": BOB, "weight": 2 }), "Done"),
         (json!({ "is": "SetCapacity", "per_second": 1_000_000 }), "Done"),
-        (json!({ "is": "SetBudgets", "of": "0a281e14" }), "Done"),
+        (json!({ "is": "SetBudgets", "of": [10, 40, 30, 20] }), "Done"),
     ] {
         client.operate(operation, effect).await;
     }

@@ -1,4 +1,4 @@
-//! What programs written for release 0.1.0 send, and what they must still get back. The text files here
+//! What programs written for release 0.3.0 send, and what they must still get back. The text files here
 //! hold what the release said. Today's build may say more, and never less.
 
 mod binary;
@@ -77,6 +77,20 @@ async fn json_requests() {
         if let Some(ran_in) = body["outcome"]["height"].as_u64() {
             height = ran_in;
             eventually("the block", async || http.get(&format!("/v1/blocks/{height}")).await.0 == 200).await;
+        }
+    }
+}
+
+/// `openapi.json` is the release's own, less its prose and what the changelog withdraws: the reading of withdrawals
+/// by number, and the pattern of a cursor.
+#[tokio::test(flavor = "multi_thread")]
+async fn json_routes_and_fields() {
+    let venue = Venue::start().await;
+    let (_, today) = Http::login(&venue, "alice").await.get("/v1/openapi.json").await;
+    let released: Value = include_str!("openapi.json").parse().unwrap();
+    for (section, today) in [("paths", &today["paths"]), ("schemas", &today["components"]["schemas"])] {
+        for (name, released) in released[section].as_object().unwrap() {
+            assert!(covers(&today[name], released), "{name} is {}\nand was {released}", today[name]);
         }
     }
 }

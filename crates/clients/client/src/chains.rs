@@ -101,7 +101,11 @@ pub fn cancel_of(sender: SenderId, name: OrderRef) -> Action {
 
 /// Whether the order of a cancel with this outcome can no longer rest.
 pub fn is_gone(outcome: &Outcome) -> bool {
-    !matches!(outcome.effect, Effect::Rejected(why) if why != Rejection::OrderGone)
+    match outcome.effect {
+        Effect::Rejected(why) => why == Rejection::OrderGone,
+        Effect::Unknown(_) => false,
+        _ => true,
+    }
 }
 
 impl Chains {
@@ -119,7 +123,9 @@ impl Chains {
         let Some(old) = link.predecessor else { return };
         if !matches!(fate, Ok(Outcome { effect: Effect::Placed { .. }, .. })) {
             let mut left = self.failed.get(&old).cloned().unwrap_or_else(|| self.live_from(old));
-            left.extend((fate == Err(&Failure::Unknown)).then_some(key));
+            let may_rest =
+                matches!(fate, Err(Failure::Unknown) | Ok(Outcome { effect: Effect::Unknown(_), .. }));
+            left.extend(may_rest.then_some(key));
             self.failed.insert(key, left);
             if self.failed.len() > MOST_FAILED {
                 self.failed.pop_first();

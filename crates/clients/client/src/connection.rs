@@ -10,7 +10,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::detail::Detail;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Height, PublicKey, SenderId, UnixMillis};
+use tidewater_types::{GatewayId, Height, PublicKey, SenderId, UnixMillis};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::Instant;
@@ -25,6 +25,7 @@ const LONG_REPLY_BYTES: usize = 256 << 10;
 pub type Response = (Reply, Vec<Detail>);
 
 pub struct Connection {
+    pub gateway: GatewayId,
     /// What senders sign to log in here.
     login_message: Vec<u8>,
     opened: Instant,
@@ -114,11 +115,12 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(login_message: Vec<u8>) -> Arc<Self> {
+    pub fn new(gateway: GatewayId, login_message: Vec<u8>) -> Arc<Self> {
         // It goes out with the first request.
         let mut state = State::default();
         append_frame(&mut state.frames, &Request::Explain);
         Arc::new(Self {
+            gateway,
             login_message,
             opened: Instant::now(),
             state: Mutex::new(state),

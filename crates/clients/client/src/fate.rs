@@ -26,6 +26,11 @@ const SUBMIT_HEADER_BYTES: usize = 5;
 /// An outcome, and the numbers behind it.
 pub type Explained = (Outcome, Vec<Detail>);
 
+/// Whether it is worth sending again.
+pub fn may_pass(refusal: &Refusal) -> bool {
+    matches!(refusal, Refusal::Throttled { .. } | Refusal::Unavailable | Refusal::KeyInFuture)
+}
+
 pub struct Tracker {
     sender: Sender,
     entry: Entry,
@@ -194,7 +199,7 @@ impl Tracker {
         if self.in_flight.is_some() {
             return self.in_flight.take();
         }
-        if matches!(self.last_refusal, Refusal::Invalid(_) | Refusal::NotLoggedIn) {
+        if !may_pass(&self.last_refusal) {
             return None;
         }
         // A throttle on another message delays each copy once. Heeding those that follow could starve it.

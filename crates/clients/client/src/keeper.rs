@@ -131,7 +131,7 @@ impl Keeper {
         let newest = &mut self.slots[line as usize].as_mut().expect("just found").newest;
         if height > newest.0 {
             *newest = (height, now);
-        } else if now - newest.1 > self.link.options.silence && self.gateways.len() > 1 {
+        } else if now - newest.1 > self.link.options.silence && self.link.may_leave(&connection) {
             self.leave(line, "it shows no new blocks");
         }
     }
@@ -153,6 +153,9 @@ impl Keeper {
         self.round += 1;
         if self.round >= self.gateways.len() {
             (self.round, self.dial_at) = (0, Instant::now() + self.backoff.next_wait());
+        }
+        if self.link.has_one_address && line == Line::Second {
+            (self.second_until, self.dial_at) = (None, Instant::now() + self.link.options.silence / 2);
         }
     }
 
@@ -181,7 +184,7 @@ impl Keeper {
             let failed = self.gateways[gateway].1.filter(|at| at.elapsed() < SHUNNED);
             (failed.is_some(), is_beside(gateway), failed)
         };
-        let Some(gateway) = choices.min_by_key(rank) else { return };
+        let gateway = choices.min_by_key(rank).or(first).expect("a client has a gateway");
         let (link, endpoint, ready) =
             (self.link.clone(), self.gateways[gateway].0.clone(), self.ready.clone());
         let task = self.sessions.spawn(async move {
@@ -202,7 +205,9 @@ impl Keeper {
             let mut judgement = lock(&link.judgement);
             judgement.pair.heard(link.micros(first.heard()));
             let has_doubted = std::mem::take(&mut judgement.has_doubted);
-            if has_doubted || judgement.resting.any() || judgement.pair.wants_second(link.micros(now)) {
+            // One address often leads to one gateway, so a second is sought there only in trouble.
+            let wants_spare = judgement.resting.any() && !link.has_one_address;
+            if has_doubted || wants_spare || judgement.pair.wants_second(link.micros(now)) {
                 self.second_until = Some(now + LINGER);
             }
             let (step, due_us) = (judgement.pair.poll(link.micros(now)), judgement.pair.due_us());

@@ -37,6 +37,13 @@ pub struct Route {
     pub trouble: String,
 }
 
+impl Route {
+    fn other_than(&self, doubted: &Arc<Connection>) -> Option<Arc<Connection>> {
+        let is_other = |it: &&Arc<Connection>| !Arc::ptr_eq(it, doubted) && !it.is_closed();
+        self.first.iter().chain(&self.second).find(is_other).cloned()
+    }
+}
+
 #[derive(Default)]
 pub struct Keys {
     pub by_sender: HashMap<SenderId, SigningKey>,
@@ -47,12 +54,14 @@ pub struct Keys {
 pub struct Judgement {
     pub pair: Pair,
     pub resting: Resting,
-    /// A copy has come back in doubt since the keeper last looked, so a second gateway is wanted.
+    /// A gateway has let the client down since the keeper last looked, so a second is wanted.
     pub has_doubted: bool,
 }
 
 pub struct Link {
     pub options: Options,
+    /// It may still lead to several gateways: through a load balancer, or as a name with many addresses.
+    pub has_one_address: bool,
     pub route: watch::Sender<Route>,
     pub clock: Mutex<Clock>,
     /// Every connection logs these in.
@@ -67,6 +76,7 @@ impl Link {
     pub fn new(options: Options) -> Self {
         let pair = Pair::new(0, options.silence.as_micros().min(u32::MAX.into()) as Micros);
         Self {
+            has_one_address: options.gateways.iter().all(|it| it.address == options.gateways[0].address),
             options,
             route: watch::Sender::new(Route { trouble: "still connecting".into(), ..Route::default() }),
             clock: Mutex::default(),
@@ -140,17 +150,26 @@ impl Link {
         Ok(())
     }
 
-    /// Another connection than `doubted`, if one can be had soon. That one may be cut off from the workers.
-    pub async fn other_than(&self, doubted: &Arc<Connection>, sender: SenderId) -> Option<Arc<Connection>> {
-        if self.options.gateways.len() == 1 {
-            return None;
-        }
+    fn seek_other_than(&self, doubted: &Arc<Connection>) -> Option<Arc<Connection>> {
         lock(&self.judgement).has_doubted = true;
         self.review.notify_one();
-        let is_other = |it: &&Arc<Connection>| !Arc::ptr_eq(it, doubted) && !it.is_closed();
-        let other = |route: &Route| route.first.iter().chain(&route.second).find(is_other).cloned();
+        self.route.borrow().other_than(doubted)
+    }
+
+    /// Leaving puts every copy in flight in doubt, so the only address must first lead to another gateway.
+    pub fn may_leave(&self, ailing: &Arc<Connection>) -> bool {
+        !self.has_one_address || self.seek_other_than(ailing).is_some()
+    }
+
+    /// Another connection than `doubted`, if one can be had soon. That one may be cut off from the workers.
+    pub async fn other_than(&self, doubted: &Arc<Connection>, sender: SenderId) -> Option<Arc<Connection>> {
+        if self.seek_other_than(doubted).is_none() && self.has_one_address {
+            return None;
+        }
         let finding = async {
-            let other = other(&*self.route.subscribe().wait_for(|it| other(it).is_some()).await.ok()?)?;
+            let mut route = self.route.subscribe();
+            let other =
+                route.wait_for(|it| it.other_than(doubted).is_some()).await.ok()?.other_than(doubted)?;
             self.log_in(&other, sender).await.ok().map(|()| other)
         };
         timeout(LONGEST_DETOUR.min(self.options.silence), finding).await.ok()?
@@ -180,8 +199,7 @@ impl Link {
     pub fn sent(&self, action: &Action, now: Instant) -> Option<Instant> {
         let pair = &mut lock(&self.judgement).pair;
         pair.sent();
-        let may_copy =
-            self.options.gateways.len() > 1 && matches!(action.class(), Some(Class::Cancel | Class::Exit));
+        let may_copy = matches!(action.class(), Some(Class::Cancel | Class::Exit));
         may_copy.then(|| self.instant(pair.review_at_us(self.micros(now))))
     }
 

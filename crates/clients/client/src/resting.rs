@@ -37,7 +37,7 @@ impl Resting {
             (_, Effect::Placed { resting: Size(1..), .. }) if orders.keys.len() < MOST_KEYS => {
                 orders.keys.insert(key);
             }
-            (_, Effect::Placed { resting: Size(1..), .. } | Effect::Quoted { .. }) => {
+            (_, Effect::Placed { resting: Size(1..), .. } | Effect::Quoted { .. } | Effect::Unknown(_)) => {
                 orders.unnamed = orders.unnamed.max(Some(key));
             }
             (Action::CancelAll { account: None, market: None, agent: None }, _) => {

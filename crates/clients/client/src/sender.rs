@@ -5,14 +5,17 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
-use futures_util::future::join_all;
+use futures_util::FutureExt;
+use futures_util::future::{BoxFuture, join_all};
+use tidewater_types::block::OrderRef;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::backoff::Backoff;
 use crate::chains::{cancel_of, cancelled, is_gone};
-use crate::fate::{Explained, Tracker};
+use crate::fate::{Explained, Tracker, may_pass};
 use crate::link::lock;
 use crate::{Client, Failure};
 
@@ -102,26 +105,55 @@ impl Sender {
             let turn = if is_order { chains.add(key, old, is_resent) } else { None };
             (turn, chains.cancel(cancelled(self.id(), &action)))
         };
-        let track = |key, action, is_resent, turn| {
-            Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, is_resent, turn)
-        };
-        let tracker = track(key, action, is_resent, turn);
-        let cancel = |&name| track(self.client.fresh_key(), cancel_of(self.id(), name), false, None);
-        let others: Vec<Tracker> = earlier.orders.iter().map(cancel).collect();
+        let tracker = Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, is_resent, turn);
+        let others =
+            (!earlier.orders.is_empty()).then(|| (self.clone(), self.cancel_each(earlier.orders.clone())));
         let task = tokio::spawn(async move {
             let _room = room;
-            let (fate, others) =
-                tokio::join!(tracker.settle(), join_all(others.into_iter().map(Tracker::settle)));
+            let fate = match others {
+                None => tracker.settle().await,
+                Some((sender, others)) => match tokio::join!(tracker.settle(), others) {
+                    (Ok(done), left) => sender.outlast(left).await.map(|()| done),
+                    (failure, _) => failure,
+                },
+            };
             drop(earlier);
             if is_order {
                 lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome));
             }
-            // A cancel is not reported as done while an earlier order of its chain may rest.
-            let are_gone =
-                others.iter().all(|other| other.as_ref().is_ok_and(|(outcome, _)| is_gone(outcome)));
-            fate.and_then(|done| are_gone.then_some(done).ok_or(Failure::Unknown))
+            fate
         });
         Pending { key, task }
+    }
+
+    /// Sends a cancel of each order at once. The result is those that may still rest.
+    fn cancel_each(&self, orders: Vec<OrderRef>) -> BoxFuture<'static, Vec<Left>> {
+        let cancel = |name| {
+            let (key, action) = (self.client.fresh_key(), cancel_of(self.id(), name));
+            let tracker = Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, false, None);
+            async move {
+                match tracker.settle().await {
+                    Ok((outcome, _)) => (!is_gone(&outcome)).then_some(Left { name, may_pass: false }),
+                    Err(Failure::Refused(refusal)) => Some(Left { name, may_pass: may_pass(&refusal) }),
+                    Err(_) => Some(Left { name, may_pass: true }),
+                }
+            }
+        };
+        join_all(orders.into_iter().map(cancel)).map(|left| left.into_iter().flatten().collect()).boxed()
+    }
+
+    /// A cancel is not reported as done while an earlier order of its chain may rest. Once it has run, those orders'
+    /// cancels are made again under new keys, for as long as the client's patience.
+    async fn outlast(&self, mut left: Vec<Left>) -> Result<(), Failure> {
+        let (mut backoff, give_up) = (Backoff::new(), Instant::now() + self.client.link.options.patience);
+        while !left.is_empty() {
+            if Instant::now() >= give_up || left.iter().any(|it| !it.may_pass) {
+                return Err(Failure::Unknown);
+            }
+            backoff.wait().await;
+            left = self.cancel_each(left.iter().map(|it| it.name).collect()).await;
+        }
+        Ok(())
     }
 
     pub(crate) fn pause(&self, class: Class, pause: Pause) {
@@ -135,6 +167,13 @@ impl Sender {
         }
         lock(&self.pauses)[action.class()? as usize].clone().filter(|pause| pause.until > Instant::now())
     }
+}
+
+/// An order whose cancel has failed.
+struct Left {
+    name: OrderRef,
+    /// A cancel under a new key may fare better.
+    may_pass: bool,
 }
 
 /// After a throttle, the sender sends nothing in that class for as long as the venue asked.

@@ -28,9 +28,14 @@ pub async fn run(
     };
     let (hello, reader, writer, certificate) = timeout(link.options.silence, greeting).await??;
     let connection = match hello {
-        Reply::Hello { version: PROTOCOL_VERSION, challenge, time, height, .. } => {
+        Reply::Hello { version: PROTOCOL_VERSION, gateway, challenge, time, height } => {
+            if link.has_one_address
+                && link.route.borrow().first.as_ref().is_some_and(|it| it.gateway == gateway)
+            {
+                return Err(io::Error::other("it led to the same gateway again"));
+            }
             lock(&link.clock).observe(height, time, began.elapsed());
-            Connection::new(login_message(&challenge, certificate))
+            Connection::new(gateway, login_message(&challenge, certificate))
         }
         Reply::Hello { version, .. } => {
             return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));
@@ -38,13 +43,19 @@ pub async fn run(
         Reply::Goodbye { reason } => return Err(io::Error::other(reason)),
         _ => return Err(io::Error::other("it did not begin with a hello")),
     };
-    // Leaving the only gateway would gain nothing, and put every copy in flight in doubt.
-    let may_leave = link.options.gateways.len() > 1;
+    let giving_up = async {
+        loop {
+            connection.unavailable.notified().await;
+            if link.may_leave(&connection) {
+                return Err(io::Error::other("it cannot reach a quorum"));
+            }
+        }
+    };
     let ended = tokio::select! {
         ended = connection.read(reader) => ended,
         ended = connection.write(writer) => ended,
         ended = keep_logged_in(link, &connection, ready) => ended,
-        () = connection.unavailable.notified(), if may_leave => Err(io::Error::other("it cannot reach a quorum")),
+        ended = giving_up => ended,
     };
     connection.close();
     ended

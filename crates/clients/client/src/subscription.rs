@@ -23,7 +23,8 @@ pub struct Subscription {
 }
 
 impl Sender {
-    /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot.
+    /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot. Any other
+    /// topic waits for a new block, and is [`Error::Unreachable`] if none comes within the client's patience.
     pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
         let cursor = match (from, topic) {
@@ -44,17 +45,17 @@ impl Sender {
     }
 
     /// A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old block as
-    /// its newest, but its clock runs on. If no other is shown in time, this gives that one.
+    /// its newest, but its clock runs on.
     ///
     /// Those after it must not be passed over by their times: a block that an outage holds up keeps its time.
     async fn present(&self) -> Result<Height, Error> {
-        let (link, mut highest, mut asked) = (&self.client().link, Height(0), UnixMillis::MAX);
+        let link = &self.client().link;
         let asking = async {
-            let mut backoff = Backoff::new();
+            let (mut backoff, mut asked) = (Backoff::new(), UnixMillis::MAX);
             loop {
-                if let Some((height @ Height(1..), time)) = link.connection(None).await.ping().await {
-                    // The clock may be set back meanwhile.
-                    (highest, asked) = (highest.max(height), asked.min(time));
+                if let Some((Height(1..), time)) = link.connection(None).await.ping().await {
+                    // A restore may set the clock back meanwhile.
+                    asked = asked.min(time);
                     let header = self.header(None).await?;
                     if header.time >= asked {
                         return Ok(header.height);
@@ -63,10 +64,7 @@ impl Sender {
                 backoff.wait().await;
             }
         };
-        match link.patiently(asking).await {
-            Err(Error::Unreachable(_)) if highest > Height(0) => Ok(highest),
-            height => height,
-        }
+        link.patiently(asking).await
     }
 }
 

@@ -234,8 +234,8 @@ impl Gateway {
                 let (time, height) = (self.time(now), self.venue.published());
                 self.sessions.reply(connection, Reply::Pong { id, time, height });
             }
-            Request::Extend => session.extended = true,
-            Request::Explain => (session.extended, session.wants_details) = (true, true),
+            Request::Extend => {}
+            Request::Explain => session.wants_details = true,
         }
     }
 

@@ -9,7 +9,7 @@ use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::login::Login;
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, HolderId, Micros, NodeId, PublicKey, SenderId, base};
+use tidewater_types::{Fate, HolderId, Micros, NodeId, PublicKey, SenderId};
 
 use crate::Map;
 use crate::limits::{
@@ -44,8 +44,6 @@ pub struct Session {
     opened_us: Micros,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
-    /// The client reads more than the base protocol.
-    pub extended: bool,
     /// It wants the numbers behind its outcomes.
     pub wants_details: bool,
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
@@ -66,11 +64,6 @@ impl Session {
         }
         self.public_paid_at_us = paid_at_us;
         Ok(Login::first(Identity::PUBLIC))
-    }
-
-    #[inline]
-    fn readable(&self, reply: Reply) -> Option<Reply> {
-        if self.extended { Some(reply) } else { base::reply(reply) }
     }
 }
 
@@ -111,7 +104,6 @@ impl Sessions {
             first: None,
             opened_us: now_us,
             congested: false,
-            extended: false,
             wants_details: false,
             can_move: false,
             seen: Seen::default(),
@@ -263,7 +255,7 @@ impl Sessions {
 
     /// Does nothing if the connection has closed.
     pub fn reply(&mut self, connection: ConnectionId, reply: Reply) {
-        if let Some(reply) = self.open.get(&connection).and_then(|session| session.readable(reply)) {
+        if self.open.contains_key(&connection) {
             self.replies.push((connection, reply));
         }
     }
@@ -278,7 +270,7 @@ impl Sessions {
         {
             session.seen.note(source, outcome.height);
         }
-        self.replies.extend(session.readable(reply).map(|reply| (connection, reply)));
+        self.replies.push((connection, reply));
     }
 
     /// Gives a query its answer, which is the word of `source`. A look-up gives an outcome as a verdict does.

@@ -71,6 +71,7 @@ impl Details {
                 }
                 Detail::Cost(cost) => all.cost = Some(cost),
                 Detail::Cut => all.cut = Some(true),
+                Detail::Unknown(_) => {}
             }
         }
         Ok(all)

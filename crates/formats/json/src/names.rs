@@ -93,6 +93,6 @@ twins! {
         AlreadyExists,
         OutOfRange, Superseded, Reopening, Stopped, DisksFull, OpenInterest, Delisted, KeyInFuture,
         Frozen, ReferenceUsed, UnknownReference,
-        Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
+        Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded, Unknown,
     }
 }

@@ -85,6 +85,8 @@ pub enum Effect {
         bids: Vec<u32>,
         asks: Vec<u32>,
     },
+    /// No gateway sends this. It is how the command line shows an effect that is newer than itself.
+    Unknown,
 }
 
 /// What the venue knows of a key. `fingerprint` is that of the action's binary form.
@@ -172,6 +174,7 @@ impl Effect {
             E::Opened { account } => Self::Opened { account: account.0 },
             E::Listed { market } => Self::Listed { market_id: market.0 },
             E::Done => Self::Done,
+            E::Unknown(_) => Self::Unknown,
             E::Quoted { bids, asks } => Self::Quoted { bids: slots(bids), asks: slots(asks) },
             E::PartlyPriced { refused, market, reason } => Self::PartlyPriced {
                 refused,
@@ -202,6 +205,7 @@ impl Effect {
             Self::Opened { account } => E::Opened { account: AccountId(account) },
             Self::Listed { market_id } => E::Listed { market: MarketId(market_id) },
             Self::Done => E::Done,
+            Self::Unknown => E::Unknown(wire::later::Skipped),
             Self::Quoted { bids, asks } => E::Quoted { bids: bits(&bids), asks: bits(&asks) },
             Self::PartlyPriced { refused, market_id, reason, .. } => {
                 E::PartlyPriced { refused, market: MarketId(market_id), reason: reason.into() }

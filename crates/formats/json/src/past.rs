@@ -108,6 +108,7 @@ pub enum OrderState {
     Rejected {
         reason: Rejection,
     },
+    Unknown,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -205,6 +206,7 @@ impl OrderRow {
             OrderStatus::Cancelled => OrderState::Cancelled,
             OrderStatus::Removed(cause) => OrderState::Removed { cause: cause.into() },
             OrderStatus::Lapsed => OrderState::Lapsed,
+            OrderStatus::Unknown(_) => OrderState::Unknown,
             OrderStatus::Rejected(reason) => OrderState::Rejected { reason: reason.into() },
         };
         let (order, filled) = match (catalog.spec(item.order.market), item.status) {

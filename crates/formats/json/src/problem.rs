@@ -31,6 +31,7 @@ pub enum ProblemCode {
     Busy,
     EpochEnded,
     TooManySubscriptions,
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +53,7 @@ impl Problem {
             ProblemCode::Forbidden | ProblemCode::NotLoggedIn => QueryError::Forbidden,
             ProblemCode::EpochEnded => QueryError::EpochEnded,
             ProblemCode::TooManySubscriptions => QueryError::TooManySubscriptions,
+            ProblemCode::Unknown => QueryError::Unknown,
             ProblemCode::TooOld => QueryError::TooOld,
             ProblemCode::Busy | ProblemCode::Throttled => QueryError::Busy,
             ProblemCode::Unavailable | ProblemCode::KeyInFuture => QueryError::Unavailable,
@@ -72,6 +74,7 @@ impl From<QueryError> for Problem {
             QueryError::Forbidden => ProblemCode::Forbidden,
             QueryError::EpochEnded => ProblemCode::EpochEnded,
             QueryError::TooManySubscriptions => ProblemCode::TooManySubscriptions,
+            QueryError::Unknown => ProblemCode::Unknown,
             QueryError::TooOld => ProblemCode::TooOld,
             QueryError::Busy => ProblemCode::Busy,
             QueryError::Unavailable => ProblemCode::Unavailable,
@@ -90,6 +93,7 @@ impl From<&Refusal> for Problem {
             Refusal::Unavailable => Self::new(ProblemCode::Unavailable, refusal),
             Refusal::KeyInFuture => Self::new(ProblemCode::KeyInFuture, refusal),
             Refusal::NotLoggedIn => Self::new(ProblemCode::NotLoggedIn, refusal),
+            Refusal::Unknown(_) => Self::new(ProblemCode::Unknown, refusal),
             Refusal::Invalid(ref why) => Self::new(ProblemCode::Invalid, why),
         }
     }
@@ -104,6 +108,7 @@ impl From<Problem> for Refusal {
             (ProblemCode::Unavailable, _) => Self::Unavailable,
             (ProblemCode::KeyInFuture, _) => Self::KeyInFuture,
             (ProblemCode::NotLoggedIn, _) => Self::NotLoggedIn,
+            (ProblemCode::Unknown, _) => Self::Unknown(tidewater_types::later::Skipped),
             _ => Self::Invalid(problem.message),
         }
     }

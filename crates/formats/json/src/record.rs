@@ -179,6 +179,7 @@ pub enum Removal {
     Frozen,
     Cancelled,
     Protection,
+    Unknown,
 }
 
 impl From<&BlockHeader> for Header {
@@ -239,6 +240,7 @@ impl From<block::Removal> for Removal {
             R::Protection => Self::Protection,
             R::Delisted => Self::Delisted,
             R::Frozen => Self::Frozen,
+            R::Unknown(_) => Self::Unknown,
         }
     }
 }

@@ -57,7 +57,7 @@ pub enum Request {
     Ping {
         id: u32,
     },
-    /// Asks for the kinds of reply that the base protocol lacks, and for outcomes' details. It has no reply.
+    /// Asks for outcomes' details. It has no reply.
     Extend {},
 }
 

@@ -51,6 +51,7 @@ pub enum BalanceCause {
     Transfer {
         other: u32,
     },
+    Unknown,
 }
 
 /// Changes to a market's terms. A term that is left out stays as it is.
@@ -155,6 +156,7 @@ impl BalanceCause {
             C::Reversal => Self::Reversal,
             C::Opening => Self::Opening,
             C::Insurance => Self::Insurance,
+            C::Unknown(_) => Self::Unknown,
         })
     }
 }

@@ -16,6 +16,8 @@ pub struct BalanceChange {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Cause {
     Deposit,
     /// The venue numbers its withdrawals from 1, without gaps.
@@ -47,6 +49,8 @@ pub enum Cause {
     Transfer {
         other: AccountId,
     },
+    /// One that a [later release](crate::later) added.
+    Unknown(crate::later::Skipped) = 255,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -41,6 +41,7 @@ pub struct Block {
 }
 
 impl Block {
+    /// Fails at a record of a later release. A client that may meet one reads [`Self::known_records`].
     pub fn records(&self) -> impl Iterator<Item = io::Result<Record>> {
         codec::sequence(&self.body)
     }
@@ -165,6 +166,8 @@ impl Party {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Removal {
     Replaced {
         by: Key,
@@ -182,4 +185,6 @@ pub enum Removal {
     /// By a `CancelMany`, a mass quote, or a cancel from the account's owner.
     Cancelled,
     Protection,
+    /// One that a [later release](crate::later) added.
+    Unknown(crate::later::Skipped) = 255,
 }

@@ -111,9 +111,9 @@ pub enum Request {
     Ping {
         id: u32,
     },
-    /// Says that the client can read the variants that the [base protocol](crate::base) lacks. It has no reply.
+    /// Does nothing, and has no reply.
     Extend,
-    /// Asks for a [`Reply::Detail`] for each number behind an outcome. It has no reply, and implies `Extend`.
+    /// Asks for a [`Reply::Detail`] for each number behind an outcome. It has no reply.
     Explain,
 }
 

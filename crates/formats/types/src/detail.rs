@@ -6,6 +6,8 @@ use crate::block::{Block, OrderRef, Record};
 use crate::{Effect, MarketId, Money, Price, Rejection, Size};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Detail {
     /// What an order took at once. It has no record, since its fills say it all.
     Traded(Traded),
@@ -19,6 +21,8 @@ pub enum Detail {
     Cost(u32),
     /// A take was cut short because its holder's share was spent. What it had not filled by then was dropped.
     Cut,
+    /// One that a [later release](crate::later) added.
+    Unknown(crate::later::Skipped) = 255,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

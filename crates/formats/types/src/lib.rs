@@ -6,7 +6,6 @@
 pub mod action;
 pub mod admin;
 pub mod balance;
-pub mod base;
 pub mod batch;
 pub mod block;
 pub mod cache;
@@ -21,6 +20,7 @@ pub mod epoch;
 pub mod ids;
 pub mod key;
 pub mod label;
+pub mod later;
 pub mod link;
 pub mod login;
 pub mod machine;

@@ -15,6 +15,8 @@ pub struct Outcome {
 
 /// What the engine did with a message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Effect {
     /// An order traded `filled` at once and left `resting` on the book. Either may be 0.
     Placed {
@@ -55,10 +57,14 @@ pub enum Effect {
         bids: u32,
         asks: u32,
     },
+    /// The message ran, with an effect that a [later release](crate::later) added.
+    Unknown(crate::later::Skipped) = 255,
 }
 
 /// Why the engine rejected a message. A rejection is an outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Rejection {
     #[error("the sender has no authority for this action")]
     NotAuthorised,
@@ -134,10 +140,15 @@ pub enum Rejection {
     GrantLimit,
     #[error("the order waited a second behind its holder's other costly orders, which were over its share")]
     Overloaded,
+    /// One that a [later release](crate::later) added.
+    #[error("the reason is newer than this client")]
+    Unknown = 255,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.
 #[derive(Clone, Debug, PartialEq, Eq, Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum Refusal {
     #[error("throttled: over the share of {rate_per_s} {} messages a second; retry in {retry_after_ms} ms", class.name())]
     Throttled { class: Class, rate_per_s: u32, retry_after_ms: u32 },
@@ -149,6 +160,9 @@ pub enum Refusal {
     NotLoggedIn,
     #[error("invalid: {0}")]
     Invalid(String),
+    /// One that a [later release](crate::later) added.
+    #[error("the reason is newer than this client")]
+    Unknown(crate::later::Skipped) = 255,
 }
 
 /// What the venue knows of a key.

@@ -162,6 +162,8 @@ pub enum Answer {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum QueryError {
     #[error("not found")]
     NotFound,
@@ -179,6 +181,9 @@ pub enum QueryError {
     EpochEnded,
     #[error("too many subscriptions for this holder, or at this gateway; end some first")]
     TooManySubscriptions,
+    /// An error or an answer that a [later release](crate::later) added.
+    #[error("the gateway's answer is newer than this client")]
+    Unknown = 255,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -2,11 +2,9 @@
 
 use proptest::prelude::*;
 use rust_decimal::Decimal;
-use tidewater_types::client::Reply;
-use tidewater_types::query::{Answer, MarketView};
 use tidewater_types::units::{UnitError, format_micros, parse_micros};
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{MarketId, Money, Price, Size, base};
+use tidewater_types::{Money, Price, Size};
 
 fn market(tick_micros: u64, lot_micros: u64) -> MarketSpec {
     MarketSpec {
@@ -93,20 +91,5 @@ proptest! {
         if let Ok(price) = market(step, step).parse_price(&text) {
             prop_assert_eq!(parse_micros(&text), Ok(i128::from(price.0) * i128::from(step)));
         }
-    }
-}
-
-/// Such a client takes `tick_micros` for millionths, and is sent the base protocol.
-#[test]
-#[should_panic(expected = "known issue: a client of 0.1.0 misreads a fine tick")]
-fn known_issue_a_client_of_0_1_0_is_shown_no_wrong_price_at_a_fine_tick() {
-    let spec = market(MarketSpec::parse_tick("0.00000001").unwrap(), 1_000_000_000);
-    let (id, mark) = (MarketId(0), Price(1_251));
-    let view = MarketView { id, spec, mark, halted: false, stale: false, open_interest: 0 };
-    let reply = base::reply(Reply::Answer { id: 1, answer: Answer::Markets(vec![view]) });
-    let Some(Reply::Answer { answer: Answer::Markets(shown), .. }) = reply else { return };
-    for MarketView { spec, mark, .. } in shown {
-        let read = format_micros(i128::from(mark.0) * i128::from(spec.tick_micros));
-        assert_eq!(read, "0.00001251", "known issue: a client of 0.1.0 misreads a fine tick");
     }
 }

@@ -144,6 +144,7 @@ fn ledger_row(
         Cause::Transfer { .. } => ("transfer", None, Cell::Null),
         Cause::Reversal => ("reversal", None, Cell::Null),
         Cause::Insurance => ("insurance", None, Cell::Null),
+        Cause::Unknown(_) => ("unknown", None, Cell::Null),
     };
     let market = market.map(|market| markets.symbol(market)).transpose()?.map_or(Cell::Null, text);
     Ok([

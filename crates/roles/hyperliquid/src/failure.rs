@@ -98,6 +98,7 @@ impl From<QueryError> for Failure {
             QueryError::Forbidden => {
                 Self::new(StatusCode::FORBIDDEN, "this link's grant has been revoked, or has expired")
             }
+            QueryError::Unknown => Self::new(StatusCode::BAD_GATEWAY, error),
             QueryError::NotFound => Self::new(StatusCode::NOT_FOUND, error),
             QueryError::TooOld | QueryError::EpochEnded => Self::new(StatusCode::GONE, error),
             QueryError::Busy | QueryError::TooManySubscriptions => {
@@ -119,6 +120,7 @@ impl From<Refusal> for Failure {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal)
             }
             Refusal::KeyInFuture => Self::declined("the nonce is over 1 s ahead of the venue's clock"),
+            Refusal::Unknown(_) => Self::new(StatusCode::BAD_GATEWAY, refusal),
             Refusal::Invalid(why) => Self::of_terms(why),
         }
     }

@@ -191,6 +191,7 @@ pub fn status(status: OrderStatus) -> &'static str {
         OrderStatus::Removed(Removal::Liquidation) => "liquidatedCanceled",
         OrderStatus::Removed(Removal::Delisted) => "delistedCanceled",
         OrderStatus::Removed(_) | OrderStatus::Cancelled | OrderStatus::Lapsed => "canceled",
+        OrderStatus::Unknown(_) => "unknown",
     }
 }
 

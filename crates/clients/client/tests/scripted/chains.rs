@@ -9,6 +9,7 @@ use tidewater_types::{
     Action, Effect, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size, TimeInForce,
 };
 
+use crate::feeds::FOR_EVER;
 use crate::gateway::Venue;
 use crate::{DONE, RAN};
 
@@ -79,7 +80,7 @@ async fn an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so
         let earlier = tokio::select! {
             biased;
             entry = peer.judge(Verdict::Outcome { outcome, duplicate: false }) => Some(entry.action),
-            () = tokio::time::sleep(crate::feeds::FOR_EVER) => None,
+            () = tokio::time::sleep(FOR_EVER) => None,
         };
         assert_eq!((earlier, cancel.await), (Some(naming(&first)), expected));
     }
@@ -113,7 +114,26 @@ async fn a_cancel_is_not_done_while_an_order_that_its_chain_failed_to_replace_ma
     let fate = tokio::select! {
         biased;
         other = peer.judge(refused()) => other.action,
-        () = tokio::time::sleep(crate::feeds::FOR_EVER) => panic!("nothing else was cancelled"),
+        () = tokio::time::sleep(FOR_EVER) => panic!("nothing else was cancelled"),
     };
     assert_eq!((fate, cancel.await), (Action::Cancel { order: first.key() }, Err(Failure::Unknown)));
+}
+
+#[tokio::test]
+async fn a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel() {
+    for failure in [Verdict::Refused(crate::throttled(2_500)), Verdict::Expired] {
+        let mut venue = Venue::of(1, 0).await;
+        venue.options.retry_for = std::time::Duration::from_secs(2);
+        let (sender, mut peer) = venue.login().await;
+        let [first, _, third] = chain_of_three(&sender).await;
+        let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
+        peer.copy().await;
+        peer.judge(RAN).await;
+        let failed = peer.judge(failure).await;
+        assert_eq!(failed.action, Action::Cancel { order: first.key() });
+        // No link goes out meanwhile.
+        let (fate, again) = tokio::join!(cancel, tokio::time::timeout(FOR_EVER, peer.judge(RAN)));
+        assert_eq!(fate, Ok(DONE));
+        assert!(again.is_ok_and(|again| again.action == failed.action && again.key != failed.key));
+    }
 }

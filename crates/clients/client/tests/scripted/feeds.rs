@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewater_client::Error;
 use tidewater_types::Height;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Reply, Request};
@@ -35,11 +36,18 @@ async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
 }
 
 #[tokio::test]
-async fn a_subscription_that_begins_in_an_outage_skips_no_block() {
+async fn now_is_not_taken_from_a_gateway_that_is_cut_off_for_long() {
     let mut venue = Venue::of(1, 0).await;
-    venue.options.patience = Duration::from_secs(5);
-    let (sender, mut peer) = venue.login().await;
+    venue.options.patience = Duration::from_secs(3);
+    let (sender, peer) = venue.login().await;
     peer.is_stuck.store(true, Relaxed);
+    let cursor = sender.subscribe(TRADES, None).await.map(|trades| trades.cursor());
+    assert!(matches!(cursor, Err(Error::Unreachable(_))), "{cursor:?}");
+}
+
+#[tokio::test]
+async fn a_subscription_skips_no_block_that_an_outage_has_held_up() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
     let before = local_ms() - 1;
     let mut trades = sender.subscribe(TRADES, None).await.unwrap();
     let script = async {

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
+use borsh::BorshSerialize;
 use rustls::pki_types::PrivateKeyDer;
 use tidewater_client::{Client, Endpoint, Options, Sender, SigningKey};
 use tidewater_types::block::BlockHeader;
@@ -33,7 +34,7 @@ pub struct Venue {
 pub struct Peer {
     pub gateway: usize,
     requests: mpsc::UnboundedReceiver<Request>,
-    replies: mpsc::UnboundedSender<Reply>,
+    replies: mpsc::UnboundedSender<Vec<u8>>,
     tasks: JoinSet<Option<()>>,
     reader: tokio::task::AbortHandle,
     pongs: Arc<AtomicBool>,
@@ -45,6 +46,12 @@ pub struct Peer {
     pub is_stuck: Arc<AtomicBool>,
     /// How long it takes between the bytes that it writes, in milliseconds.
     pub byte_ms: Arc<AtomicU64>,
+}
+
+fn frame(reply: impl BorshSerialize) -> Vec<u8> {
+    let mut frame = Vec::new();
+    append_frame(&mut frame, &reply);
+    frame
 }
 
 pub fn local_ms() -> UnixMillis {
@@ -163,19 +170,19 @@ impl Peer {
         let now = move || local_ms().saturating_add_signed(ahead_ms);
         let hello = Reply::Hello {
             version: PROTOCOL_VERSION,
-            gateway: GatewayId(0),
+            gateway: GatewayId(gateway as u16),
             challenge: [0; 32],
             time: now(),
             height: Height(if is_starting { 0 } else { HEIGHT.0 - 1 }),
         };
-        replies.send(hello).unwrap();
-        let (mut tasks, automatic) = (JoinSet::new(), replies.clone());
+        replies.send(frame(hello)).unwrap();
+        let (mut tasks, frames) = (JoinSet::new(), replies.clone());
+        let automatic = move |reply| frames.send(frame(reply));
         let (height, byte_ms) = (Arc::new(AtomicU64::new(HEIGHT.0)), Arc::new(AtomicU64::new(0)));
         let (shown, pace) = (height.clone(), byte_ms.clone());
         tasks.spawn(async move {
             loop {
-                let mut frame = Vec::new();
-                append_frame(&mut frame, &unsent.recv().await?);
+                let frame: Vec<u8> = unsent.recv().await?;
                 let wait_ms = pace.load(Relaxed);
                 for piece in frame.chunks(if wait_ms == 0 { frame.len() } else { 1 }) {
                     output.write_all(piece).await.ok()?;
@@ -207,20 +214,21 @@ impl Peer {
                         }
                         known.lock().unwrap().push(sender);
                         let identity = Identity { sender, holder: HolderId(5) };
-                        logged_in = automatic.send(Reply::LoggedIn { public_key, identity }).is_ok();
+                        logged_in = automatic(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
                     Request::Ping { .. } if !ponging.load(Relaxed) => {}
                     Request::Ping { id } if is_starting && !logged_in => {
-                        automatic.send(Reply::Pong { id, time: local_ms(), height: Height(0) }).ok()?
+                        automatic(Reply::Pong { id, time: local_ms(), height: Height(0) }).ok()?
                     }
-                    Request::Ping { id } => automatic
-                        .send(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
-                        .ok()?,
+                    Request::Ping { id } => {
+                        automatic(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
+                            .ok()?
+                    }
                     Request::Query { id, query: Query::Header { height: None }, .. } => {
                         let time = if stuck.load(Relaxed) { cut_at } else { now() };
                         let header =
                             BlockHeader { height: Height(shown.load(Relaxed)), time, ..Default::default() };
-                        automatic.send(Reply::Answer { id, answer: Answer::Header(header) }).ok()?
+                        automatic(Reply::Answer { id, answer: Answer::Header(header) }).ok()?
                     }
                     Request::Extend | Request::Explain => {}
                     request => {
@@ -241,9 +249,14 @@ impl Peer {
         self.requests.recv().await.expect("the client hung up")
     }
 
-    pub fn reply(&self, reply: Reply) {
+    /// Waits for the client to hang up.
+    pub async fn left(&mut self) {
+        while self.requests.recv().await.is_some() {}
+    }
+
+    pub fn reply(&self, reply: impl BorshSerialize) {
         // The client may have left.
-        self.replies.send(reply).ok();
+        self.replies.send(frame(reply)).ok();
     }
 
     /// Takes the next request, which must be a copy, and gives it `verdict`.

@@ -1,8 +1,10 @@
 //! The client against gateways that follow a script.
 
+mod balancer;
 mod chains;
 mod feeds;
 mod gateway;
+mod later;
 mod second;
 
 use std::time::{Duration, Instant};

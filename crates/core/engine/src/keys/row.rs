@@ -142,6 +142,7 @@ fn pack(effect: Effect) -> (u16, u64) {
             (0, pair(u32::from(refused) << 16 | u32::from(market.0), reason as u32))
         }
         Effect::Rejected(rejection) => (0, rejection as u64),
+        Effect::Unknown(_) => unreachable!("only a client reads an effect as unknown"),
     }
 }
 

@@ -92,7 +92,15 @@ impl Feeds {
         if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
         }
-        if cx.venue.published() == Height(0) && interest.from.is_none() {
+        // At a gateway that is cut off or catching up, the next block is one of the past. A book and the tickers
+        // begin with a query, which makes its own check, and headers bear their times.
+        let knows_now = match interest.topic {
+            Topic::Blocks | Topic::Trades(_) | Topic::Account(_) => {
+                cx.venue.is_current(cx.now, cx.venue.committed_time())
+            }
+            Topic::Headers | Topic::Book(_) | Topic::Tickers(_) => cx.venue.published() > Height(0),
+        };
+        if interest.from.is_none() && !knows_now {
             return Err(QueryError::Unavailable);
         }
         let mut held = self.by_connection.range((interest.connection, 0)..=(interest.connection, u32::MAX));

@@ -249,6 +249,18 @@ fn an_outage_ends_a_feed_at_its_cursor() {
 }
 
 #[test]
+fn a_gateway_with_no_new_block_gives_no_cursor_for_now() {
+    let mut rig = Rig::new();
+    rig.sealing = false;
+    rig.run_ms(1_400);
+    for topic in [Topic::Trades(MARKET), Topic::Account(ACCOUNT), Topic::Book(MARKET)] {
+        subscribe(&mut rig, topic, None);
+        rig.run_ms(200);
+        assert_eq!(received(&mut rig), (vec![], Some((Height(0), QueryError::Unavailable))), "{topic:?}");
+    }
+}
+
+#[test]
 fn an_account_sees_its_fills_without_the_other_side() {
     let mut rig = Rig::new();
     subscribe(&mut rig, Topic::Account(ACCOUNT), None);
@@ -261,7 +273,6 @@ fn an_account_sees_its_fills_without_the_other_side() {
 #[test]
 fn a_large_sweep_shows_on_its_account_or_else_to_its_sender() {
     let mut rig = Rig::new();
-    rig.send(CLIENT, Request::Extend);
     subscribe(&mut rig, Topic::Account(ACCOUNT), None);
     rig.run_ms(30);
     rig.take_replies();
@@ -364,7 +375,7 @@ fn subscriptions_are_bounded_by_holder_and_freed_when_they_end() {
     let mut rig = Rig::new();
     let request = |id| Request::Subscribe { id, asker: ALICE, topic: Topic::Headers, from: None };
     (0..=MAX_SUBSCRIPTIONS_PER_HOLDER).for_each(|id| rig.send(CLIENT, request(id)));
-    assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::Busy)));
+    assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::TooManySubscriptions)));
     rig.send(CLIENT, Request::Unsubscribe { id: 0 });
     rig.send(CLIENT, request(5_000));
     rig.run_ms(10);

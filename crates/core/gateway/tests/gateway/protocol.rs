@@ -1,5 +1,5 @@
 //! Holds `docs/protocol.md` to the code: values built from nothing but the page's layouts must decode to
-//! what the page says they are, and its example must be the real bytes.
+//! what the page says they are, and its example must be the real bytes. The same goes for release 0.3.0's layouts.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Debug;
@@ -15,7 +15,9 @@ use tidewater_types::*;
 use crate::rig::{ALICE, CERTIFICATE, public, secret};
 
 const PAGE: &str = include_str!("../../../../../docs/protocol.md");
+const RELEASED: &str = include_str!("../../../../../tests/clients/released/protocol.txt");
 
+#[derive(PartialEq)]
 enum Layout {
     Fields(String),
     Variants(Vec<(String, String)>),
@@ -23,8 +25,12 @@ enum Layout {
 
 fn layouts() -> BTreeMap<String, Layout> {
     let blocks = PAGE.split("```layout\n").skip(1).map(|block| block.split("```").next().unwrap());
-    let lines = blocks.flat_map(str::lines).map(|line| line.split('#').next().unwrap().trim());
-    let text = lines.collect::<Vec<_>>().join("\n").replace(",\n", ", ");
+    parse(&blocks.collect::<String>())
+}
+
+fn parse(text: &str) -> BTreeMap<String, Layout> {
+    let words = |line: &str| line.split('#').next().unwrap().split_whitespace().collect::<Vec<_>>().join(" ");
+    let text = text.lines().map(words).collect::<Vec<_>>().join("\n").replace(",\n", ", ");
     let (mut layouts, mut current) = (BTreeMap::new(), "");
     for (first, rest) in text.lines().filter_map(|line| line.split_once(' ')) {
         let (name, fields) = rest.split_once(' ').unwrap_or((rest, ""));
@@ -92,6 +98,11 @@ impl<'a> Builder<'a> {
         } else if let Some(item) = inside("list<") {
             self.bytes.extend(2u32.to_le_bytes());
             (0..2).for_each(|_| self.value(item));
+        } else if let Some(item) = inside("delimited<") {
+            let start = self.bytes.len();
+            self.value(item);
+            let length = (self.bytes.len() - start) as u32;
+            self.bytes.splice(start..start, length.to_le_bytes());
         } else if let Some(item) = inside("option<") {
             self.bytes.push(1);
             self.value(item);
@@ -186,6 +197,32 @@ fn the_page_leaves_out_no_variant() {
             Err(format!("Unexpected variant tag: {}", variants.len())),
             "{kind} has more variants"
         );
+    }
+}
+
+/// With the two tests above, this pins every byte that the release's clients send and read.
+#[test]
+fn the_protocol_has_grown_only_as_clients_can_follow() {
+    // Nothing follows a variant of these in its frame, or they are only sent by clients.
+    let free = "Request Query AdminQuery PastQuery MarketQuery Which Lines Topic \
+                Reply Verdict Update Answer AdminAnswer PastAnswer MarketAnswer Fate";
+    let delimited = "Effect Refusal Detail Record Removal Cause OrderStatus Action Operation Admin Control";
+    // Every client that can skip a variant knows these.
+    let known = [("Admin", "FundInsurance"), ("Detail", "Cut")];
+    let today = layouts();
+    for (kind, released) in parse(RELEASED) {
+        let (Layout::Variants(released), Layout::Variants(variants)) = (&released, &today[&kind]) else {
+            assert!(today[&kind] == released, "{kind} has changed");
+            continue;
+        };
+        let added = variants.strip_prefix(&released[..]).unwrap_or_else(|| panic!("{kind} has changed"));
+        let is_among = |kinds: &str| kinds.split(' ').any(|it| it == kind);
+        for (name, fields) in added.iter().filter(|(name, _)| !known.contains(&(&kind, name))) {
+            let may_be_skipped = is_among(free)
+                || is_among(delimited) && fields.starts_with("delimited<") && fields.ends_with('>')
+                || is_among("Rejection QueryError") && fields.is_empty();
+            assert!(may_be_skipped, "{kind}::{name} breaks the rule under \"How the protocol grows\"");
+        }
     }
 }
 

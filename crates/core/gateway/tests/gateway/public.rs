@@ -38,7 +38,6 @@ fn a_visitor_that_asks_too_fast_is_refused_alone() {
 fn a_visitor_has_few_subscriptions_and_keeps_them_without_logging_in() {
     let mut rig = Rig::new();
     _ = [VISITOR, OTHER].map(|connection| rig.open(connection));
-    rig.send(VISITOR, Request::Extend);
     let most = MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION as u32;
     for id in 0..=most {
         rig.send(

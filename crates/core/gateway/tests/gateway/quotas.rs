@@ -17,7 +17,7 @@ fn subscribe(rig: &mut Rig, sender: u32, holder: u32, count: u32) -> Vec<u64> {
     rig.identities.insert(key, Identity { sender: asker, holder: HolderId(holder) });
     rig.open(connection);
     rig.gateway.vouch(rig.now, connection, key);
-    rig.send(connection, Request::Extend);
+    rig.settle();
     for id in 0..count {
         let request = Request::Subscribe { id, asker, topic: Topic::Headers, from: None };
         rig.gateway.handle_request(rig.now, connection, request);

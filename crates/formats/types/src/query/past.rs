@@ -331,6 +331,8 @@ pub struct OrderState {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[borsh(use_discriminant = true)]
+#[repr(u8)]
 pub enum OrderStatus {
     Open,
     Filled,
@@ -340,4 +342,6 @@ pub enum OrderStatus {
     /// What it could not fill at once was not to rest.
     Lapsed,
     Rejected(Rejection),
+    /// One that a [later release](crate::later) added.
+    Unknown(crate::later::Skipped) = 255,
 }
