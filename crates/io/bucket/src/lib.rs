@@ -4,6 +4,7 @@ mod folder;
 
 use std::future;
 use std::io::{self, Read};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
@@ -26,6 +27,9 @@ const PART_BYTES: u64 = 16 << 20;
 const RETRIES: usize = 2;
 /// A request has no limit as a whole, since a snapshot may be of any size.
 const SILENCE: Duration = Duration::from_secs(60);
+/// The library cannot tell a slow upload from a silent one. So a part gets [`SILENCE`] at first, and twice as long
+/// after each that ran out, up to about an hour.
+const MOST_DOUBLINGS: u32 = 6;
 
 /// Nothing is ever looked up elsewhere: not in a profile, and not at a metadata service.
 pub struct Credentials {
@@ -45,6 +49,10 @@ impl Credentials {
 
 pub struct Bucket {
     client: AmazonS3,
+    /// It has no limit of its own on silence, which would run from the start of a request.
+    uploader: AmazonS3,
+    silence: Duration,
+    doublings: AtomicU32,
     root: Path,
     /// It runs on the thread of whoever calls.
     runtime: Runtime,
@@ -55,13 +63,11 @@ impl Bucket {
     pub fn open(url: &str, endpoint: &str, region: &str, credentials: Credentials) -> io::Result<Self> {
         let path = url.strip_prefix("s3://").ok_or_else(|| io::Error::other("it must begin with s3://"))?;
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let options =
-            ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE).with_allow_http(true);
+        let options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_endpoint(endpoint)
             .with_region(region)
-            .with_client_options(options)
             // Files are deleted one at a time, and some stores lack `DeleteObjects`.
             .with_disable_bulk_delete(true)
             .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
@@ -71,7 +77,28 @@ impl Bucket {
             builder = builder.with_token(token);
         }
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-        Ok(Self { client: builder.build()?, root: Path::from(prefix), runtime })
+        let client =
+            builder.clone().with_client_options(options.clone().with_read_timeout(SILENCE)).build()?;
+        let uploader = builder.with_client_options(options).build()?;
+        Ok(Self {
+            client,
+            uploader,
+            silence: SILENCE,
+            doublings: AtomicU32::new(0),
+            root: Path::from(prefix),
+            runtime,
+        })
+    }
+
+    /// Waits for a step of an upload.
+    async fn patiently<T>(&self, step: impl Future<Output = object_store::Result<T>>) -> io::Result<T> {
+        let doublings = self.doublings.load(Relaxed);
+        let patience = self.silence * (1 << doublings);
+        let Ok(result) = tokio::time::timeout(patience, step).await else {
+            self.doublings.store(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
+            return Err(io::Error::new(io::ErrorKind::TimedOut, format!("an upload took over {patience:?}")));
+        };
+        Ok(result?)
     }
 
     /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
@@ -126,24 +153,24 @@ impl Store for Bucket {
         let (path, mut part) = (self.folder(epoch).join(name), next_part()?);
         self.runtime.block_on(async {
             if (part.len() as u64) < PART_BYTES {
-                return Ok(self.client.put(&path, part.into()).await.map(drop)?);
+                return self.patiently(self.uploader.put(&path, part.into())).await.map(drop);
             }
-            let upload = self.client.put_multipart(&path).await?;
+            let upload = self.patiently(self.uploader.put_multipart(&path)).await?;
             let mut upload = WriteMultipart::new_with_chunk_size(upload, PART_BYTES as usize);
             let send_parts = async {
                 while !part.is_empty() {
-                    upload.wait_for_capacity(2).await?;
+                    self.patiently(upload.wait_for_capacity(2)).await?;
                     upload.put(part);
                     part = next_part()?;
                 }
-                io::Result::Ok(())
+                self.patiently(upload.wait_for_capacity(1)).await
             };
             if let Err(error) = send_parts.await {
                 // The store keeps, and bills for, the parts of an upload that is merely dropped.
-                let _ = upload.abort().await;
+                let _ = self.patiently(upload.abort()).await;
                 return Err(error);
             }
-            Ok(upload.finish().await.map(drop)?)
+            self.patiently(upload.finish()).await.map(drop)
         })
     }
 
@@ -166,5 +193,39 @@ impl Read for Download<'_> {
             self.chunk = chunk;
         }
         (&mut self.chunk).reader().read(buffer)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+    use std::thread;
+
+    use super::*;
+
+    #[test]
+    fn an_upload_that_takes_longer_than_the_limit_on_silence_ends_at_a_later_try() {
+        const SHORT: Duration = Duration::from_millis(50);
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let endpoint = format!("http://{}", listener.local_addr().unwrap());
+        thread::spawn(move || {
+            for mut stream in listener.incoming().map(Result::unwrap) {
+                thread::spawn(move || {
+                    _ = stream.read(&mut [0; 4_096]);
+                    thread::sleep(3 * SHORT);
+                    _ = stream.write_all(b"HTTP/1.1 200 OK\r\nETag: \"1\"\r\nContent-Length: 0\r\n\r\n");
+                    _ = io::copy(&mut stream, &mut io::sink());
+                });
+            }
+        });
+        let credentials = Credentials { key_id: "test".into(), secret: "test".into(), token: None };
+        let bucket = Bucket {
+            silence: SHORT,
+            ..Bucket::open("s3://record", &endpoint, "us-east-1", credentials).unwrap()
+        };
+        let put = || bucket.put(Epoch(0), "piece", &mut &b"1"[..]);
+        assert_eq!(put().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert!((0..20).any(|_| put().is_ok()));
     }
 }
