@@ -220,7 +220,11 @@ impl Archivist {
         self.history.poll(&mut *self.disk, completed, is_surging)?;
         self.given.poll(now_us)?;
         self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
-        self.space.poll(&*self.disk, self.snapshots.newest().map_or(0, |(_, bytes)| bytes), now_us);
+        if self.space.is_due(now_us)
+            && let Ok(space) = self.disk.space()
+        {
+            self.space.note(space, self.snapshots.newest().map_or(0, |(_, bytes)| bytes));
+        }
         let wait_us = match self.stage {
             Stage::Closing => 0,
             _ if is_surging => UNSAVED_IN_A_BURST_US,

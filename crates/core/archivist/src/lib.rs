@@ -37,4 +37,5 @@ pub use question::{Question, header_at};
 pub use queue::{Borrowed, Conditions, Errand, Event, Queue, Recalled, Report, Request};
 pub use reader::Loaded;
 pub use space::SpaceWatch;
+pub use task::{Pending, finished};
 pub use transfer::Downloaded;

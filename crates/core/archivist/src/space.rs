@@ -1,7 +1,7 @@
 //! Says when the disk is nearly full, so that the venue can stop taking orders before it is.
 
 use tidewater_types::Micros;
-use tidewater_types::disk::{Disk, Space};
+use tidewater_types::disk::Space;
 use tidewater_types::machine::Status;
 
 const LOOK_EVERY_US: Micros = 250_000;
@@ -28,13 +28,17 @@ impl SpaceWatch {
         Self { has_only_logs: true, ..Self::new(reserve_mb) }
     }
 
-    /// The disk is low below the reserve, and stays so until a quarter more than that is free.
-    pub fn poll(&mut self, disk: &dyn Disk, snapshot_bytes: u64, now_us: Micros) {
-        if now_us < self.look_us {
-            return;
+    /// Says whether to look at the disk again, for [`Self::note`].
+    pub fn is_due(&mut self, now_us: Micros) -> bool {
+        let is_due = now_us >= self.look_us;
+        if is_due {
+            self.look_us = now_us + LOOK_EVERY_US;
         }
-        self.look_us = now_us + LOOK_EVERY_US;
-        let Ok(space @ Space { free_bytes, total_bytes }) = disk.space() else { return };
+        is_due
+    }
+
+    /// The disk is low below the reserve, and stays so until a quarter more than that is free.
+    pub fn note(&mut self, space @ Space { free_bytes, total_bytes }: Space, snapshot_bytes: u64) {
         let default_bytes = RESERVE_BYTES.min(total_bytes / 8) + 2 * snapshot_bytes;
         let given_bytes = self.reserve_bytes.filter(|&given| !self.has_only_logs || given < default_bytes);
         let reserve_bytes = given_bytes.unwrap_or(default_bytes);
@@ -45,6 +49,10 @@ impl SpaceWatch {
             tracing::warn!(free_bytes, reserve_bytes, "{news}");
         }
         (self.space, self.is_low) = (Some(space), is_low);
+    }
+
+    pub fn has_looked(&self) -> bool {
+        self.space.is_some()
     }
 
     pub fn describe(&self, status: &mut Status) {

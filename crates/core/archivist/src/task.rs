@@ -1,4 +1,4 @@
-//! Work on one of the disk's queues whose result the executor wants back.
+//! Work on one of the disk's queues whose result a machine wants back.
 
 use std::sync::mpsc::{Receiver, sync_channel};
 

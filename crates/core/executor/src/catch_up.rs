@@ -98,6 +98,7 @@ impl CatchUp {
             _ => return Step::Unneeded,
         };
         if !std::mem::replace(&mut stream.is_asked, true) {
+            tracing::info!(lender = %self.lender, after = stream.received.0, "catching up from a peer's archive");
             context.out.send(self.lender, ToExecutor::ResumeReplays(Height(stream.received.0 + 1)));
         }
         if height > stream.acknowledged {

@@ -1,7 +1,10 @@
 //! Watches a worker's disk, which may be on a machine of its own, for its replica's executor.
 
-use tidewater_archivist::SpaceWatch;
-use tidewater_types::disk::Disk;
+use std::io;
+use std::sync::{Arc, Mutex};
+
+use tidewater_archivist::{Pending, SpaceWatch, finished};
+use tidewater_types::disk::{Disk, Space};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, ToExecutor};
 use tidewater_types::{Micros, NodeId, ReplicaId};
@@ -10,7 +13,10 @@ use tidewater_types::{Micros, NodeId, ReplicaId};
 pub struct WorkerSpace<M> {
     worker: M,
     executor: NodeId,
-    disk: Box<dyn Disk>,
+    /// A file system may take long to answer, so `disk` is asked on this queue's thread.
+    queue: Box<dyn Disk>,
+    disk: Arc<Mutex<Box<dyn Disk>>>,
+    looking: Option<Pending<io::Result<Space>>>,
     space: SpaceWatch,
     /// What the executor has heard on its present link.
     told: Option<bool>,
@@ -19,7 +25,8 @@ pub struct WorkerSpace<M> {
 impl<M> WorkerSpace<M> {
     pub fn new(worker: M, replica: ReplicaId, disk: Box<dyn Disk>, reserve_mb: Option<u64>) -> Self {
         let space = SpaceWatch::of_logs(reserve_mb);
-        Self { worker, executor: NodeId::Executor(replica), disk, space, told: None }
+        let (queue, disk) = (disk.second_queue(), Arc::new(Mutex::new(disk)));
+        Self { worker, executor: NodeId::Executor(replica), queue, disk, looking: None, space, told: None }
     }
 }
 
@@ -37,8 +44,16 @@ impl<M: Machine> Machine for WorkerSpace<M> {
 
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let again_us = self.worker.poll(now, out)?;
-        self.space.poll(&*self.disk, 0, now.mono_us);
-        if self.told.replace(self.space.is_low) != self.told {
+        if let Some(Ok(space)) = finished(&mut self.looking) {
+            self.space.note(space, 0);
+        }
+        if self.looking.is_none() && self.space.is_due(now.mono_us) {
+            let disk = self.disk.clone();
+            self.looking = Some(Pending::start(&mut *self.queue, move || {
+                disk.lock().expect("no look has panicked").space()
+            }));
+        }
+        if self.space.has_looked() && self.told.replace(self.space.is_low) != self.told {
             out.send(self.executor, ToExecutor::DiskLow(self.space.is_low));
         }
         Ok(again_us)

@@ -42,6 +42,8 @@ fn a_replica_whose_workers_disk_is_nearly_full_has_no_room() {
             watched.handle_link(now, executor(0), true, &mut out);
         }
         watched.poll(now, &mut out).unwrap();
+        disk.settle();
+        watched.poll(now, &mut out).unwrap();
         for command in out.0 {
             let Command::Send(to, message) = command else { panic!("it only sends") };
             world.send_from(worker(0), to, message);
