@@ -106,3 +106,29 @@ fn a_piece_comes_over_a_slow_link_although_its_source_discards_it_meanwhile() {
     world.run_ms(40_000);
     assert!(world.files(executor(1), "input").contains(&piece));
 }
+
+#[test]
+fn the_lenders_blocks_go_on_from_the_middle_of_one_that_the_logs_began() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(500, 3);
+    prune(&mut world);
+    world.active = false;
+    world.start_replica(1, frequent(), FakeDisk::default());
+    world.trade_ms(100, 3);
+    world.junk(0, 2);
+    world.commit(false);
+    let (index, ran) = (world.node(executor(1)).reported_index, world.metric(executor(1), "executed_total"));
+    assert_eq!(index, world.next.id.index);
+    let lenders = world.metric(executor(0), "executed_total");
+    world.stop_feeding(1, index + 5);
+    world.trade_ms(100, 3);
+    world.active = true;
+    world.trade_ms(100, 3);
+    world.assert_agreed();
+    let since = |node, before| world.metric(node, "executed_total") - before;
+    assert_eq!(
+        since(executor(1), ran),
+        since(executor(0), lenders),
+        "it ran each message, and took no other snapshot"
+    );
+}
