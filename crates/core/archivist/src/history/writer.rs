@@ -83,7 +83,10 @@ impl Writer {
     }
 
     pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed, now_us: Micros) {
-        if !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
+        // After a restart, the pieces of the blocks that have run again stay as they are.
+        let (held, number) = (catalog.held(Kind::Input), sealed.block.header.height.number());
+        let ends_a_rerun = held.contains(&(number - 1)) && !held.contains(&number);
+        if ends_a_rerun || !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
             self.cut(disk, catalog);
         }
         self.newest.get_or_insert((now_us, Vec::new())).1.push(sealed.replay.clone());

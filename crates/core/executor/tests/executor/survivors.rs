@@ -80,6 +80,12 @@ fn a_clean_stop_keeps_every_block_that_was_served_and_serves_no_more() {
     assert_eq!((verified.last, verified.unrecorded_blocks), (served, 0));
     world.run_ms(10);
     assert_eq!(world.node(FOLLOWER).halted.as_deref(), Some("it is stopping"));
+
+    let (pieces, disk) = (world.files(FOLLOWER, "input"), world.kill(FOLLOWER));
+    world.start(FOLLOWER, Role::Follower { upstreams: vec![executor(0)] }, crate::venue::frequent(), disk);
+    world.trade_ms(2_000, 1);
+    assert!(world.files(FOLLOWER, "input").starts_with(&pieces), "a piece was written again");
+    world.assert_whole(FOLLOWER);
 }
 
 #[test]

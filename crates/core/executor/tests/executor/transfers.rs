@@ -20,13 +20,19 @@ fn large_venue(replicas: u8) -> (World, u64) {
     (world, bytes)
 }
 
-/// Lets the venue run, with `each_second` done that often, until `node` serves.
+/// Lets the venue run, with `each_second` done that often, until `node` serves. The state shrinks as keys expire, so
+/// it must get there by the snapshot that it began with.
 #[track_caller]
 fn await_serving(world: &mut World, node: NodeId, most_s: u64, mut each_second: impl FnMut(&mut World)) {
+    let mut first = None;
     for _ in 0..most_s {
-        world.run_ms(1_000);
-        if world.status(node).waiting_for.is_none() {
-            return;
+        for _ in 0..100 {
+            world.run_ms(10);
+            let Some(what) = world.status(node).waiting_for else { return };
+            if let Some((_, length)) = what.split_once(" of ").filter(|_| what.starts_with("a snapshot from"))
+            {
+                assert_eq!(first.get_or_insert(length.to_owned()), length, "it began again");
+            }
         }
         each_second(world);
     }
