@@ -31,6 +31,7 @@
 | Withdrawals from a number were `too_old` at one gateway, though other replicas had them | [past-was-too-old-at-one-gateway](past-was-too-old-at-one-gateway.md) |
 | A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](read-only-backup.md) |
 | A node that had jumped fetched records before their fates, and could report a whole archive without them | [records-fetched-before-fates](records-fetched-before-fates.md) |
+| A store that refused a delete kept a damaged snapshot, and could get no more uploads | [refused-delete-in-the-store](refused-delete-in-the-store.md) |
 | After a restart, nodes uploaded to an abandoned attempt's files | [restart-joined-an-abandoned-attempt](restart-joined-an-abandoned-attempt.md) |
 | With a small `discard_beyond_mb`, a restart lost listed fills and ledger lines | [restart-lost-discarded-rows](restart-lost-discarded-rows.md) |
 | `restore` set the live data aside before it had tried the backup | [restore-before-trying](restore-before-trying.md) |

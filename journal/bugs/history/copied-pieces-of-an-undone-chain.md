@@ -12,8 +12,7 @@
 - **Cost:** Such a start lists the folder once more, and reads a few headers for each run of pieces. An archive that has lost
   the blocks around a restore under rules 2 reads its older fates at each start. It serves its older blocks only once it has
   fetched them again, or has restarted with the hole filled.
-- **Still open:** The start does not tell apart two histories that have one epoch. That needs an epoch's number to be used
-  twice, which `known_issue_old_copies_of_both` shows.
+- **Later:** Two histories of one epoch are told apart by [their tags](../../rival-histories.md#epochs).
 - **Test:** `an_old_archives_files_that_are_copied_in_bring_back_nothing_that_was_undone`,
   `nor_do_they_once_no_node_has_the_blocks_around_the_fork` and `copied_files_bring_back_nothing_long_after_a_fork_under_rules_2`,
   in the executor's `epochs.rs`. They failed without the fix.

@@ -9,9 +9,9 @@
 - **Fix:** An uncounted file is counted once a folder shows its own file of that name to be true, and the two begin alike.
   A piece begins with the checksums of all its parts.
 - **Cost:** Up to 1 MiB of each such file and of its copy is read.
-- **Still open:** Without a copy, those blocks are not served. By what the folder holds, they cannot be told from undone ones
+- **A limit:** Without a copy, those blocks are not served. By what the folder holds, they cannot be told from undone ones
   that were copied into it, for [the same reasons](../upgrade/fork-under-rules-2-not-recorded.md) as in a folder that was set aside.
   Serving an undone payout is worse than serving none. The files are kept. If the hole is filled by anything that lacks the
   older blocks, they are served after the next restart.
 - **Test:** `a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_be_true`, which failed without the fix,
-  and `known_issue_an_archive_with_a_hole_at_a_fork_under_rules_2_serves_what_lies_before`, in the executor's `epochs.rs`.
+  and `an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_serves_none_of_it`, in the executor's `epochs.rs`.

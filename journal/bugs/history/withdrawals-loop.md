@@ -6,5 +6,7 @@
 - **Cause:** The loop went by number, and a sentence below it advised adding the cursor.
 - **Fix:** The loop goes by cursor, which fails with `epoch_ended` on an undone payment, and checks that no number is
   missing.
-- **Cost:** None.
-- **Test:** `the_manuals_loop_pays_each_withdrawal_once_and_stops_at_one_that_was_undone`.
+  Asking by number stayed possible, and skipped just as before, so it was [taken away](../../rival-histories.md#withdrawals).
+- **Cost:** A program that asked by number must find its last payment's cursor once.
+- **Test:** `the_manuals_loop_pays_each_withdrawal_once_and_stops_at_one_that_was_undone`, and
+  `a_withdrawals_cursor_of_another_history_of_the_same_epoch_is_refused`.

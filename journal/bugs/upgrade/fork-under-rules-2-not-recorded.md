@@ -4,7 +4,7 @@
 - **How it shows:** The archive comes back once no node, and no store, has the blocks around the fork. Its files stay in
   `discarded-epoch-N`, and readers are told that those blocks are too old.
 - **Cause:** Only rules 3 record where each epoch ended.
-- **Still open.** Any block of the old folder may be undone, and none of these, tried on paper, shows which:
+- **A limit.** Any block of the old folder may be undone, and none of these, tried on paper, shows which:
 
   | evidence | why it fails |
   |---|---|
@@ -16,6 +16,5 @@
   No fix is possible from what is left. Take two venues whose restores went back to different blocks of the old folder,
   with only empty blocks between. They may differ only in hashes, which cannot be followed across blocks that are gone.
   Serving an undone payout is worse than serving none, so the folder stays aside. `verify` and `export` still read it.
-- **Test:** `what_cannot_be_shown_to_be_true_stays_aside`, and
-  `known_issue_an_archive_that_was_long_away_under_rules_2_takes_back_what_was_not_undone`.
-  The first failed when a folder was taken back without proof.
+- **Test:** `an_archive_that_was_long_away_under_rules_2_keeps_its_files_aside_until_it_gets_the_blocks_at_the_fork`.
+  Its first half failed when a folder was taken back without proof.

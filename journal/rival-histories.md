@@ -1,0 +1,68 @@
+# Telling apart two histories that use one name
+
+## The problem
+
+A restore or a forced start undoes blocks, and then uses their names again: block numbers, withdrawal numbers, and at
+worst the epoch itself. Three places guessed which history a name meant.
+
+- After one ordinary restore, `/v1/withdrawals/from/3` passed over two new withdrawals, with no error.
+- Two restores from old copies of the cluster file and the backup both began epoch 10. The second accepted the first one's
+  cursor. Two forced starts by different survivors both begin epoch 1, and their nodes even linked with each other.
+- Readers of the store compared blocks' times to tell a drill from a restore. That refused a true restore, and it read a
+  drill as the venue whenever the drill had run last.
+
+## Names that are used again
+
+| name | after a restore | so |
+|---|---|---|
+| A withdrawal's number | Is given again | It is no longer a way to ask |
+| Cursors of fills, orders, ledgers and trades, and `fills` from a height | Hold the epoch | An undone one fails with `epoch_ended` |
+| A stream's height | Holds the epoch | Likewise |
+| A page by time | Times after the backup may come again only if the clock was ahead | It is no cursor, and the manual pages by `after` |
+| A deposit's reference, and a key | Are free again, since what used them is undone | Sending it again credits once, which is right |
+| Ids of accounts and senders | Are given again | Still so. A client must fetch its state afresh after `epoch_ended` |
+| The epoch | Is used again only if the operator does not know of the first use | See below |
+
+## Withdrawals
+
+| option | why not |
+|---|---|
+| Keep `from_number`, and fail once any restore has happened | It fails first on the worst day |
+| The epoch's tag in the cursor | Epochs that 0.3.0 began have none, and the index would need the state's list |
+| The block's time in the cursor | Two restores of a backup that is dated ahead start at the same time |
+| **A hash of the row in the cursor** | Chosen. It covers the time, number, account and sums, needs no stored state, and works for any release's blocks |
+
+A cursor with no tag must still be that of a withdrawal, which protects 0.3.0's programs from all but a rival with one at
+the same block and place. A cursor beyond the newest block used to get an empty page, and is now `unavailable`.
+
+The binary protocol's errors have no text, and 0.3.0's SDK fails on a new one. A `Goodbye` has text, but the SDK would dial
+again and repeat the query for ever. `EpochEnded` tells the operator to take back payments, and `NotFound` reads like
+"none yet". So a number gets `Forbidden` there, and the node logs the step to take. JSON and HTTP say it in the error.
+
+Fills' cursors have no tag, since they are trade ids. They cannot tell rivals apart.
+
+## Epochs
+
+The 900 restores that heights have room for are too few to draw one by chance. So `restore` refuses to choose an epoch
+unless the store, most replicas' own folders or the operator says which are taken. A cluster file cannot know that it is old.
+
+An operator can still be wrong, and a forced start asks nobody, so each history also has a tag.
+
+| where it comes from | why not |
+|---|---|
+| The restore's random number in the cluster file | A forced start has no such plan, and followers' pieces would rest on a local file |
+| The hash of the epoch's first block | Primaries never see it, and it is they that must not link |
+| **The seal that begins the epoch**, from its draw and time | Chosen. It is ordered like all else, so anchors, snapshots, pieces and greetings all have it |
+
+Later seals repeat it, at 9 bytes each, and only after the first restore or forced start. The state lists the tags of past
+epochs. A primary takes its tag only from its own commits: one that took a peer's word, and was then forced to start without
+that peer, would have contradicted itself for good.
+
+The tag is in a piece's file, and not in its name. A name would make truth a look-up, but peers, the store, backups and
+0.3.0's files all share the names. The reasoning from hashes stays for files that have no tag.
+
+## The store
+
+A drill's folder and a restored venue's are alike in all but intent. The cluster file says which restore is the venue's. It
+does not vouch for later epochs: a forced start is read only if it undid no stored block. Nor does an old cluster file make a
+reader take the older epoch, which would bring back undone payouts. It refuses, and lists the paths.
