@@ -240,6 +240,38 @@ fn machines_that_get_each_others_addresses_make_no_new_venue() {
 }
 
 #[test]
+fn the_nodes_of_two_forced_starts_by_different_survivors_never_link() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    venue.await_marks();
+    // Replica 2 is left with the first history, in which a deposit was made.
+    for (survivor, new, deposit, balance) in [(0, [2, 3, 4], 50, "150"), (1, [3, 4, 5], 7, "107")] {
+        venue.stop(|_| true);
+        for node in new.map(primary).into_iter().chain([NodeId::Gateway(tidewater_types::GatewayId(0))]) {
+            for name in ["data", "marks"] {
+                fs::remove_dir_all(venue.folder_of(node).path().join(name)).unwrap();
+            }
+        }
+        venue.start(|node| node.replica() == Some(ReplicaId(survivor)), " --force-start");
+        venue.start(|node| node.replica().is_none_or(|replica| new.contains(&replica.0)), "");
+        await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
+        venue.deposit(deposit);
+        let (found, height) = venue.account();
+        assert_eq!((found.as_str(), height.epoch()), (balance, Epoch(1)));
+    }
+    venue.start(in_replicas(&[2]), "");
+    venue.await_problem("epoch 1 of another restore or forced start");
+    venue.deposit(1);
+    assert_eq!(venue.account().0, "108");
+
+    venue.stop(in_replicas(&[2]));
+    for name in ["data", "marks"] {
+        fs::remove_dir_all(venue.folder_of(primary(2)).path().join(name)).unwrap();
+    }
+    venue.start(in_replicas(&[2]), "");
+    await_status(venue.dir.path(), |status| status["ready_nodes"] == 5 * 4 + 2);
+}
+
+#[test]
 fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);

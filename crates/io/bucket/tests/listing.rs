@@ -25,8 +25,8 @@ fn page(request: &str, stored: usize) -> String {
     (0..stored).map(file).chain(next).collect()
 }
 
-#[test]
-fn a_listing_shows_all_that_its_snapshots_rest_on() {
+/// A store that answers each listing with `page`, which is told how many came before.
+fn open(url: &str, page: fn(&str, usize) -> String) -> Bucket {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let endpoint = format!("http://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
@@ -40,7 +40,37 @@ fn a_listing_shows_all_that_its_snapshots_rest_on() {
         }
     });
     let credentials = Credentials { key_id: "test".into(), secret: "test".into(), token: None };
-    let bucket = Bucket::open("s3://record/venue-1", &endpoint, "us-east-1", credentials).unwrap();
+    Bucket::open(url, &endpoint, "us-east-1", credentials).unwrap()
+}
+
+/// The epoch has had two histories, each of which left one file.
+fn page_of_two_histories(request: &str, _: usize) -> String {
+    if request.contains("delimiter=") {
+        return page(request, 0);
+    }
+    let after = request.split(['&', '?', ' ']).find_map(|it| it.strip_prefix("start-after=")).unwrap();
+    let facts = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+    let keys = ["attempt-1-input-second", "input-first"].map(|name| format!("{FOLDER}{name}"));
+    let listed = keys.iter().filter(|&key| *key > after.replace("%2F", "/"));
+    listed.map(|key| format!("<Contents><Key>{key}</Key>{facts}</Contents>")).collect()
+}
+
+#[test]
+fn of_two_histories_of_one_epoch_the_path_must_name_one() {
+    let newest = |path: &str| {
+        let found = StoredEpochs::find(open(&format!("s3://record/venue-1{path}"), page_of_two_histories));
+        found.map(|it| it.folders[0].1.list().unwrap().remove(0).0).map_err(|error| error.to_string())
+    };
+    for path in ["", "/epoch-0000", "/epoch-0000/attempt-2"] {
+        assert!(newest(path).unwrap_err().contains("epoch 0 has had 2 histories"), "{path}");
+    }
+    assert_eq!(newest("/epoch-0000/attempt-0").unwrap(), "input-first");
+    assert_eq!(newest("/epoch-0000/attempt-1").unwrap(), "input-second");
+}
+
+#[test]
+fn a_listing_shows_all_that_its_snapshots_rest_on() {
+    let bucket = open("s3://record/venue-1", page);
     let listing = StoredEpochs::find(bucket).unwrap().folders[0].1.list().unwrap();
     let counts = ["snapshot", "records", "fates", "input"]
         .map(|kind| listing.iter().filter(|(name, _)| name.starts_with(kind)).count());
