@@ -106,12 +106,13 @@ class Reader:
         """One page of the changes of an account's balance."""
         return _present((await self._ask("ledger", account=account, lines=lines, span=span)).ledger)
 
-    async def withdrawals(self, **span: Unpack[past.Span]) -> past.Page[past.LedgerRow]:
+    async def withdrawals(self, from_number: int = 1, **span: Unpack[past.Span]) -> past.Page[past.LedgerRow]:
         """One page of every account's withdrawals, in order of number. Operator only.
 
         Go on with `after`, the cursor of the last that you paid. That fails if a restore has undone it.
+        `from_number` is release 0.3.0's, and the venue refuses any above 1.
         """
-        return _present((await self._ask("withdrawals", span=span)).ledger)
+        return _present((await self._ask("withdrawals", from_number=from_number, span=span)).ledger)
 
     async def certificate(self, key: UUID, sender: int | None = None) -> past.KeyCertificate:
         """The batch that held a key that ran. Only the operator may name another `sender`."""
