@@ -247,9 +247,8 @@ fn the_nodes_of_two_forced_starts_by_different_survivors_never_link() {
     for (survivor, new, deposit, balance) in [(0, [2, 3, 4], 50, "150"), (1, [3, 4, 5], 7, "107")] {
         venue.stop(|_| true);
         for node in new.map(primary).into_iter().chain([NodeId::Gateway(tidewater_types::GatewayId(0))]) {
-            for name in ["data", "marks"] {
-                fs::remove_dir_all(venue.folder_of(node).path().join(name)).unwrap();
-            }
+            let folders = ["data", "marks"].map(|name| venue.folder_of(node).path().join(name));
+            folders.iter().filter(|it| it.exists()).for_each(|it| fs::remove_dir_all(it).unwrap());
         }
         venue.start(|node| node.replica() == Some(ReplicaId(survivor)), " --force-start");
         venue.start(|node| node.replica().is_none_or(|replica| new.contains(&replica.0)), "");

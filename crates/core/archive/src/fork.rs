@@ -2,6 +2,7 @@
 
 use tidewater_types::Height;
 use tidewater_types::block::BlockHeader;
+use tidewater_types::epoch::EpochTag;
 
 use crate::{Archive, Fault, Kind, Ranges, ReadError, input};
 
@@ -23,6 +24,21 @@ impl Archive {
         }
     }
 
+    /// Whose that block is, of the histories that have had its epoch.
+    pub fn tag_of(&self, height: Height) -> Result<EpochTag, ReadError> {
+        let mut found = EpochTag { epoch: height.epoch(), tag: 0 };
+        for kind in [Kind::Input, Kind::Records] {
+            let tags = unless_lacking(self.tags_at(kind, height.number()))?.unwrap_or_default();
+            found = tags.into_iter().find(|it| it.epoch == found.epoch).unwrap_or(found);
+        }
+        Ok(found)
+    }
+
+    /// The tags of the piece that holds `point`.
+    pub fn tags_at(&self, kind: Kind, point: u64) -> Result<Vec<EpochTag>, ReadError> {
+        self.read(kind, point, |table, _| Ok(table.tags.iter().copied().collect()))
+    }
+
     /// The height that this chain has in place of `given`, if it holds that number in another epoch. A reader may go on
     /// from the height after the last that it read, so the first of a span may also be one that ended an epoch.
     pub fn in_place_of(&self, given: Height, is_first: bool) -> Result<Option<Height>, ReadError> {
@@ -38,9 +54,9 @@ impl Archive {
         self.numbers().last().map_or(Ok(None), |last| self.any_header(last.end - 1))
     }
 
-    /// The number of the newest block here that is of the epoch of `end`, and not after it, or 0. An epoch has one
-    /// chain, so any chain that holds `end` holds that block too.
-    pub fn last_leading_to(&self, end: Height) -> Result<u64, ReadError> {
+    /// The number of the newest block here that is of the epoch of `end`, and not after it, or 0. Any chain that
+    /// holds `end` and has these `tags` holds that block too.
+    pub fn last_leading_to(&self, end: Height, tags: &[EpochTag]) -> Result<u64, ReadError> {
         let epoch = |number| Ok(self.any_header(number)?.map(|header| header.height.epoch()));
         for run in self.numbers().overlapping(0..end.number() + 1).rev() {
             let (mut last, mut later) = (run.start - 1, run.end.min(end.number() + 1));
@@ -52,7 +68,10 @@ impl Archive {
                     later = middle
                 }
             }
-            if last >= run.start && epoch(last)? == Some(end.epoch()) {
+            if last >= run.start
+                && epoch(last)? == Some(end.epoch())
+                && !self.tag_of(Height(last).in_epoch(end.epoch()))?.has_rival_in(tags)
+            {
                 return Ok(last);
             }
         }
@@ -74,8 +93,11 @@ impl Archive {
             Ok(match next - number {
                 0 => ours == theirs,
                 1 => ours.parent == theirs.digest(),
-                // An epoch has one chain.
-                _ => ours.height.epoch() == theirs.height.epoch(),
+                // Each history of an epoch has one chain.
+                _ => {
+                    ours.height.epoch() == theirs.height.epoch()
+                        && !self.tag_of(ours.height)?.is_rival_of(other.tag_of(theirs.height)?)
+                }
             })
         };
         let mut last = 0;

@@ -17,8 +17,8 @@ use tidewater_types::codec;
 use tidewater_types::peer::{Replay, Step};
 
 use crate::columns::{self, Compressor, LEVEL};
-use crate::piece::of_heights;
-use crate::table::{Table, invalid};
+use crate::piece::{of_heights, tags_of};
+use crate::table::{Table, Tags, invalid};
 use crate::{Kind, Piece};
 
 pub const PARTS: u64 = 3;
@@ -61,14 +61,16 @@ type Packing = Box<dyn FnOnce() -> Packed + Send>;
 #[derive(Clone)]
 pub struct Input {
     pub piece: Piece,
+    pub(crate) tags: Tags,
     parts: Arc<LazyLock<Packed, Packing>>,
 }
 
 impl Input {
     pub fn new(replays: Vec<Arc<Replay>>) -> Self {
         let piece = of_heights(Kind::Input, replays.iter().map(|replay| replay.header.height.number()));
+        let tags = tags_of(&replays);
         let packing: Packing = Box::new(move || encode(&replays).map_err(|error| error.to_string()));
-        Self { piece, parts: Arc::new(LazyLock::new(packing)) }
+        Self { piece, tags, parts: Arc::new(LazyLock::new(packing)) }
     }
 
     pub fn compress(&self) -> io::Result<&[Vec<u8>]> {

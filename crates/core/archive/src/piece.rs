@@ -9,6 +9,7 @@ use tidewater_types::UnixMillis;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
 
+use crate::table::Tags;
 use crate::{Input, Ranges, fates, records, table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -80,6 +81,7 @@ type Parts = Box<dyn FnOnce(Pause) -> io::Result<Vec<Vec<u8>>> + Send>;
 pub struct NewPiece {
     pub piece: Piece,
     parts: Parts,
+    tags: Tags,
 }
 
 impl NewPiece {
@@ -91,6 +93,7 @@ impl NewPiece {
     /// The same, from stretches that follow each other.
     pub fn joined(stretches: Vec<Input>) -> Self {
         let piece = of_heights(Kind::Input, stretches.iter().flat_map(|input| input.piece.range()));
+        let tags = stretches.iter().flat_map(|input| &input.tags).copied().collect();
         let parts = move |pause: Pause| {
             let mut parts = Vec::new();
             for input in &stretches {
@@ -99,14 +102,15 @@ impl NewPiece {
             }
             Ok(parts)
         };
-        Self { piece, parts: Box::new(parts) }
+        Self { piece, parts: Box::new(parts), tags }
     }
 
     /// One or more consecutive blocks. One that comes with its input takes far less room, and can be read
     /// only where that input is archived too.
     pub fn records(blocks: Vec<(Block, Option<Arc<Replay>>)>) -> Self {
         let piece = of_heights(Kind::Records, blocks.iter().map(|(block, _)| block.header.height.number()));
-        Self { piece, parts: Box::new(move |pause| records::encode(&blocks, pause)) }
+        let tags = tags_of(blocks.iter().filter_map(|(_, replay)| replay.as_ref()));
+        Self { piece, parts: Box::new(move |pause| records::encode(&blocks, pause)), tags }
     }
 
     /// One or more consecutive blocks whose input was not kept.
@@ -126,7 +130,13 @@ impl NewPiece {
         Self {
             piece: Piece::new(Kind::Fates, times),
             parts: Box::new(move |pause| fates::encode(keys, count, &blocks, pause)),
+            tags: Tags::new(),
         }
+    }
+
+    /// Says which blocks settled these fates.
+    pub fn settled_by<'a>(self, replays: impl IntoIterator<Item = &'a Arc<Replay>>) -> Self {
+        Self { tags: tags_of(replays), ..self }
     }
 
     /// The same, for keys whose blocks may not have been kept.
@@ -138,8 +148,12 @@ impl NewPiece {
     /// Returns the length of the file. It flushes `output` about every millisecond, so that it can be held up.
     pub fn write(self, output: &mut dyn Write) -> io::Result<u64> {
         let parts = (self.parts)(&mut || output.flush())?;
-        table::write(output, self.piece, &parts)
+        table::write(output, self.piece, &parts, &self.tags)
     }
+}
+
+pub(crate) fn tags_of<'a>(replays: impl IntoIterator<Item = &'a Arc<Replay>>) -> Tags {
+    replays.into_iter().map(|replay| replay.anchor.epoch_tag()).filter(|it| it.tag != 0).collect()
 }
 
 pub(crate) fn of_heights(kind: Kind, mut heights: impl Iterator<Item = u64>) -> Piece {

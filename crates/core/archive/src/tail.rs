@@ -11,7 +11,7 @@ use std::sync::Arc;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
 
-use crate::table::{self, Table, Whole};
+use crate::table::{self, Table, Tags, Whole};
 use crate::{Archive, Catalog, Fault, Kind, Piece, input};
 
 const PREFIX: &str = "tail";
@@ -43,6 +43,7 @@ pub fn join_tail(
     let archived = archive.any_header(start - 1).ok().flatten().map(|header| header.height);
     let (mut last, mut parts) = (archived.map_or(snapshot, |it| it.max(snapshot)), Vec::new());
     let mut joined = Piece::new(Kind::Input, start..start);
+    let mut tags = Tags::new();
     for piece in tail {
         if !piece.range().contains(&joined.end) {
             continue;
@@ -50,10 +51,11 @@ pub fn join_tail(
         let file = archive.files.read(&piece.tail_name(), 0, usize::MAX);
         match file.and_then(|file| blocks_from(joined.end, piece, file)) {
             // A power cut can bring back a file that was removed, after a new epoch has undone its blocks.
-            Ok((heights, _)) if *heights.start() < last => {}
-            Ok((heights, more)) => {
+            Ok(Stretch { heights, .. }) if *heights.start() < last => {}
+            Ok(Stretch { heights, parts: more, tags: theirs }) => {
                 (last, joined.end) = (*heights.end(), piece.end);
                 parts.extend(more);
+                tags.extend(theirs);
             }
             // A running node has put its blocks in a piece since the listing.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -65,19 +67,22 @@ pub fn join_tail(
     }
     let mut file = Vec::new();
     (joined.start < joined.end)
-        .then(|| table::write(&mut file, joined, &parts).map(|_| (joined, file)))
+        .then(|| table::write(&mut file, joined, &parts, &tags).map(|_| (joined, file)))
         .transpose()
 }
 
-/// The heights and the parts of the blocks in `piece`, from that `number` on.
-fn blocks_from(
-    number: u64,
-    piece: Piece,
-    file: Vec<u8>,
-) -> io::Result<(RangeInclusive<Height>, Vec<Vec<u8>>)> {
+struct Stretch {
+    heights: RangeInclusive<Height>,
+    parts: Vec<Vec<u8>>,
+    tags: Tags,
+}
+
+/// The blocks in `piece`, from that `number` on.
+fn blocks_from(number: u64, piece: Piece, file: Vec<u8>) -> io::Result<Stretch> {
     let file = Whole(file);
     let (table, places) = (Table::open(&file, piece)?, number - piece.start..piece.end - piece.start);
     let height = |place| input::outline(&table, place).map(|(replay, _)| replay.header.height);
     let parts = (places.start * input::PARTS..places.end * input::PARTS).map(|number| table.part(number));
-    Ok((height(places.start)?..=height(places.end - 1)?, parts.collect::<io::Result<_>>()?))
+    let heights = height(places.start)?..=height(places.end - 1)?;
+    Ok(Stretch { heights, parts: parts.collect::<io::Result<_>>()?, tags: table.tags.clone() })
 }

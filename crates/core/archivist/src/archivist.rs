@@ -10,6 +10,7 @@ use tidewater_past::{Index, Memory};
 use tidewater_runner::Runner;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Disk;
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::machine::{Context, Halt, Links, Outbox, Status};
 use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::retention::Retention;
@@ -124,6 +125,19 @@ impl Archivist {
         };
         let (is_stored, served) = (archivist.snapshots.newest().is_some(), archivist.given.served());
         Ok((archivist, Start { runner, is_stored, served, queue }))
+    }
+
+    /// Fails if the newest snapshot is of a rival of the history that this node is `known` to be in.
+    pub fn check_history(&self, known: EpochTag) -> io::Result<()> {
+        match self.snapshots.newest().filter(|_| known.has_rival_in(&self.forks.tags)) {
+            None => Ok(()),
+            Some((name, _)) => Err(io::Error::other(format!(
+                "{} is of another restore or forced start that also began epoch {}. Take it out of this node's \
+                 data folder",
+                name.file(),
+                known.epoch
+            ))),
+        }
     }
 
     /// Keeps the index of the past in `store`, and not in memory. Nodes of different `rank` write it by turns.

@@ -10,6 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::clock::ClockState;
 use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Proof, Standing, Start, WorkerTips};
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{Epoch, Height, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
@@ -174,10 +175,17 @@ impl Sequencer {
     fn seal(&mut self, own: &Vertex, linked: &Linked, complete: UnixMillis, anchor: &mut Anchor) {
         let with_room = linked.iter().flatten().filter(|vertex| !vertex.disk_low).count();
         let outage_ms = (anchor.constants.outage_us / 1_000) as u32;
+        let draw = own.links.iter().fold(0, |draw, link| draw ^ link.digest);
+        let tag = match anchor.epoch_tag() {
+            _ if anchor.rules < Rules::V4 || self.epoch == Epoch(0) => 0,
+            EpochTag { epoch, tag: tag @ 1.. } if epoch == self.epoch => tag,
+            _ => ((draw ^ anchor.time) as u32).max(1),
+        };
         anchor.height = Height(anchor.height.0 + 1).in_epoch(self.epoch);
         anchor.seal = Seal {
             complete,
-            draw: own.links.iter().fold(0, |draw, link| draw ^ link.digest),
+            draw,
+            tag,
             trading: self.start == Start::Warm,
             outage_ms: std::mem::replace(&mut self.outage_ms, outage_ms).min(outage_ms),
             disks_full: with_room < QUORUM.min(linked.iter().flatten().count()),

@@ -2,6 +2,7 @@
 
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::peer::Bill;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{Fate, GatewayId, Height, Key, SenderId};
@@ -125,6 +126,11 @@ impl Engine {
     /// them which of its blocks are still true, even if no node has those around the fork.
     pub fn epoch_ends(&self) -> &[Height] {
         self.block.epoch_ends()
+    }
+
+    /// Which history of each epoch this chain has gone through, since release 0.4.0.
+    pub fn epoch_tags(&self) -> &[EpochTag] {
+        self.block.epoch_tags()
     }
 
     /// [`Fate::TooOld`] for a key whose creation time has been retired.

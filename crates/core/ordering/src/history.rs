@@ -7,6 +7,7 @@ use std::sync::Arc;
 use tidewater_types::Epoch;
 use tidewater_types::dag::{Anchor, Standing, Start};
 use tidewater_types::disk::Disk;
+use tidewater_types::epoch::EpochTag;
 
 use crate::Primary;
 use crate::chain::Chain;
@@ -67,14 +68,13 @@ impl Primary {
         self.view.chain.synced_committed()
     }
 
-    pub fn voted_epoch(&self) -> Epoch {
-        self.view.chain.accepted().height.epoch()
+    pub fn voted_epoch(&self) -> EpochTag {
+        self.view.chain.accepted().epoch_tag()
     }
 
     /// The epoch of the newest commit, once the venue has traded.
-    pub fn epoch(&self) -> Option<Epoch> {
+    pub fn epoch(&self) -> Option<EpochTag> {
         let anchor = self.view.chain.committed();
-        let epoch = anchor.height.epoch();
-        (anchor.start == Start::Warm || epoch > Epoch(0)).then_some(epoch)
+        (anchor.start == Start::Warm || anchor.height.epoch() > Epoch(0)).then(|| anchor.epoch_tag())
     }
 }

@@ -4,11 +4,13 @@
 //! A height is `epoch × 10^12 + number`. Numbers run on without a gap from one epoch to the next, so a
 //! venue that was restored to block 500 makes block 10,000,000,000,501 next.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::dag::Anchor;
 use crate::{Height, NodeId};
 
 /// Three centuries of blocks, at a hundred a second.
@@ -96,6 +98,32 @@ impl Height {
     }
 }
 
+/// One history of an epoch. Two restores or forced starts that know nothing of each other may choose one number, so the
+/// seal that begins an epoch draws a tag, and every later seal repeats it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct EpochTag {
+    pub epoch: Epoch,
+    /// 0 if it is not known, in epoch 0, and under the rules of release 0.3.0 and before.
+    pub tag: u32,
+}
+
+impl EpochTag {
+    /// Whether the two are shown to be different histories of one epoch.
+    pub fn is_rival_of(self, other: Self) -> bool {
+        self.epoch == other.epoch && self.tag != other.tag && self.tag != 0 && other.tag != 0
+    }
+
+    pub fn has_rival_in(self, others: &[Self]) -> bool {
+        others.iter().any(|&other| self.is_rival_of(other))
+    }
+}
+
+impl Anchor {
+    pub fn epoch_tag(&self) -> EpochTag {
+        EpochTag { epoch: self.height.epoch(), tag: self.seal.tag }
+    }
+}
+
 /// Where a node stands in the venue's history. Nodes link only within one epoch.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Lineage {
@@ -107,11 +135,28 @@ pub struct Lineage {
     pub since: Epoch,
     /// A block of the epoch is known to be committed. For epoch 0, the venue is known to have traded.
     pub begun: bool,
+    /// See [`EpochTag`].
+    pub tag: u32,
 }
 
 impl Lineage {
     pub fn is_with(self, other: Self) -> bool {
         (self.epoch, self.backup) == (other.epoch, other.backup)
+            && !self.epoch_tag().is_rival_of(other.epoch_tag())
+    }
+
+    pub fn epoch_tag(self) -> EpochTag {
+        EpochTag { epoch: self.epoch, tag: self.tag }
+    }
+
+    /// What a primary's becomes once it knows of a commit of that history. `None` if it belongs to a rival.
+    pub fn after_commit(self, commit @ EpochTag { epoch, tag }: EpochTag) -> Option<Self> {
+        match epoch.cmp(&self.epoch) {
+            _ if commit.is_rival_of(self.epoch_tag()) => None,
+            Ordering::Less => Some(self),
+            Ordering::Equal => Some(Self { begun: true, tag: self.tag.max(tag), ..self }),
+            Ordering::Greater => Some(Self { epoch, begun: true, tag, ..self }),
+        }
     }
 
     /// Whether the venue is known to have a past.
@@ -121,8 +166,9 @@ impl Lineage {
 
     /// Whether a primary whose newest vote is in `voted` has helped to begin `theirs`, and has yet to see the
     /// commit. It keeps its data, since it may be one of only four that hold the epoch's first block.
-    pub fn has_voted_for(self, voted: Epoch, theirs: Self) -> bool {
-        theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && theirs.epoch <= voted
+    pub fn has_voted_for(self, voted: EpochTag, theirs: Self) -> bool {
+        let is_in_its_vote = theirs.epoch <= voted.epoch && !voted.is_rival_of(theirs.epoch_tag());
+        theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && is_in_its_vote
     }
 
     /// How a node greets to link in this epoch without entering it. It has no data that is good there.
@@ -135,7 +181,9 @@ impl Lineage {
         // A gateway's key may be stolen, and a follower knows only what it was told.
         let Some(replica) = peer.replica() else { return self };
         if self.is_with(theirs) {
-            return Self { begun: self.begun || theirs.begun, ..self };
+            // A primary's own commits will say whose its chain is.
+            let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
+            return Self { begun: self.begun || theirs.begun, tag, ..self };
         }
         let afresh = Self { since: theirs.epoch, ..theirs };
         match (me, peer) {

@@ -43,6 +43,8 @@ pub struct Seal {
     /// Makers could not cancel for this long, up to some time since the last seal. 0 if that was no outage.
     pub blocked_ms: u32,
     pub clock: ClockState,
+    /// See [`EpochTag`](crate::epoch::EpochTag).
+    pub tag: u32,
 }
 
 impl Default for Seal {
@@ -57,18 +59,19 @@ impl Default for Seal {
             capacity: None,
             blocked_ms: 0,
             clock: ClockState::Steady,
+            tag: 0,
         }
     }
 }
 
-/// Set beside `trading` if `blocked_ms` and `clock` follow the other fields. Seals of rules 3 and before lack them, and
+/// Set beside `trading` if `blocked_ms`, `clock` and `tag` follow the other fields. Seals of rules 3 and before lack them, and
 /// must encode as they did, since vertices name each other by their hashes.
 const EXTENDED: u8 = 2;
 
 impl BorshSerialize for Seal {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock } = *self;
-        let extension = Some((blocked_ms, clock)).filter(|&it| it != Default::default());
+        let Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock, tag } = *self;
+        let extension = Some((blocked_ms, clock, tag)).filter(|&it| it != Default::default());
         let flags = u8::from(trading) | extension.map_or(0, |_| EXTENDED);
         (complete, draw, flags, outage_ms, disks_full, capacity).serialize(writer)?;
         extension.map_or(Ok(()), |it| it.serialize(writer))
@@ -85,8 +88,8 @@ impl BorshDeserialize for Seal {
         if flags > (EXTENDED | 1) || is_extended && extension == Default::default() {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a seal has unknown flags"));
         }
-        let ((blocked_ms, clock), trading) = (extension, flags & 1 != 0);
-        Ok(Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock })
+        let ((blocked_ms, clock, tag), trading) = (extension, flags & 1 != 0);
+        Ok(Self { complete, draw, trading, outage_ms, disks_full, capacity, blocked_ms, clock, tag })
     }
 }
 
@@ -103,8 +106,12 @@ mod tests {
                 codec::encode(&plain),
                 codec::encode(&(5_u64, 6_u64, trading, 1_000_u32, false, Some(7_u32)))
             );
-            for seal in [plain, Seal { blocked_ms: 1, ..plain }, Seal { clock: ClockState::Easing, ..plain }]
-            {
+            for seal in [
+                plain,
+                Seal { tag: 1, ..plain },
+                Seal { blocked_ms: 1, ..plain },
+                Seal { clock: ClockState::Easing, ..plain },
+            ] {
                 assert_eq!(borsh::from_slice::<Seal>(&codec::encode(&seal)).unwrap(), seal);
             }
         }

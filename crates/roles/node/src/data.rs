@@ -113,7 +113,7 @@ pub(crate) fn lineage(folder: &Path) -> io::Result<Lineage> {
     let parse = |text: String| {
         let (epoch, backup) = text.split_once('-')?;
         let (epoch, backup) = (Epoch(epoch.parse().ok()?), u32::from_str_radix(backup, 16).ok()?);
-        Some(Lineage { epoch, backup, since: epoch, begun: false })
+        Some(Lineage { epoch, backup, since: epoch, ..Lineage::default() })
     };
     Ok(get_name(folder, EPOCH_PREFIX)?.and_then(parse).unwrap_or_default())
 }

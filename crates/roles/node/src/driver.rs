@@ -174,11 +174,15 @@ impl Driver {
                 self.change_epochs(|epochs| epochs.hear(peer, theirs))?;
                 let mine = self.epochs.lineage;
                 if !mine.is_with(theirs) && peer.replica().is_some() {
-                    let other = if mine.epoch == theirs.epoch { " of another restore" } else { "" };
-                    self.hint = Some(format!(
-                        "{peer} is in epoch {}{other}, and this node in {}",
-                        theirs.epoch, mine.epoch
-                    ));
+                    self.hint = Some(match theirs.epoch {
+                        epoch if epoch != mine.epoch => {
+                            format!("{peer} is in epoch {epoch}, and this node in {}", mine.epoch)
+                        }
+                        epoch => format!(
+                            "{peer} is in epoch {epoch} of another restore or forced start. Stop whichever is not \
+                             of the venue's history, and move its data and marks folders away"
+                        ),
+                    });
                 }
             }
             News::Refused(reason) => self.hint = Some(reason),

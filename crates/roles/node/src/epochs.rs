@@ -14,8 +14,8 @@ use std::{io, thread};
 use anyhow::Result;
 use tidewater_config::ClusterFile;
 use tidewater_ordering::Primary;
-use tidewater_types::epoch::Lineage;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::NodeId;
+use tidewater_types::epoch::{EpochTag, Lineage};
 
 use crate::backup;
 use crate::data::{self, Data};
@@ -32,7 +32,7 @@ pub(crate) struct Epochs {
     data: Arc<[Data]>,
     pub lineage: Lineage,
     /// Of a primary's newest vote.
-    voted: Epoch,
+    voted: EpochTag,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
 }
@@ -66,7 +66,7 @@ impl Epochs {
                 marks: marks.clone(),
                 data: data.clone(),
                 lineage,
-                voted: Epoch(0),
+                voted: EpochTag::default(),
                 shared: shared.clone(),
             })
             .collect())
@@ -90,7 +90,7 @@ impl Epochs {
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
         if matches!(peer, NodeId::Primary(_)) && self.lineage.has_voted_for(self.voted, theirs) {
-            return self.follow_commits(theirs.epoch);
+            return self.follow_commits(theirs.epoch_tag());
         }
         let lineage = self.lineage.after_hearing(self.node, peer, theirs);
         match self.node {
@@ -119,14 +119,18 @@ impl Epochs {
         *lock(&self.shared) = lineage;
     }
 
-    fn follow_commits(&mut self, epoch: Epoch) -> Result<()> {
-        let lineage = Lineage { epoch, begun: true, ..self.lineage };
-        if epoch > self.lineage.epoch {
+    fn follow_commits(&mut self, commit: EpochTag) -> Result<()> {
+        let (epoch, before) = (commit.epoch, self.lineage.epoch);
+        let lineage = self.lineage.after_commit(commit).ok_or_else(|| {
+            Stop::ForGood(format!(
+                "this replica's log and its marks are of different histories of epoch {epoch}, so one was put here \
+                 by hand. Move its data and marks folders away, and it will catch up"
+            ))
+        })?;
+        self.note(lineage);
+        if epoch > before {
             tracing::warn!(%epoch, "a new epoch has begun");
-            self.note(lineage);
             self.data.iter().try_for_each(|data| data.mark(lineage))?;
-        } else if epoch == self.lineage.epoch {
-            self.note(lineage);
         }
         Ok(())
     }

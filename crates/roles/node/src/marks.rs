@@ -38,20 +38,22 @@ impl Marks {
 
     pub(crate) fn lineage(&self) -> Result<Lineage> {
         let parse = |text: String| match *text.split('-').collect::<Vec<_>>() {
-            [epoch, backup, "since", since, stage] => Some(Lineage {
+            [epoch, backup, "since", since, stage, ref tag @ ..] => Some(Lineage {
                 epoch: Epoch(epoch.parse().ok()?),
                 backup: u32::from_str_radix(backup, 16).ok()?,
                 since: Epoch(since.parse().ok()?),
                 begun: stage == "begun",
+                tag: tag.first().map_or(Ok(0), |tag| u32::from_str_radix(tag, 16)).ok()?,
             }),
             _ => None,
         };
         Ok(self.get(LINEAGE_PREFIX)?.and_then(parse).unwrap_or_default())
     }
 
-    pub(crate) fn set_lineage(&self, Lineage { epoch, backup, since, begun }: Lineage) -> Result<()> {
+    pub(crate) fn set_lineage(&self, Lineage { epoch, backup, since, begun, tag }: Lineage) -> Result<()> {
         let stage = if begun { "begun" } else { "planned" };
-        self.set(LINEAGE_PREFIX, &format!("{epoch}-{backup:08x}-since-{since}-{stage}"))?;
+        let tag = if tag == 0 { String::new() } else { format!("-{tag:08x}") };
+        self.set(LINEAGE_PREFIX, &format!("{epoch}-{backup:08x}-since-{since}-{stage}{tag}"))?;
         let sync = |folder| File::open(folder)?.sync_all();
         let mut folders = self.0.ancestors().take(3).filter(|folder| !folder.as_os_str().is_empty());
         folders.try_for_each(sync).with_context(|| format!("cannot sync {}", self.0.display()))

@@ -22,6 +22,7 @@ use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
 use crate::epochs::store::StoreFrom;
 use crate::shutdown::Shutdown;
+use crate::stop::Stop;
 use crate::{Options, epochs, gateway, incarnation, roll_call};
 
 const MOST_ARCHIVES_DIALLED: usize = 3;
@@ -67,6 +68,9 @@ pub(crate) fn run(
                 cluster.history,
                 disk_waking(&mut driver, bell.ring.clone())?,
             )?;
+            archivist
+                .check_history(driver.epochs.lineage.epoch_tag())
+                .map_err(|it| Stop::for_good(it.into()))?;
             if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
                 archivist = archivist.with_store(store, replica.0.into());
             }
@@ -87,6 +91,9 @@ pub(crate) fn run(
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
             let (executor, mut archivist) =
                 executor(cluster, node, role, history, disk_waking(&mut driver, bell.ring.clone())?)?;
+            archivist
+                .check_history(driver.epochs.lineage.epoch_tag())
+                .map_err(|it| Stop::for_good(it.into()))?;
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }

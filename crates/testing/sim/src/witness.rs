@@ -54,6 +54,8 @@ pub struct Witness {
     /// The furthest that any primary has had its workers' clocks.
     pub latest_stamp_us: Micros,
     pub has_gone_back: bool,
+    /// It holds a rival history of the venue's epoch, so what it says is not judged.
+    pub stray: Option<ReplicaId>,
     events: Recorder,
     blocks: BlockRecorder,
     failure: Option<Failure>,
@@ -77,6 +79,7 @@ impl Witness {
             time: Time::default(),
             latest_stamp_us: 0,
             has_gone_back: false,
+            stray: None,
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
             failure: None,
@@ -92,6 +95,15 @@ impl Witness {
         let (headers, disks) = (std::mem::take(&mut self.headers), self.proofs.disks.clone());
         *self = Self { headers, newest: kept, has_gone_back: true, ..Self::new(shards) };
         self.proofs.disks = disks;
+    }
+
+    /// Another history is to have the heights of all epochs but the first.
+    pub fn forget_later_epochs(&mut self) {
+        self.headers.retain(|height, _| height.epoch().0 == 0);
+    }
+
+    pub fn ignores(&self, node: NodeId) -> bool {
+        self.stray.is_some() && node.replica() == self.stray
     }
 
     /// The replica whose anchor committed last.
@@ -123,7 +135,10 @@ impl Witness {
     }
 
     pub fn header(&mut self, at_us: Micros, source: NodeId, header: BlockHeader) -> Result<(), Failure> {
-        if self.heights.insert(source, header.height) == Some(header.height) || header.height.0 == 0 {
+        if self.ignores(source)
+            || self.heights.insert(source, header.height) == Some(header.height)
+            || header.height.0 == 0
+        {
             return Ok(());
         }
         self.events.record(&Event::Header { at_us, gateway: None, source, header });
@@ -144,6 +159,7 @@ impl Witness {
 
     pub fn overhear(&mut self, from: NodeId, message: &Message, coverage: &mut Coverage) {
         match message {
+            _ if self.ignores(from) => {}
             Message::Executor(ToExecutor::Committed { anchors, .. }) => {
                 anchors.iter().for_each(|anchor| self.committed(from, anchor, coverage));
                 while let Some((_, anchor)) = self.anchors.get(&self.proofs.next_index())
@@ -170,6 +186,9 @@ impl Witness {
     pub fn vertex(&mut self, replica: ReplicaId, mut difference: &[u8]) {
         let read = self.differs.entry(replica).or_default().read(&mut difference);
         let (gossip, vertex): (Gossip, Vertex) = read.expect("a primary writes whole differences");
+        if self.stray == Some(replica) {
+            return;
+        }
         self.latest_stamp_us = self.latest_stamp_us.max(gossip.stamp_clock.time_us);
         self.check_standing(replica, &vertex);
         if let Some(anchor) = &vertex.anchor {

@@ -41,7 +41,7 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
     let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
     // In 73 and 247 a replica that was missing comes back before those that forced the start have seen it commit.
     // In 679 a better placed replica catches up before the forced start is over.
-    run_many_of(run_history, (0..60).chain([73, 247, 679]), |outcome| {
+    run_many_of(run_history, (0..90).chain([247, 679]), |outcome| {
         coverage.merge(&outcome.coverage);
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         true
@@ -51,6 +51,8 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
         "restores",
         "forced starts",
         "forced starts that give up batches",
+        "rival restores",
+        "rival forced starts",
         "duplicate replicas",
         "disks set aside",
     ] {

@@ -22,6 +22,7 @@ use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
 use tidewater_rules::AnyEngine;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
 pub use self::joined::{Named, join_epochs};
@@ -64,12 +65,14 @@ pub struct Forks {
     /// How far restores and forced starts have raised the epoch.
     undoings: i64,
     epoch_ends: Vec<Height>,
+    pub tags: Vec<EpochTag>,
 }
 
 impl Forks {
     pub fn of(engine: &AnyEngine) -> Self {
         let undoings = i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs());
-        Self { undoings, epoch_ends: engine.epoch_ends() }
+        let tags = engine.live().map_or_else(Vec::new, |engine| engine.epoch_tags().to_vec());
+        Self { undoings, epoch_ends: engine.epoch_ends(), tags }
     }
 }
 

@@ -50,8 +50,7 @@ struct Own {
     archive: Archive,
     gaps: Vec<Piece>,
     height: Height,
-    undoings: i64,
-    epoch_ends: Vec<Height>,
+    forks: Forks,
     newest_snapshot: Option<Name>,
     unproven: Arc<BTreeSet<String>>,
 }
@@ -99,8 +98,7 @@ impl Reclaim {
                 archive: history.archive(),
                 gaps: history.gaps(height.number()),
                 height,
-                undoings: forks.undoings,
-                epoch_ends: forks.epoch_ends.clone(),
+                forks: forks.clone(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
                 unproven: self.unproven.clone(),
             };
@@ -150,12 +148,12 @@ impl Folder {
         // Hashes overrule an epoch's number, which two restores may have chosen.
         let parted =
             common.overlapping(last + 1..u64::MAX).next().map_or(u64::MAX, |run| run.start.max(last + 1));
-        for &end in &own.epoch_ends {
-            let leading = former.archive.last_leading_to(end).map_err(io::Error::other)?;
+        for &end in &own.forks.epoch_ends {
+            let leading = former.archive.last_leading_to(end, &own.forks.tags).map_err(io::Error::other)?;
             last = last.max(if leading < parted { leading } else { 0 });
         }
         let newest = former.archive.newest_header().map_err(io::Error::other)?;
-        if *undoings == own.undoings
+        if *undoings == own.forks.undoings
             && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
             && common.last().is_none_or(|common| common.end - 1 <= last)
         {

@@ -4,6 +4,8 @@
 //! both sides of each fork. Pieces that one node cut follow each other end to start, in *strands*. Undone ones lie
 //! together, at a fork or at the end of a strand, so a start reads a few headers of each strand and not of each piece.
 //!
+//! A *rival* history has one of the chain's epochs, and so heights that look true. Its files' tags give it away.
+//!
 //! Nothing records a fork under rules 2. If the blocks around one are gone, any older block may be undone or true. Such
 //! *unproven* files are left where they are, and not counted, unless a folder that was set aside shows them to be true.
 
@@ -15,6 +17,7 @@ use std::sync::{Arc, mpsc};
 use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Epoch, Height, UnixMillis};
 
@@ -70,8 +73,11 @@ pub(super) struct Undone {
     unproven_snapshots: Vec<Name>,
 }
 
-/// Heights that are on this node's chain.
-struct Chain(Vec<Height>);
+/// What is known of this node's chain.
+struct Chain {
+    heights: Vec<Height>,
+    tags: Vec<EpochTag>,
+}
 
 /// Reads each piece alone, whatever others overlap it. One that cannot be read proves nothing.
 struct Folder {
@@ -92,19 +98,23 @@ impl Undone {
         let pieces = listing.iter().filter_map(|(name, _)| Piece::parse(name));
         let fates: Vec<_> = pieces.filter(|piece| piece.kind == Kind::Fates).collect();
         let folder = Folder::of(files, listing);
-        let chain = Chain::trace(&folder, height, forks.map_or(&[], |it| &it.epoch_ends));
+        let chain = Chain::trace(&folder, height, forks);
         let snapshots = listing.iter().filter_map(|(file, _)| Name::parse(file));
         let (snapshots, others): (Vec<_>, Vec<_>) = snapshots.partition(|it| chain.rules_out(it.height));
         let mut undone = Self { snapshots, ..Self::default() };
 
-        undone.find_unproven(&folder, &fates, others, origin, chain.oldest(), forks);
+        undone.find_unproven(&folder, &fates, others.clone(), origin, chain.oldest(), forks);
 
         // For each epoch, the number and the time of its first undone block, and the time of its last.
         let mut spans = BTreeMap::<Epoch, (u64, UnixMillis, UnixMillis)>::new();
+        let mut rivalled = BTreeSet::new();
         for (piece, last) in folder.strands.iter().flat_map(|strand| folder.undone_in(strand, &chain)) {
             undone.pieces.insert(piece);
+            rivalled.extend(folder.is_rivals(piece, last, &chain).then_some(last.height.epoch()));
             let fork = first_where(piece.range(), |number| {
-                folder.header(piece, number).is_none_or(|it| !chain.holds(it.height))
+                folder
+                    .header(piece, number)
+                    .is_none_or(|it| !chain.holds(it.height) || folder.is_rivals(piece, it, &chain))
             });
             if (piece.start + 1..piece.end).contains(&fork) {
                 undone.cut.extend(cut(&*folder.files, piece, fork).ok());
@@ -113,6 +123,12 @@ impl Undone {
             let span = spans.entry(last.height.epoch()).or_insert((fork, from, last.time));
             *span = (span.0.min(fork), span.1.min(from), span.2.max(last.time));
         }
+        let is_rivals = |name: &Name| {
+            let loaded = origin.load(|| folder.files.open(&name.file()));
+            loaded.is_ok_and(|it| it.anchor.epoch_tag().has_rival_in(&chain.tags))
+        };
+        let suspects = others.into_iter().filter(|name| rivalled.contains(&name.height.epoch()));
+        undone.snapshots.extend(suspects.filter(is_rivals));
         for (fork, from, until) in spans.into_values() {
             let expired = from.saturating_sub(KEY_LIFETIME_MS);
             let may_be_theirs = |piece: &&Piece| {
@@ -120,6 +136,12 @@ impl Undone {
             };
             // That a key never ran is as much an undone chain's word, so only a key of a later block clears a piece.
             let is_theirs = |&&piece: &&Piece| {
+                let tags = folder.alone(piece).tags_at(Kind::Fates, piece.start).unwrap_or_default();
+                match tags.last() {
+                    Some(tag) if tag.has_rival_in(&chain.tags) => return true,
+                    Some(tag) if chain.tags.last() == Some(tag) => return false,
+                    _ => {}
+                }
                 let last = folder.last_block_in(piece);
                 chain.rules_out(last) || piece.end % shift(1) > expired && last.number() < fork
             };
@@ -183,7 +205,8 @@ impl Undone {
 }
 
 impl Chain {
-    fn trace(folder: &Folder, height: Height, epoch_ends: &[Height]) -> Self {
+    fn trace(folder: &Folder, height: Height, forks: Option<&Forks>) -> Self {
+        let (epoch_ends, tags) = forks.map_or((&[][..], Vec::new()), |it| (&it.epoch_ends, it.tags.clone()));
         let mut known = vec![height];
         for &end in epoch_ends.iter().rev() {
             let next_epoch = known[known.len() - 1].epoch();
@@ -199,25 +222,25 @@ impl Chain {
             known.push(parent.height);
             epoch = parent.height.epoch();
         }
-        Self(known)
+        Self { heights: known, tags }
     }
 
     /// Nothing is known of the epochs before this height's.
     fn oldest(&self) -> Height {
-        self.0[self.0.len() - 1]
+        self.heights[self.heights.len() - 1]
     }
 
     fn rules_out(&self, height: Height) -> bool {
-        self.0.iter().any(|known| {
+        self.heights.iter().any(|known| {
             known.epoch() > height.epoch() && known.number() <= height.number()
                 || known.epoch() < height.epoch() && known.number() >= height.number()
         })
     }
 
-    /// An epoch has one chain.
+    /// Unless the block is a rival's.
     fn holds(&self, height: Height) -> bool {
         !self.rules_out(height)
-            && self.0.iter().any(|&known| known.epoch() == height.epoch() && known >= height)
+            && self.heights.iter().any(|&known| known.epoch() == height.epoch() && known >= height)
     }
 }
 
@@ -248,6 +271,10 @@ impl Folder {
         self.alone(piece).any_header(number).ok().flatten()
     }
 
+    fn is_rivals(&self, piece: Piece, block: BlockHeader, chain: &Chain) -> bool {
+        self.alone(piece).tag_of(block.height).is_ok_and(|tag| tag.has_rival_in(&chain.tags))
+    }
+
     /// The oldest block of `epoch` that is here.
     fn first_of(&self, epoch: Epoch) -> Option<BlockHeader> {
         let first_in = |strand: &Vec<Piece>| {
@@ -267,13 +294,15 @@ impl Folder {
 
     /// The pieces whose last block is undone, with that block's header.
     fn undone_in(&self, strand: &[Piece], chain: &Chain) -> Vec<(Piece, BlockHeader)> {
-        let at_forks = chain.0.iter().map(|known| place_in(strand, known.number()));
+        let at_forks = chain.heights.iter().map(|known| place_in(strand, known.number()));
         let mut suspects: Vec<usize> = at_forks.chain([0, strand.len() - 1]).collect();
         let (mut read, mut undone) = (BTreeSet::new(), Vec::new());
         while let Some(place) = suspects.pop() {
             let Some(&piece) = strand.get(place).filter(|_| read.insert(place)) else { continue };
             match self.header(piece, piece.end - 1) {
-                Some(last) if !chain.rules_out(last.height) => continue,
+                Some(last) if !chain.rules_out(last.height) && !self.is_rivals(piece, last, chain) => {
+                    continue;
+                }
                 last => undone.extend(last.map(|last| (piece, last))),
             }
             suspects.extend([place.saturating_sub(1), place + 1]);

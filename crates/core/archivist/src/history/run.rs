@@ -81,6 +81,9 @@ impl Run {
         let (count, mut blocks) =
             (retired.iter().map(|keys| keys.len()).sum(), catalog.held(Kind::Records).clone());
         blocks.extend(self.piece(Kind::Records).map(Piece::range));
-        Some(NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks))
+        Some(
+            NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks)
+                .settled_by(&self.replays),
+        )
     }
 }

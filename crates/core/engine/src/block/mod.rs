@@ -8,6 +8,7 @@ use std::mem;
 
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{BlockHeader, Fill, OrderRef, Record, Removal};
+use tidewater_types::epoch::EpochTag;
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::{AccountId, Digest, Effect, Entry, Height, MarketId, Size, UnixMillis};
 
@@ -23,6 +24,8 @@ pub struct OpenBlock {
     parent: BlockHeader,
     /// See [`crate::Engine::epoch_ends`].
     epoch_ends: Vec<Height>,
+    /// See [`crate::Engine::epoch_tags`].
+    epoch_tags: Vec<EpochTag>,
 
     // Of this block.
     /// The heights that it passes over, if it begins an epoch.
@@ -41,6 +44,7 @@ impl OpenBlock {
 
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("epoch_ends", &mut Whole(&mut self.epoch_ends));
+        visit("epoch_tags", &mut Whole(&mut self.epoch_tags));
     }
 
     #[inline]
@@ -64,6 +68,18 @@ impl OpenBlock {
 
     pub fn epoch_ends(&self) -> &[Height] {
         &self.epoch_ends
+    }
+
+    pub fn epoch_tags(&self) -> &[EpochTag] {
+        &self.epoch_tags
+    }
+
+    /// Takes the tag of this block's seal.
+    pub fn note_tag(&mut self, tag: u32) {
+        let tagged = EpochTag { epoch: self.height().epoch(), tag };
+        if tag != 0 && self.epoch_tags.last() != Some(&tagged) {
+            self.epoch_tags.push(tagged);
+        }
     }
 
     pub fn is_empty(&self) -> bool {

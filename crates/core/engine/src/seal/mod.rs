@@ -61,6 +61,7 @@ impl Engine {
         self.accounts.assert_balanced();
         assert_eq!(self.queues.len(), self.queues.of(Phase::Takes).len(), "only takes wait for a later seal");
 
+        self.block.note_tag(terms.tag);
         let body = self.block.finish(self.clock.now());
         let state = self.state_hash();
         self.block.set_state_hash(state);

@@ -139,7 +139,7 @@ impl Traffic {
         let draw: u64 = self.rng.random();
         let blocked_ms = [1, 3_000].get(draw as usize % 400).copied().unwrap_or(0);
         let clock = if draw % 200 == 2 { clock::ClockState::Unconfirmed } else { clock::ClockState::Steady };
-        Seal { complete, draw, trading, outage_ms, disks_full, capacity: None, blocked_ms, clock }
+        Seal { complete, draw, trading, outage_ms, disks_full, capacity: None, blocked_ms, clock, tag: 0 }
     }
 
     fn recent(&mut self) -> Entry {

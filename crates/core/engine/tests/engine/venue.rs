@@ -128,6 +128,7 @@ impl Venue {
         capacity: None,
         blocked_ms: 0,
         clock: clock::ClockState::Steady,
+        tag: 0,
     };
 
     /// With the market of the examples in `docs/trading.md`.

@@ -511,3 +511,70 @@ fn an_archive_that_has_records_without_their_input_is_not_whole() {
     let end = Piece::parse(&lost).unwrap().end;
     assert_eq!(world.metric(ARCHIVE, "archive_whole_from_block"), end as f64);
 }
+
+/// Two restores of one backup both began epoch 10. `former` is an archive of the first, in which `undone` ran.
+fn restored_twice(trading_ms: u64) -> Forked {
+    let (mut world, old) = venue_with_an_archive();
+    let (backup, index) = back_up(&mut world);
+    let fork = world.chain[index as usize].height.number() + 1;
+    let before = world.kill(ARCHIVE);
+    restore(&mut world, discarding(), (backup.copy(), index));
+    start_archive(&mut world, Some(before));
+    world.trade_ms(2_000, 1);
+    let undone = world.junk(1, 1);
+    world.trade_ms(14_000, 1);
+    let former = world.kill(ARCHIVE);
+    restore(&mut world, discarding(), (backup, index));
+    world.trade_ms(trading_ms, 20);
+    assert!(oldest_input(&world, NODE) > fork + 1_700);
+    Forked { world, former, old, undone, fork }
+}
+
+#[track_caller]
+fn assert_only_the_shared_past_is_back(Forked { mut world, old, undone, fork, .. }: Forked) {
+    world.run_ms(3_000);
+    assert_eq!(
+        served_epochs(&mut world, (fork..fork + 1_500).step_by(50)),
+        [],
+        "a rival's blocks are served"
+    );
+    assert_eq!(served_epochs(&mut world, [1, fork - 1].into_iter()), [Epoch(0); 2]);
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert!(matches!(world.fate(ARCHIVE, undone), Fate::TooOld | Fate::NeverRan));
+    let kept = world.files(ARCHIVE, "snapshot");
+    let heights = kept.iter().map(|file| tidewater_runner::snapshot::Name::parse(file).unwrap().height);
+    assert!(heights.into_iter().all(|it| !(fork..fork + 1_700).contains(&it.number())), "{kept:?}");
+}
+
+#[test]
+fn copied_files_of_another_history_of_the_same_epoch_are_set_aside() {
+    let mut forked = restored_twice(45_000);
+    copy_into_a_new_archive(&mut forked.world, &forked.former);
+    assert_only_the_shared_past_is_back(forked);
+}
+
+#[test]
+fn a_folder_of_another_history_of_the_same_epoch_gives_back_only_what_both_share() {
+    for has_ended in [false, true] {
+        let mut forked = restored_twice(45_000);
+        if has_ended {
+            let (disk, index) = back_up(&mut forked.world);
+            forked.world.kill(NODE);
+            forked.world.begin_epoch(index, 20);
+            forked.world.start_replica(0, discarding(), disk);
+            forked.world.trade_ms(2_000, 1);
+        }
+        start_archive(&mut forked.world, Some(forked.former.clone()));
+        assert_only_the_shared_past_is_back(forked);
+    }
+}
+
+#[test]
+fn a_node_does_not_start_from_a_snapshot_of_another_history_of_its_epoch() {
+    let Forked { mut world, former, .. } = restored_twice(45_000);
+    let known = world.next.epoch_tag();
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![executor(6)] }, frequent(), former);
+    let refusal = world.node(ARCHIVE).machine.archivist.check_history(known).unwrap_err().to_string();
+    assert!(refusal.starts_with("snapshot-") && refusal.contains("also began epoch 10"), "{refusal}");
+    world.node(NODE).machine.archivist.check_history(known).unwrap();
+}

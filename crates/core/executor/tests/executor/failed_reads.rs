@@ -104,14 +104,14 @@ fn a_piece_of_an_unknown_version_stops_the_node_and_is_kept() {
     world.trade_ms(2_500, 1);
     let (name, disk) = (world.files(NODE, "input").remove(0), world.node(NODE).disk.clone());
     let mut bytes = disk.read(&name, 0, usize::MAX).unwrap();
-    bytes[7] = 2;
+    bytes[7] = 3;
     // Every later version has other checksums.
     let count = usize::from(u16::from_le_bytes([bytes[8], bytes[9]]));
-    (0..count).for_each(|part| bytes[12 + 16 * part + 12] ^= 2);
+    (0..count).for_each(|part| bytes[12 + 16 * part + 12] ^= 3);
     store(&disk, &name, bytes.clone());
     world.wait_ms(60_000);
     let cause = world.node(NODE).halted.clone().unwrap();
-    assert!(cause.starts_with(&name) && cause.contains("version 2"), "{cause}");
+    assert!(cause.starts_with(&name) && cause.contains("version 3"), "{cause}");
     assert!(disk.read(&name, 0, usize::MAX).unwrap() == bytes);
 }
 

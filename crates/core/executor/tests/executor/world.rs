@@ -245,6 +245,7 @@ impl World {
         self.chain.truncate(index as usize + 1);
         self.next = Anchor::clone(&self.chain[index as usize]);
         self.next.height = self.next.height.in_epoch(Epoch(epoch));
+        self.next.seal.tag = if self.next.rules < seal::Rules::V4 { 0 } else { self.time() as u32 | 1 };
         (0..7).for_each(|author| self.restart_worker(author));
         self.commit(true);
     }

@@ -123,7 +123,7 @@ pub fn restore(
 pub(crate) fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
     let tag = backup.rsplit('-').next()?;
     let backup = u32::from_str_radix(tag.get(..8)?, 16).ok()?;
-    Some(Lineage { epoch: *epoch, backup, since: *epoch, begun: false })
+    Some(Lineage { epoch: *epoch, backup, since: *epoch, ..Lineage::default() })
 }
 
 /// Root may restore, and the node runs as the owner of the host's folder.

@@ -3,6 +3,7 @@
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use tidewater_store::FakeDisk;
+use tidewater_types::block::BlockHeader;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, Height, NodeId, QUORUM, ReplicaId};
 
@@ -21,7 +22,9 @@ pub fn run(seed: u64) -> Outcome {
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);
     let played = story.found().and_then(|()| match seed % 6 {
-        0 | 3 => story.restore(&order),
+        0 => story.restore(&order),
+        3 if seed % 18 == 3 => story.restore(&order),
+        3 => story.begin_one_epoch_twice(&order, seed % 18 == 9),
         1 => story.force_a_start(&order),
         4 => story.force_a_start_from_a_few(&order),
         _ => story.duplicate(order[0]),
@@ -52,12 +55,12 @@ impl Story<'_> {
         self.world.run_for(span_us)
     }
 
-    /// Six replicas are restored. The seventh keeps a longer chain with higher terms, and comes back.
-    fn restore(&mut self, order: &[ReplicaId]) -> Result<(), Failure> {
+    /// Trades, and meanwhile copies the disks of the first replica. Returns those, with its newest block.
+    fn back_up(&mut self, order: &[ReplicaId]) -> Result<(Vec<FakeDisk>, BlockHeader), Failure> {
         self.start_trading();
         self.run_beats(3)?;
         // The primary stops first, so that its workers hold all that it names.
-        let (source, everyone) = (self.nodes_of(&order[..1]), self.nodes_of(order));
+        let source = self.nodes_of(&order[..1]);
         self.stop(&source[..2]);
         self.world.run_for(2 * self.world.scenario.beat_us())?;
         self.stop(&source[2..]);
@@ -67,6 +70,89 @@ impl Story<'_> {
         self.start(&source);
         self.run_beats(3)?;
         self.stop_trading();
+        Ok((backup, kept))
+    }
+
+    fn put_back(&mut self, replica: ReplicaId, backup: &[FakeDisk], lineage: Lineage) {
+        for (index, disk) in self.nodes_of(&[replica]).into_iter().zip(backup) {
+            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = (disk.copy(), lineage);
+        }
+    }
+
+    fn wipe(&mut self, nodes: &[Index]) {
+        for &index in nodes {
+            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = Default::default();
+        }
+    }
+
+    /// The venue is lost twice, and begins one epoch from the same old copies each time, by a restore or by force.
+    /// Then a replica of the first history comes back. Nobody may link with it until it has been wiped.
+    fn begin_one_epoch_twice(&mut self, order: &[ReplicaId], is_forced: bool) -> Result<(), Failure> {
+        let (backup, kept) = self.back_up(order)?;
+        self.wait_until_ready()?;
+        let mut epoch = if is_forced { Epoch(1) } else { Epoch(0).after_restore() };
+        let (all, stray): (Vec<Index>, _) =
+            ((0..self.world.nodes.len()).collect(), self.nodes_of(&order[6..]));
+        let others: Vec<Index> = all.iter().copied().filter(|index| !stray.contains(index)).collect();
+        for (round, lost) in [(1, &all), (2, &others)] {
+            self.world.note(format_args!("all is lost, and history {round} begins"));
+            self.stop(&all);
+            self.wipe(lost);
+            self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+            self.world.witness.forget_later_epochs();
+            if is_forced {
+                self.put_back(order[0], &backup, Lineage { begun: true, ..Lineage::default() });
+                self.nodes_of(&order[..1]).iter().for_each(|&index| self.world.nodes[index].is_forced = true);
+            } else {
+                let lineage = Lineage { epoch, backup: round, since: epoch, ..Lineage::default() };
+                order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
+            }
+            let first = self.nodes_of(&order[..if is_forced { QUORUM } else { 6 }]);
+            self.start(&first);
+            // A forced start whose first term fails passes over an epoch.
+            self.wait_for("a block of a new epoch", |world, _| {
+                world.witness.newest.height.epoch() > Epoch(0)
+            })?;
+            epoch = self.world.witness.newest.height.epoch();
+            self.start(&lost.iter().copied().filter(|index| !first.contains(index)).collect::<Vec<_>>());
+            self.wait_for("the nodes to enter the epoch", |world, _| {
+                lost.iter().all(|&index| world.nodes[index].lineage.epoch == epoch)
+            })?;
+            if round == 1 {
+                self.settle_in(epoch)?;
+            }
+        }
+        self.run_beats(3)?;
+        if self.world.nodes[stray[0]].lineage.epoch == epoch {
+            self.world.coverage.count(if is_forced { "rival forced starts" } else { "rival restores" });
+            self.shut_out(order[6], &others)?;
+        }
+        self.wipe(&stray);
+        self.start(&stray);
+        self.settle_in(epoch)
+    }
+
+    /// Runs a replica of a rival history for a while, beside the `others`.
+    fn shut_out(&mut self, replica: ReplicaId, others: &[Index]) -> Result<(), Failure> {
+        self.world.note(format_args!("replica {replica} of the first history comes back"));
+        let stray = self.nodes_of(&[replica]);
+        self.world.witness.stray = Some(replica);
+        self.start(&stray);
+        self.world.run_for(4 * self.world.scenario.beat_us())?;
+        for (&near, &far) in stray.iter().flat_map(|near| others.iter().map(move |far| (near, far))) {
+            if self.world.network.path(near, far).session.is_some() {
+                let [near, far] = [near, far].map(|index| self.world.nodes[index].id);
+                return Err(format!("{near} is linked with {far}, of another history of its epoch"));
+            }
+        }
+        self.stop(&stray);
+        self.world.witness.stray = None;
+        Ok(())
+    }
+
+    /// Six replicas are restored. The seventh keeps a longer chain with higher terms, and comes back.
+    fn restore(&mut self, order: &[ReplicaId]) -> Result<(), Failure> {
+        let ((backup, kept), everyone) = (self.back_up(order)?, self.nodes_of(order));
         for _ in 0..2 {
             self.wait_until_ready()?;
             self.stop(&everyone);
@@ -79,13 +165,8 @@ impl Story<'_> {
         let (epoch, seventh) = (Epoch(0).after_restore(), self.nodes_of(&order[6..]));
         self.stop(&everyone);
         self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
-        for replica in &order[..6] {
-            for (index, disk) in self.nodes_of(&[*replica]).into_iter().zip(&backup) {
-                let node = &mut self.world.nodes[index];
-                (node.disk, node.lineage) =
-                    (disk.copy(), Lineage { epoch, backup: 1, since: epoch, begun: false });
-            }
-        }
+        let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
+        order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
         let early = if self.world.random.random() { everyone.clone() } else { self.nodes_of(&order[..6]) };
         self.start(&early);
         self.await_epoch(epoch)?;
@@ -128,9 +209,7 @@ impl Story<'_> {
         self.world.note(format_args!("only replicas {:?} survive", &order[..count]));
         self.world.coverage.count("forced starts that give up batches");
         self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
-        for index in self.nodes_of(&order[count..]) {
-            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = Default::default();
-        }
+        self.wipe(&self.nodes_of(&order[count..]));
         let (survivors, replacements) =
             (self.nodes_of(&order[..count]), self.nodes_of(&order[count..QUORUM]));
         if self.world.random.random() {

@@ -1,8 +1,8 @@
 //! What real nodes do about epochs: they link only within one, and start afresh when they hear of a newer.
 
 use tidewater_store::FakeDisk;
-use tidewater_types::epoch::Lineage;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::NodeId;
+use tidewater_types::epoch::{EpochTag, Lineage};
 
 use super::World;
 use crate::node::{Index, Program};
@@ -16,9 +16,11 @@ impl World<'_> {
             if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
                 && mine.has_voted_for(primary.voted_epoch(), theirs)
             {
-                self.follow_commits(index, theirs.epoch);
+                self.follow_commits(index, theirs.epoch_tag());
             } else if lineage.epoch > mine.epoch {
                 self.start_afresh(index, lineage);
+            } else if !matches!(id, NodeId::Executor(_)) {
+                self.nodes[index].lineage.tag = lineage.tag;
             }
         }
         first.1.is_with(second.1)
@@ -39,15 +41,15 @@ impl World<'_> {
         }
     }
 
-    /// The primary at `index` has a commit of `epoch`.
-    pub(super) fn follow_commits(&mut self, index: Index, epoch: Epoch) {
+    /// The primary at `index` has that `commit`.
+    pub(super) fn follow_commits(&mut self, index: Index, commit: EpochTag) {
         let before = self.nodes[index].lineage;
-        if epoch < before.epoch || (epoch == before.epoch && before.begun) {
+        let lineage = before.after_commit(commit).expect("a primary has taken a rival history's commit");
+        if lineage == before {
             return;
         }
-        let lineage = Lineage { epoch, begun: true, ..before };
         self.process_of(index).into_iter().for_each(|near| self.nodes[near].lineage = lineage);
-        for near in self.process_of(index).into_iter().filter(|_| epoch > before.epoch) {
+        for near in self.process_of(index).into_iter().filter(|_| lineage.epoch > before.epoch) {
             for far in 0..self.nodes.len() {
                 if !self.may_stay_linked(near, far) {
                     self.reset(near, far);

@@ -79,7 +79,10 @@ impl World<'_> {
             let is_discarded = self.witness.has_gone_back
                 && self.nodes[from].lineage.epoch.0 == 0
                 && self.nodes.iter().any(|node| node.lineage.backup != 0);
-            if !is_discarded && let Some(reply) = self.witness.receive(message) {
+            if !is_discarded
+                && !self.witness.ignores(self.nodes[from].id)
+                && let Some(reply) = self.witness.receive(message)
+            {
                 self.give(from, |machine, now, out| machine.handle_message(now, witness::ID, reply, out));
             }
             return;
