@@ -58,6 +58,11 @@ Later seals repeat it, at 9 bytes each, and only after the first restore or forc
 epochs. A primary takes its tag only from its own commits: one that took a peer's word, and was then forced to start without
 that peer, would have contradicted itself for good.
 
+Without tags, a replica of one forced start joined the other on real processes. What is left: the two may get different
+epochs, and the one that was given up may have the higher. A forced start whose first term fails passes over an epoch, as in
+5 of the simulator's 50 pairs. Nodes follow the highest epoch, and only the operator knows better, so the manual says to
+wipe such machines.
+
 The tag is in a piece's file, and not in its name. A name would make truth a look-up, but peers, the store, backups and
 0.3.0's files all share the names. The reasoning from hashes stays for files that have no tag.
 

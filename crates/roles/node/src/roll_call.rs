@@ -195,7 +195,7 @@ mod tests {
     #[test]
     fn nobody_follows_a_visitor() {
         let (mine, visitor) = (in_epoch(0), in_epoch(1).as_visitor());
-        assert!(visitor.is_with(in_epoch(1)) && !mine.has_voted_for(Epoch(1), visitor));
+        assert!(visitor.is_with(in_epoch(1)) && !mine.has_voted_for(in_epoch(1).epoch_tag(), visitor));
         for node in [worker(0, 0), primary(1)] {
             assert_eq!(mine.after_hearing(node, primary(0), visitor), mine, "{node}");
         }
