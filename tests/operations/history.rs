@@ -258,7 +258,11 @@ fn the_nodes_of_two_forced_starts_by_different_survivors_never_link() {
         assert_eq!((found.as_str(), height.epoch()), (balance, Epoch(1)));
     }
     venue.start(in_replicas(&[2]), "");
-    venue.await_problem("epoch 1 of another restore or forced start");
+    // `await_problem` would object to its hashes, which rightly differ from the venue's.
+    eventually("the cause", || {
+        let said = command(venue.dir.path(), "status --json").output().unwrap().stdout;
+        String::from_utf8_lossy(&said).contains("epoch 1 of another restore or forced start")
+    });
     venue.deposit(1);
     assert_eq!(venue.account().0, "108");
 
