@@ -74,8 +74,13 @@ The operator's way on is a restore from a replica's logs, which keeps every outc
 the other candidate, but a start with all seven in reach is never forced. Restoring the archive alone would lose confirmed
 messages.
 
-## Not tested
+## Faults during the switch
 
-The simulator draws no change of rules: it would need nodes that trade under old ones. Real folders of each release are
-killed on their way through it instead (`tests/upgrade/interrupted.rs`). The import has not been timed on a large venue. It
-writes and reads the state twice in memory, while the venue is closed.
+Today's nodes cannot trade under old rules, and teaching them would put old rules back into every role. So 0.3.0's own
+simulator traded, lost power and wrote its disks out, and today's simulator starts on those (`story/upgrade.rs`). It kills
+leaders at the anchors that change the rules, and storms follow. All three of its first failures were the witness's.
+It looked for batches that were pruned before it began to watch, wanted the last old block to say the outage, and was blind
+to cold starts until it was given the old anchors. Real folders of all three releases are also killed on their way
+through the switch (`tests/upgrade/interrupted.rs`).
+
+The import has not been timed on a large venue. It writes and reads the state twice in memory, while the venue is closed.

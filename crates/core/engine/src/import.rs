@@ -29,60 +29,58 @@ impl Engine {
     /// next seal.
     pub fn import(old: &Export) -> Self {
         let mut engine = Self::empty(same(&old.header));
-        engine.sections(&mut |name, section| {
-            let Some(bytes) = bytes_of(name, old) else { return };
-            let mut bytes = bytes.as_slice();
-            let reader = &mut BufReader::new(&mut bytes as &mut dyn Read);
-            let is_whole = section.read(reader).is_ok() && reader.bytes().next().is_none();
-            assert!(is_whole, "the section {name} is not laid out as under rules 3");
-        });
+        engine.take_sections(old);
         engine.derive().expect("every take that waits has its key")
     }
-}
 
-/// `None` for a section that rules 3 lacked, which so starts as in a new venue.
-fn bytes_of(section: &str, old: &Export) -> Option<Vec<u8>> {
-    let totals = &old.totals;
-    Some(match section {
-        "spent" => {
-            // The first two were for working out the next set-back.
-            let (_, _, spent, set_backs): (UnixMillis, Times, Times, u32) = same(&totals.times);
-            encode(&(spent, set_backs))
-        }
-        "controls" => encode(&(&totals.controls, false)),
-        "markets" => encode(&markets(old)),
-        "treasury" => {
-            encode(&(totals.deposits, totals.fees, totals.insurance, totals.withdrawals, &totals.cover))
-        }
-        "collection" => encode(&totals.collection),
-        "timer_turns" => encode(&(totals.next_to_fire, totals.next_to_expire)),
-        "liquidation_turns" => encode(&totals.turns),
-        "ticks" => encode(&totals.ticks),
-        "protectors" => encode(&old.guards),
-        "sweeps" => encode(&(&old.sweeps, &old.passed)),
-        "epoch_ends" => encode(&old.epoch_ends),
-        "policy" => encode(&old.policy),
-        "accounts" => encode(&old.accounts),
-        "positions" => encode(&old.positions),
-        "senders" => encode(&old.senders),
-        "links" => encode(&old.links),
-        "grants" => encode(&old.grants),
-        "registry" => encode(&old.registry),
-        "fences" => encode(&old.fences),
-        "label_fences" => encode(&old.label_fences),
-        "early_cancels" => encode(&old.early_cancels),
-        "ladders" => encode(&old.ladders),
-        "orders" => encode(&old.orders),
-        "notes" => encode(&old.notes),
-        "labels" => encode(&old.labels),
-        "pledges" => encode(&old.pledges),
-        "settling" => encode(&old.settling),
-        "waiting" => encode(&old.waiting),
-        "kept_places" => encode(&old.kept_places),
-        "stranded" => encode(&old.stranded),
-        "keys" => encode(&old.keys),
-        _ => return None,
-    })
+    /// A section that rules 3 lacked starts as in a new venue.
+    fn take_sections(&mut self, old: &Export) {
+        let totals = &old.totals;
+        // The first two were for working out the next set-back.
+        let (_, _, spent, set_backs): (UnixMillis, Times, Times, u32) = same(&totals.times);
+        self.take_section("spent", &(spent, set_backs));
+        self.take_section("controls", &(&totals.controls, false));
+        self.take_section("markets", &markets(old));
+        self.take_section(
+            "treasury",
+            &(totals.deposits, totals.fees, totals.insurance, totals.withdrawals, &totals.cover),
+        );
+        self.take_section("collection", &totals.collection);
+        self.take_section("timer_turns", &(totals.next_to_fire, totals.next_to_expire));
+        self.take_section("liquidation_turns", &totals.turns);
+        self.take_section("ticks", &totals.ticks);
+        self.take_section("protectors", &old.guards);
+        self.take_section("sweeps", &(&old.sweeps, &old.passed));
+        self.take_section("epoch_ends", &old.epoch_ends);
+        self.take_section("policy", &old.policy);
+        self.take_section("accounts", &old.accounts);
+        self.take_section("positions", &old.positions);
+        self.take_section("senders", &old.senders);
+        self.take_section("links", &old.links);
+        self.take_section("grants", &old.grants);
+        self.take_section("registry", &old.registry);
+        self.take_section("fences", &old.fences);
+        self.take_section("label_fences", &old.label_fences);
+        self.take_section("early_cancels", &old.early_cancels);
+        self.take_section("ladders", &old.ladders);
+        self.take_section("orders", &old.orders);
+        self.take_section("notes", &old.notes);
+        self.take_section("labels", &old.labels);
+        self.take_section("pledges", &old.pledges);
+        self.take_section("settling", &old.settling);
+        self.take_section("waiting", &old.waiting);
+        self.take_section("kept_places", &old.kept_places);
+        self.take_section("stranded", &old.stranded);
+        self.take_section("keys", &old.keys);
+    }
+
+    fn take_section(&mut self, name: &str, content: &impl BorshSerialize) {
+        let bytes = encode(content);
+        let mut bytes = bytes.as_slice();
+        let reader = &mut BufReader::new(&mut bytes as &mut dyn Read);
+        let is_whole = self.read_section(name.as_bytes(), reader).is_ok() && reader.bytes().next().is_none();
+        assert!(is_whole, "the section {name} is gone, or is not laid out as the import has it");
+    }
 }
 
 fn markets(old: &Export) -> Vec<Market> {

@@ -2,9 +2,9 @@
 //! and have been on four disks.
 
 use tidewater_dag::{Certificates, HistoryReader, Verifier, moved};
-use tidewater_types::QUORUM;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::Anchor;
+use tidewater_types::{Height, QUORUM};
 
 use crate::disks::Disks;
 use crate::outcome::Coverage;
@@ -12,6 +12,8 @@ use crate::world::Failure;
 
 pub struct Proofs {
     pub disks: Disks,
+    /// Earlier blocks were made before the run, so their batches may have left the disks unseen.
+    pub watched_from: Height,
     verifier: Verifier,
     reader: HistoryReader,
     certificates: Certificates,
@@ -21,6 +23,7 @@ impl Proofs {
     pub fn new(genesis: Anchor) -> Self {
         Self {
             disks: Disks::default(),
+            watched_from: Height(0),
             verifier: Verifier::new(genesis),
             reader: Default::default(),
             certificates: Default::default(),
@@ -46,7 +49,9 @@ impl Proofs {
             }
             coverage.count(if is_certified { "tips certified first" } else { "tips overlapped" });
         }
-        coverage.add("batches found on four disks", self.disks.check(&parent, anchor)?);
+        if anchor.height >= self.watched_from {
+            coverage.add("batches found on four disks", self.disks.check(&parent, anchor)?);
+        }
         self.certificates.push(&parent, &history);
         while self.certificates.pop().is_some() {}
         Ok(())

@@ -14,6 +14,8 @@ mod pages;
 #[cfg(test)]
 mod short_shard;
 pub mod timings;
+#[cfg(test)]
+mod upgrade;
 
 use std::ops::Range;
 

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tidewater_types::clock::ClockState;
 use tidewater_types::dag::{Anchor, AnchorId, Start};
+use tidewater_types::seal::Rules;
 use tidewater_types::{Height, Micros, REPLICAS, UnixMillis};
 
 use crate::MS;
@@ -81,7 +82,8 @@ impl Time {
             *at_us = if before != after { self.now_us } else { *at_us };
         }
         self.is_cold |= anchor.start != Start::Warm;
-        if anchor.height == parent.height {
+        // A block of older rules ends as of before the stop. The first of today's must say the outage.
+        if anchor.height == parent.height || anchor.rules < Rules::CURRENT {
             return Ok(());
         }
         let has_gap = anchor.time > std::mem::replace(&mut self.sealed, anchor.time) + 1_000;
