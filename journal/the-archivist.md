@@ -50,6 +50,9 @@ thread that compressed ahead. Replicas write a tail too: their batches may be on
 The first draft put the tail off during a burst, as pieces are. A burst was ended only by the next block, so a venue that died in
 one never wrote anything. A burst now also ends by the clock, and holds the tail for 0.75 s at most.
 
+A clean stop now leaves a piece beyond the snapshot. At first the next run wrote those blocks again in a longer piece, and removed
+the short one unread, even if a later release had written it. A run now ends where the archived blocks do.
+
 What the tail costs a burst's slowest cancels has not been measured.
 
 ## Transfers
@@ -63,10 +66,12 @@ enough. Each of these also started a transfer over:
 | A chunk of 256 KiB had 0.4 s, and 8 MiB were asked of each peer that was then left | The window is what has come in one patience, and a chunk an eighth of that, from 1 KiB |
 | One silence, or one dropped link | It waits as long again as it has taken, and goes on from its offset |
 | A new round of repairs, or a rest of the borrower's own | Neither touches the transfer |
+| The HTTP library's 60 s of silence ran from the start of an upload (by reading its source) | Uploads have their own limit, which doubles whenever it runs out |
 | The logs no longer led on from the snapshot | The replica runs the lender's archived blocks, as a follower does |
 
 For the first, a list of files whose removal is put off would have needed care in each place that removes one, and would not
-have helped another process. For the last, pinning the logs would let one slow replica fill seven disks.
+have helped another process. For the last, pinning the logs would let one slow replica fill seven disks. In 300 seeds the
+simulator took that path 19 times: 12 reached the present, and 7 went back to a snapshot.
 
 I expected a follower to starve on blocks that each take longer than its patience, and wrote a test for it. It passed on
 the old code, since the wait backs off, so nothing was changed there.
