@@ -17,6 +17,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | How soon a leader is replaced | [takeovers](takeovers.md) |
 | What timers do when everything is slow | [slow-everywhere](slow-everywhere.md) |
 | Restarting without trusting the disk | [recovery](recovery.md) |
+| Three forks at a start, and the searches that find them | [cold-start-forks](cold-start-forks.md) |
+| When the clock may leap, now that it never goes back | [clock-never-goes-back](clock-never-goes-back.md) |
+| A seal says for how long makers could not cancel | [outage-in-the-seal](outage-in-the-seal.md) |
 | Where an executor gets its batches | [sources-of-batches](sources-of-batches.md) |
 
 ## Admission and overload
@@ -24,6 +27,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | decision | entry |
 |---|---|
 | How workers find each holder's share | [admission-control](admission-control.md) |
+| The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
 | Finding what the machines carry | [working-capacity](working-capacity.md) |
 | What a message costs, and turns for costly takes | [cost-of-work](cost-of-work.md) |
 | Which answers to overload are needed | [fewer-mechanisms](fewer-mechanisms.md) |
@@ -43,7 +47,11 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Bounding the work of cancel-alls and timers | [bounded-sweeps](bounded-sweeps.md) |
 | Killing swept orders at once, and clearing them later | [lazy-sweeps](lazy-sweeps.md) |
 | Finding accounts to liquidate without a scan | [liquidation](liquidation.md) |
-| Who pays a deficit, and what colluders can win | [money-rules](money-rules.md) |
+| The first rules against collusion: cover, makers' margin and funding | [money-rules](money-rules.md) |
+| Who bears a deficit: settled values, frozen markets, pledges and sharing | [deficits](deficits.md) |
+| How far the mark may move in a second | [price-guard](price-guard.md) |
+| Who owns the engine's state, and what the asserts cost | [engine-seams](engine-seams.md) |
+| Stopping on an overflow | [overflow-checks](overflow-checks.md) |
 
 ## Gateways and clients
 
@@ -58,6 +66,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Naming the market in an outcome | [sizes-in-outcomes](sizes-in-outcomes.md) |
 | Market data, labels and details | [market-data](market-data.md) |
 | Keys, idempotency and privacy for Hyperliquid's clients | [hyperliquid](hyperliquid.md) |
+| Hyperliquid's fills and funding, worked back from the present | [fills-and-funding-from-the-present](fills-and-funding-from-the-present.md) |
+| Showing a fine tick in a larger unit | [coin-units](coin-units.md) |
+| How a client skips what a later release adds | [skipping-what-is-unknown](skipping-what-is-unknown.md) |
 | What each interface costs | [speed-of-the-interfaces](speed-of-the-interfaces.md) |
 
 ## Storage and operations
@@ -65,14 +76,20 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | decision | entry |
 |---|---|
 | Keeping every block, and indexing it | [the-archive](the-archive.md) |
+| The archive on a thread of its own, the last second, and slow transfers | [the-archivist](the-archivist.md) |
 | Writing history on the disk that the logs need | [history-on-a-shared-disk](history-on-a-shared-disk.md) |
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
+| Telling two histories of one epoch apart | [rival-histories](rival-histories.md) |
 | Changing the number of workers | [changing-shards](changing-shards.md) |
 | Stopping a node, and replacing the authority, while trading | [planned-changes](planned-changes.md) |
+| Crediting a file only by its control total | [control-totals](control-totals.md) |
+| Saying which node a line of the host list is | [numbered-hosts](numbered-hosts.md) |
+| What a working thread may wait for | [never-waiting](never-waiting.md) |
 | Who may speak for the operator | [operator-authority](operator-authority.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |
+| Freezing old rules by copy | [frozen-rules](frozen-rules.md) |
 
 ## Speed
 
@@ -98,8 +115,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | decision | entry |
 |---|---|
 | The simulator's design, and what it found | [simulator](simulator.md) |
+| Running the tests in minutes | [quick-tests](quick-tests.md) |
 | Checking promises from outside, at full load | [checker](checker.md) |
 | Generating load without distorting it | [load-generator](load-generator.md) |
 | How the benchmark's makers quote after a price jump | [requoting](requoting.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
-| Whether seven eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
+| Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |

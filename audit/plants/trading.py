@@ -279,7 +279,7 @@ def a_take_fills_just_after_an_outage(history: History) -> None:
 def _late_fill(history: History) -> float:
     """The time of the last fill, in a block with no word of the operator's."""
     return max(
-        block.header.time / 1000
+        float(block.header.time) / 1000
         for block in history.blocks.values()
         if any(r.kind == "Fill" for r in block.records)
         and not any(r.kind == "Ran" and r.entry.sender == OPERATOR for r in block.records)
