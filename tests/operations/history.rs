@@ -218,13 +218,13 @@ fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them()
     assert!(fail(&dir, "restore monday --after-epoch 20").contains("has changed since it was backed up"));
 }
 
-/// In one region, this edit is also that of deleting the first line and adding its successor, so `init` takes it.
+/// The host list says that only replica 0 has moved, but each machine has the address of the next.
 #[test]
 fn machines_that_get_each_others_addresses_make_no_new_venue() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     venue.await_marks();
     venue.stop(|_| true);
-    venue.cluster = init(venue.dir.path(), [1, 2, 3, 4, 5, 6, 7]);
+    venue.cluster = init(venue.dir.path(), [7, 1, 2, 3, 4, 5, 6]);
     for number in (0..7).rev() {
         for name in ["data", "marks"] {
             let at = |number| venue.cluster.folder.host(&host(number)).path().join(name);
