@@ -1,5 +1,8 @@
 # Bugs: clocks and reopening
 
+Since 0.4.0 [the clock never goes back](../../clock-never-goes-back.md), and [a seal says each outage](../../outage-in-the-seal.md).
+The code and tests of the fixes to set-backs went with them, but for what reads stored history.
+
 | what went wrong | entry |
 |---|---|
 | After a cold start on slow clocks, cancel-alls are rejected while orders run | [cancel-alls-rejected-after-a-cold-start](cancel-alls-rejected-after-a-cold-start.md) |
@@ -18,6 +21,7 @@
 | A link that was slow one way put a gateway's clock ahead of the venue's | [one-way-delay-put-a-gateway-ahead](one-way-delay-put-a-gateway-ahead.md) |
 | Some outages had no reopening, and stale quotes were hit at once | [outage-without-a-reopening](outage-without-a-reopening.md) |
 | After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](pages-after-set-back.md) |
+| A primary that woke from a pause advised `set-clock`, and stamps ran ahead | [pause-looked-like-wrong-clocks](pause-looked-like-wrong-clocks.md) |
 | A second `set-clock` to an earlier time was undone at once | [second-set-back-was-undone](second-set-back-was-undone.md) |
 | While a shard had no quorum of workers its makers' quotes were hit, and no reopening followed | [shard-without-workers-had-no-reopening](shard-without-workers-had-no-reopening.md) |
 | The simulator's operator kept the true time after the venue's clock went back | [simulated-operator-kept-true-time](simulated-operator-kept-true-time.md) |

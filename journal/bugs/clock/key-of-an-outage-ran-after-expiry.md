@@ -21,6 +21,6 @@ right before the outage and restarted on clocks that were ahead. There, spending
 than those above looks like a leap in the same way, and stays usable too. In both cases a key runs only if a copy of it is
 sent again just as the clock reaches its time.
 
-**Tests.** `a_key_that_expired_in_an_outage_does_not_run_after_a_set_back` and
-`a_set_back_stands_though_the_clock_leapt_while_it_was_ahead`, which each failed without its fix, and two that begin
-`known_issue_a_set_back`, in the engine's `set_back.rs`.
+**Since.** [The clock never goes back](../../clock-never-goes-back.md), which closes both. The tests are
+`no_key_of_an_outage_is_revived_by_clocks_that_were_wrong_by_less_or_more_than_it` of the engine, and
+`a_key_that_expired_in_an_outage_never_runs_after_set_clock` of the simulator.

@@ -19,7 +19,5 @@ had to wait until that was 1 s: `a_cold_start_by_all_seven_stalls_nothing` saw 7
 instead would add to its lead at each restart, until it was too far ahead to be steered. A full fix needs a seal that says that it
 follows a cold start, and a contract that allows a reopening with no gap.
 
-**Tests.** `a_cold_start_reopens_while_the_clock_is_ahead_on_purpose` of the simulator, and
-`a_clock_that_eases_cannot_measure_a_stop_whatever_is_left_of_its_lead`. Still open:
-`known_issue_a_cold_start_reopens_though_the_clocks_show_a_short_outage` and
-`known_issue_blocks_stop_while_a_shards_workers_are_cut_from_each_other`.
+**Since.** [A seal says each outage](../../outage-in-the-seal.md), which is that full fix. The simulator's tests begin
+`a_cold_start_reopens`.

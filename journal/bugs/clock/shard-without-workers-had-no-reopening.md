@@ -17,3 +17,5 @@ in a cold start, the leader now seals about every 3 s. Each gap is an outage, an
 
 **Tests.** `a_shard_without_workers_stops_takes_and_nothing_else_until_its_makers_have_had_time`, which failed without the
 slow blocks, and `a_venue_whose_workers_start_late_answers_nothing_from_the_past_and_sees_the_outage` of the simulator.
+
+**Since.** [A seal says the outage](../../outage-in-the-seal.md), so blocks keep their pace, and the reopening is as long as the fault.

@@ -1,0 +1,75 @@
+# The clock never goes back
+
+## The problem
+
+Up to 0.3.0 a cold start leapt to the wall clocks however far they were, and `set-clock` undid a wrong leap by setting the
+clock back in a new epoch. Times then came twice. The engine kept a list of spent times so that no key ran again, but it had
+to guess whether each gap in its past was an outage, through which gateways had told the time, or a leap. It guessed by size.
+On clocks 25 s ahead, after an outage of 46 s, a withdrawal got `expired`, and a copy of it ran after `set-clock`.
+
+Two chains can be the same, block for block, and need opposite answers
+([the bug](bugs/clock/key-of-an-outage-ran-after-expiry.md)), so no better guess exists. Ten owners of state each had a
+method to rewrite their times, and about two dozen entries of this journal mention a set-back.
+
+## Options
+
+If the clock cannot go back, a wrong leap is for good. So the question is when to leap.
+
+| option | verdict |
+|---|---|
+| Always leap, and ease a wrong leap away | No command is ever needed, but a clock that is a year out costs two years of wrong dates, and ends every grant |
+| Never leap, and trade on behind the wall clocks | Grants and dead-man switches that have ended in real time would still stand, while orders match |
+| Leap by 5 minutes at most, and then wait for `set-clock` | The first plan. If the clocks were wrong, the venue is left 5 minutes ahead for nothing, and each restart adds 5 more |
+| **Leap if that is under 5 minutes, and otherwise not at all** | Chosen. Clocks that are put right leave no trace, and the venue opens again with no command |
+| Believe clocks that the kernel calls synchronised, or time the outage by a boot clock | Not built. The first believes whatever misled the time server, and the second says nothing after a power cut |
+
+Only the first two spare an operator the command after a long outage. Nothing inside the venue can tell a day's outage from
+clocks that are a day out.
+
+Some starts are their own confirmation, and follow the wall clocks however far:
+
+- **A restore or a forced start** may discard blocks, so the last block's time is not the last that was used. A bounded leap
+  would put the clock back among used times, which is the thing to avoid. A restore on wrong clocks can also be made again.
+- **An upgrade** has an operator at hand, and the earlier manual promised that it resumes by itself.
+- **A new venue** has no time yet.
+- **`tidewater up`** holds the operator's key and has one clock, so it sends `set-clock` itself.
+
+The first three need no new data. They are the only starts with no block, or that seal one before four replicas have caught up.
+
+## Saying so
+
+Each seal states the clock's state, so a new leader, the engine and the gateways are all told. The engine closes as for a stop.
+Released clients fail on a rejection or a refusal that they do not know, so it rejects with `Stopped`, and gateways refuse
+with `Invalid`, the one refusal that carries its own words.
+
+An executor replays commands at a start, and one that it ran within 50 anchors of the newest would have confirmed the next
+leap. The order now names its block, and a primary ignores those from before it joined.
+
+## Easing
+
+A lead of 5 minutes took 100 to ease at 5%, and Hyperliquid's nonces are refused while it is over 10 s. At half speed it
+takes 10. Stopping the clock would take 5, and would stop every timer. The SDKs, released ones too, read the time about twice a
+second and run it on at full speed, so at half speed they are about 250 ms ahead, of the 1 s that a key may be. Gateways and
+workers are told the pace.
+
+Easing waits for `set-clock`. Wall clocks that step back may be the wrong ones, and a running venue follows no leap.
+
+A follower that is cut off misses some of the easing, and would bring its lead back on becoming leader. So it drops any lead of
+over 1 s on its leader's reading.
+
+## What stays
+
+Stored history has set-backs. The frozen rules replay them, the DAG's verifier works their anchors out again, and the index
+pages through them. The import brings the spent times, which the clock still skips when it comes to them. That is 30 lines
+where there were 207, besides the ten methods.
+
+## What I got wrong
+
+- The leader used to wait a second after a cold start on slow clocks. Without that wait, a gateway could serve before a worker
+  had told it the new time, and 1 seed of 4 had a key rejected as from the future. Telling the gateways that use a worker at
+  once did not mend it, since in an outage none does. Now every linked gateway is told.
+- The first draw of leaps in the simulator came while the venue was being founded, and expired the founder's keys.
+
+## Cost
+
+One command after an outage of over 5 minutes. A wrong leap that the operator confirms takes twice its length to ease away, or a restore.
