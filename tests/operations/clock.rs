@@ -2,6 +2,7 @@
 
 use std::path::Path;
 use std::process::Command;
+use std::time::SystemTime;
 
 use serde_json::Value;
 use tidewater_types::{Epoch, NodeId};
@@ -85,9 +86,10 @@ fn clocks_that_are_a_year_ahead_at_a_start_leave_no_trace_and_a_small_lead_is_ea
     }
     await_status(&dir, |status| status["problems"].to_string().contains("s ahead of most replicas'"));
     succeed(&dir, "operator set-clock");
-    await_status(&dir, |status| {
+    await_status(&dir, all_agree);
+    eventually("the lead to pass", || {
         command(&dir, &again).output().unwrap();
-        all_agree(status)
+        venue_time_s(&dir) <= SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs()
     });
     succeed(&dir, "withdraw 2 --as ann");
     assert_eq!((venue.account().0.as_str(), venue.account().1.epoch()), ("97", Epoch(0)));

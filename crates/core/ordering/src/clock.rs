@@ -161,12 +161,14 @@ impl Clock {
         let side = if self.error_ms > 0 { "ahead of" } else { "behind" };
         let advice = match self.state {
             ClockState::Steady => {
-                "and runs on. Put theirs right, and if this remains run `tidewater operator set-clock`".to_owned()
+                "and runs on. Put theirs right, and if this remains run `tidewater operator set-clock`"
             }
-            ClockState::Unconfirmed => "too far for a cold start to follow, so only cancels and exits run. If theirs are \
-                                        right, run `tidewater operator set-clock`, which cannot be undone. If not, put them right"
-                .to_owned(),
-            ClockState::Easing => format!("and runs at half speed for {} s more. Trading goes on", 2 * seconds),
+            ClockState::Unconfirmed => {
+                "too far for a cold start to follow, so only cancels and exits run. If theirs are right, run \
+                 `tidewater operator set-clock`, which cannot be undone. If not, put them right"
+            }
+            // Nothing is left for the operator to do.
+            ClockState::Easing => return None,
         };
         (self.error_ms.unsigned_abs() > AGREE_MS)
             .then(|| format!("{WRONG_CLOCKS}: the venue's is {seconds} s {side} most replicas', {advice}"))

@@ -112,6 +112,7 @@ fn a_lead_is_eased_at_half_speed_after_the_operators_command_or_a_skip() {
         assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 20_000);
         for seconds in 1..=50 {
             let tip = Tip { state: clock.state, ..RUNNING };
+            assert_eq!(clock.complaint(), None);
             assert_eq!(error_at(tip, &mut clock, seconds, &[0; 7]), (20_000 - 500 * seconds as i64).max(0));
         }
         assert_eq!((clock.state, clock.complaint()), (ClockState::Steady, None));
