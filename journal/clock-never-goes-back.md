@@ -42,7 +42,7 @@ Each seal states the clock's state, so a new leader, the engine and the gateways
 Released clients fail on a rejection or a refusal that they do not know, so it rejects with `Stopped`, and gateways refuse
 with `Invalid`, the one refusal that carries its own words.
 
-An executor replays commands at a start, and one that it ran within 50 anchors of the newest would have confirmed the next
+An executor replays commands at a start, and by my reading one that it ran within 50 anchors of the newest could have confirmed the next
 leap. The order now names its block, and a primary ignores those from before it joined.
 
 ## Easing

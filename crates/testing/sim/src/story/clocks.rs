@@ -3,14 +3,16 @@
 
 use rand::{Rng, SeedableRng};
 use tidewater_config::Topology;
+use tidewater_types::block::BlockHeader;
 use tidewater_types::client::Verdict;
 use tidewater_types::clock::ClockState;
-use tidewater_types::machine::WRONG_CLOCKS;
+use tidewater_types::machine::{Outbox, WRONG_CLOCKS};
+use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::risk::Status;
 use tidewater_types::{
     AccountId, Action, Effect, Entry, Height, Key, MarketId, Micros, Money, NodeId, Price, REPLICAS, Refusal,
-    SenderId,
+    ReplicaId, SenderId,
 };
 
 use super::Story;
@@ -93,10 +95,17 @@ fn a_lead_is_eased_away_in_twice_its_length_through_changes_of_leader_while_trad
 #[test]
 fn a_cold_start_that_finds_the_clocks_far_on_takes_only_cancels_until_the_operator_confirms_them() {
     tell(4, |story, traders| {
-        // Its executors replay this at the start, when it must not count.
-        story.set_clock()?;
-        let before = story.world.witness.newest.time;
+        let BlockHeader { height, time: before, .. } = story.world.witness.newest;
         story.restart(500 * MS, 24 * HOUR_MS)?;
+        // An executor may replay a command from before the start, which must not count.
+        for replica in ReplicaId::all() {
+            let (index, now_us) = (story.world.index(NodeId::Primary(replica)), story.world.now_us());
+            let (now, order) =
+                (story.world.nodes[index].now(now_us), ToPrimary::SetClock(ClockOrder::Set(height)));
+            let primary = story.world.nodes[index].program.as_mut().expect("it runs").machine();
+            primary.handle_message(now, NodeId::Executor(replica), order.into(), &mut Outbox::default());
+        }
+        story.world.run_for(1_000 * MS)?;
         // Another start changes nothing.
         story.restart(500 * MS, 24 * HOUR_MS)?;
         story.world.run_for(3_000 * MS)?;
