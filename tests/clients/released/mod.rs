@@ -87,6 +87,7 @@ async fn json_requests() {
 async fn json_routes_and_fields() {
     let venue = Venue::start().await;
     let (_, today) = Http::login(&venue, "alice").await.get("/v1/openapi.json").await;
+    assert!(!today.to_string().contains(r#""unknown""#), "no gateway sends that word");
     let released: Value = include_str!("openapi.json").parse().unwrap();
     for (section, today) in [("paths", &today["paths"]), ("schemas", &today["components"]["schemas"])] {
         for (name, released) in released[section].as_object().unwrap() {

@@ -155,7 +155,7 @@ pub enum Action {
     /// Stops all orders, liquidations and withdrawals. Cancels still run.
     StopTrading {},
     StartTrading {},
-    /// Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch.
+    /// Says that the replicas' wall clocks are right. The venue's leaps forward to them, or slows until they catch up.
     SetClock {},
     /// Rejects orders that would take liquidity for this long from now. 0 ends a reopening.
     Reopen {

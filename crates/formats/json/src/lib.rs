@@ -3,6 +3,9 @@
 //!
 //! `describe` makes the JSON form of a binary value, and `resolve` goes the other way. Both need a
 //! [`Catalog`](tidewater_types::units::Catalog) of the markets that the value names.
+//!
+//! A variant named `Unknown` is how the command line shows what is [newer](tidewater_types::later) than itself. No
+//! gateway sends one, so `skip_deserializing` keeps it out of the OpenAPI document.
 
 mod action;
 mod admin;

@@ -22,12 +22,12 @@ fn spelt(typed: &str) -> String {
 
 /// Declares a twin of a binary enum, so that a new variant there does not compile until it is named here.
 macro_rules! twins {
-    ($($(#[$doc:meta])* $name:ident = $wire:ty { $($variant:ident),* $(,)? })*) => {$(
+    ($($(#[$doc:meta])* $name:ident = $wire:ty { $($(#[$attribute:meta])* $variant:ident),* $(,)? })*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
         #[serde(remote = "Self", rename_all = "snake_case")]
         pub enum $name {
-            $($variant),*
+            $($(#[$attribute])* $variant),*
         }
 
         impl Serialize for $name {
@@ -93,6 +93,8 @@ twins! {
         AlreadyExists,
         OutOfRange, Superseded, Reopening, Stopped, DisksFull, OpenInterest, Delisted, KeyInFuture,
         Frozen, ReferenceUsed, UnknownReference,
-        Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded, Unknown,
+        Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
+        #[serde(skip_deserializing)]
+        Unknown,
     }
 }

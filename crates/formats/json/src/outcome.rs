@@ -85,7 +85,7 @@ pub enum Effect {
         bids: Vec<u32>,
         asks: Vec<u32>,
     },
-    /// No gateway sends this. It is how the command line shows an effect that is newer than itself.
+    #[serde(skip_deserializing)]
     Unknown,
 }
 

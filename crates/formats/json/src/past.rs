@@ -108,6 +108,7 @@ pub enum OrderState {
     Rejected {
         reason: Rejection,
     },
+    #[serde(skip_deserializing)]
     Unknown,
 }
 

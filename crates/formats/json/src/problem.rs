@@ -31,6 +31,7 @@ pub enum ProblemCode {
     Busy,
     EpochEnded,
     TooManySubscriptions,
+    #[serde(skip_deserializing)]
     Unknown,
 }
 

@@ -166,7 +166,9 @@ pub struct Party {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Removal {
-    Replaced { by: Key },
+    Replaced {
+        by: Key,
+    },
     CancelAll,
     DeadMan,
     Revoked,
@@ -179,6 +181,7 @@ pub enum Removal {
     Frozen,
     Cancelled,
     Protection,
+    #[serde(skip_deserializing)]
     Unknown,
 }
 

@@ -51,6 +51,7 @@ pub enum BalanceCause {
     Transfer {
         other: u32,
     },
+    #[serde(skip_deserializing)]
     Unknown,
 }
 

@@ -163,6 +163,8 @@ proptest! {
 
     #[test]
     fn replies_survive_the_round_trip(reply in decoded::<client::Reply>((0..=8).collect())) {
+        // No gateway sends these.
+        prop_assume!(!format!("{reply:?}").split(|c: char| !c.is_alphabetic()).any(|word| word == "Unknown"));
         // The engine gives no size without a market.
         prop_assume!(!format!("{reply:?}").contains("market: None") || format!("{reply:?}").contains("market: None, size: Size(0)"));
         let topic = Some(client::Topic::Book(MarketId(1)));

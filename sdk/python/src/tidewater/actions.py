@@ -321,7 +321,7 @@ class StartTrading(Tagged):
 
 
 class SetClock(Tagged):
-    """Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch."""
+    """Says that the replicas' wall clocks are right. The venue's leaps forward to them, or slows for them."""
 
 
 class Reopen(Tagged):
