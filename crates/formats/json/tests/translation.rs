@@ -5,7 +5,8 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use tidewater_json::{Reply, Request};
 use tidewater_types::query::Query;
-use tidewater_types::query::past::PastQuery;
+use tidewater_types::query::market::MOST_CANDLES;
+use tidewater_types::query::past::{MOST_ROWS, PastQuery};
 use tidewater_types::units::Catalog;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{self as wire, Action, MarketId, Price, Size, client};
@@ -156,6 +157,16 @@ proptest! {
                     Query::Past(PastQuery::Orders { account, span }) => Query::Past(PastQuery::LabelledOrders { account, span }),
                     other => other,
                 };
+            }
+            // JSON asks for no more rows or candles than an answer holds.
+            let mut capped = json!(described);
+            let is_candles = capped["query"]["type"] == "candles";
+            let (path, most) = if is_candles { ("/query/period/limit", MOST_CANDLES) } else { ("/query/span/limit", MOST_ROWS) };
+            if let Some(limit) = capped.pointer_mut(path).filter(|it| it.as_u64() > Some(most.into())) {
+                *limit = most.into();
+                let resolved = resolve(&json!(described)).unwrap();
+                prop_assert_eq!(json!(Request::describe(&resolved, &catalog()).unwrap()), capped);
+                return Ok(());
             }
             prop_assert_eq!(resolve(&json!(described)), Ok(request));
         }
