@@ -68,6 +68,9 @@ where there were 207, besides the ten methods.
 - The leader used to wait a second after a cold start on slow clocks. Without that wait, a gateway could serve before a worker
   had told it the new time, and 1 seed of 4 had a key rejected as from the future. Telling the gateways that use a worker at
   once did not mend it, since in an outage none does. Now every linked gateway is told.
+- Gateways first refused every order outright while the clock was unconfirmed. But the clock has not moved on, so keys from the
+  last 10 s before the outage are still alive, and a retry of one that had run was told `invalid`. An independent test, by a model,
+  found that. The key is now looked up first.
 - The first draw of leaps in the simulator came while the venue was being founded, and expired the founder's keys.
 
 ## Cost

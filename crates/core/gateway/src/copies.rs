@@ -113,7 +113,10 @@ impl Copies {
         link: LinkTerms,
         cx: &mut Context,
     ) {
-        let overdue = entry.key.deadline() < cx.venue.committed_time();
+        // One that the venue does not take for now is treated alike: it is only looked up, since its key may have run.
+        let is_barred =
+            cx.venue.is_unconfirmed() && matches!(entry.action.class(), Some(Class::Make | Class::Take));
+        let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred;
         let (Login { identity: Identity { holder, .. }, generation, .. }, alone) =
             match self.accept(connection, &mut entry, overdue, cx) {
                 Ok(accepted) => accepted,
@@ -177,14 +180,8 @@ impl Copies {
         let holder = login.identity.holder;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         let clock = clock.ok_or(Refusal::Unavailable)?;
-        if cx.venue.is_unconfirmed()
-            && !overdue
-            && matches!(entry.action.class(), Some(Class::Make | Class::Take))
-        {
-            // No other refusal has words of its own, and clients of every release can read these.
-            return Err(Refusal::Invalid(UNCONFIRMED.to_owned()));
-        }
-        shape::check(entry, clock)?;
+        // A barred key may be by the wall clocks, and should be told the true cause.
+        shape::check(entry, if overdue { clock.max(entry.key.created()) } else { clock })?;
         while let Some(class) = entry.action.class()
             && let Err(throttle) =
                 self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)
@@ -319,6 +316,12 @@ impl Copies {
                 }
                 Fate::TooOld if copy.may_run() => Verdict::InDoubt,
                 Fate::TooOld => Verdict::TooOld,
+                // It was barred, and is not late. No other refusal has words of its own that every release can read.
+                Fate::Unseen
+                    if copy.stage == Stage::Overdue && key.deadline() >= cx.venue.committed_time() =>
+                {
+                    Verdict::Refused(Refusal::Invalid(UNCONFIRMED.to_owned()))
+                }
                 Fate::Committed { .. } | Fate::Unseen => {
                     self.keep_waiting(ticket, fate != Fate::Unseen, cx);
                     continue;

@@ -95,6 +95,12 @@ fn a_lead_is_eased_away_in_twice_its_length_through_changes_of_leader_while_trad
 #[test]
 fn a_cold_start_that_finds_the_clocks_far_on_takes_only_cancels_until_the_operator_confirms_them() {
     tell(4, |story, traders| {
+        let key = Key::new(story.ask_the_time()?, 9);
+        let (sender, action) = traders.harmless(Kind::Take, key);
+        let ran = Entry { sender, key, action };
+        let Verdict::Outcome { outcome, .. } = story.verdict_of(ran.clone())? else {
+            panic!("it did not run")
+        };
         let BlockHeader { height, time: before, .. } = story.world.witness.newest;
         story.restart(500 * MS, 24 * HOUR_MS)?;
         // An executor may replay a command from before the start, which must not count.
@@ -106,6 +112,8 @@ fn a_cold_start_that_finds_the_clocks_far_on_takes_only_cancels_until_the_operat
             primary.handle_message(now, NodeId::Executor(replica), order.into(), &mut Outbox::default());
         }
         story.world.run_for(1_000 * MS)?;
+        assert!(story.world.witness.newest.time < key.deadline());
+        assert_eq!(story.verdict_of(ran)?, Verdict::Outcome { outcome, duplicate: true });
         // Another start changes nothing.
         story.restart(500 * MS, 24 * HOUR_MS)?;
         story.world.run_for(3_000 * MS)?;
@@ -113,7 +121,9 @@ fn a_cold_start_that_finds_the_clocks_far_on_takes_only_cancels_until_the_operat
         let complaints = story.complaints();
         assert!(complaints.len() == REPLICAS && complaints.iter().all(|it| it.contains("only cancels")));
         let time = story.ask_the_time()?;
-        for (kind, key) in [Kind::Quote, Kind::Take].into_iter().zip([0, 1].map(|it| Key::new(time, it))) {
+        for (kind, key) in
+            [Kind::Quote, Kind::Take].into_iter().zip([time, time + 86_400_000].map(|it| Key::new(it, 0)))
+        {
             let (sender, action) = traders.harmless(kind, key);
             let verdict = story.verdict_of(Entry { sender, key, action })?;
             assert!(matches!(&verdict, Verdict::Refused(Refusal::Invalid(why)) if why.contains("set-clock")));
