@@ -166,7 +166,9 @@ async fn funding_held_back(venue: &Venue, account: &AccountView, records: &[Reco
         let initial = owed.unsigned_abs().div_ceil(1_000_000_000) as i128 * i128::from(lots[0].max(lots[1]));
         (initial, -(position.signum() * owed).div_euclid(1_000_000_000) * position.abs())
     };
-    let (initial, gains): (Vec<i128>, Vec<i128>) = markets.iter().map(held_back).unzip();
+    // A market in which nobody has a position is never frozen.
+    let frozen = markets.iter().filter(|market| market.open_interest > 0);
+    let (initial, gains): (Vec<i128>, Vec<i128>) = frozen.map(held_back).unzip();
     [initial.iter().sum(), gains.iter().sum::<i128>().max(0)]
 }
 

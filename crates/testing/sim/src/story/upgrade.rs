@@ -159,6 +159,8 @@ fn play(story: &mut Story, old: &Stopped) -> Result<(), Failure> {
     story.nemesis.take_stock(&mut story.world);
     story.world.clients.register(Traders::SENDERS);
     story.wait_for("the senders to log in", |world, _| world.clients.is_idle())?;
+    // This also gives the clients the venue's time. An operator's key from before the outage ends no reopening.
+    story.demand_progress()?;
     story.end_the_reopening()?;
     story.trade(None)?;
     story.demand_progress()?;
