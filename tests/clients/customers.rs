@@ -165,9 +165,7 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     eventually("the trace tells of the throttle", async || {
         let trace = ok(&format!("operator trace {} --json", key_of(&cancelled)));
         let throttled = serde_json::from_str::<Value>(&trace).unwrap()[0]["throttled"].take();
-        // A gateway may also offer the copy to one worker on trial, and each counts its own refusal.
-        let is_right = (1..=2).any(|workers| throttled == json!([["take", workers]]));
-        assert!(throttled.is_null() || is_right, "{trace}");
+        assert!(throttled.is_null() || throttled == json!([["take", 1]]), "{trace}");
         !throttled.is_null()
     })
     .await;

@@ -144,8 +144,7 @@ impl Admission {
         self.shard_flow.note_wait(offer.waited_us);
         if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
             // It is no demand, since no level would admit it.
-            self.judged.count(class, cost, 0);
-            self.throttled.note(now_us, holder, class, cost);
+            self.show_refused(now_us, offer);
             return Err(throttle);
         }
         if !(offer.is_repeat && self.ledger.takes_repeat(now_us, offer)) {
@@ -194,12 +193,21 @@ impl Admission {
     }
 
     #[inline]
-    fn count_refused(&mut self, now_us: Micros, Offer { holder, class, cost, is_pull, .. }: Offer) {
+    fn count_refused(&mut self, now_us: Micros, offer: Offer) {
+        let Offer { holder, class, cost, is_pull, .. } = offer;
         self.shard_flow.count(class, self.ledger.expected_cost(holder, class, cost), 0);
-        self.judged.count(class, cost, 0);
-        self.throttled.note(now_us, holder, class, cost);
+        self.show_refused(now_us, offer);
         if !is_pull {
             self.heavy.note_throttle(now_us, holder, class);
+        }
+    }
+
+    /// The operator's views add up all workers, so only the first that a copy was given to shows it.
+    #[inline]
+    fn show_refused(&mut self, now_us: Micros, Offer { holder, class, cost, is_repeat, .. }: Offer) {
+        if !is_repeat {
+            self.judged.count(class, cost, 0);
+            self.throttled.note(now_us, holder, class, cost);
         }
     }
 
