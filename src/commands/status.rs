@@ -44,12 +44,15 @@ fn describe(overview: &Overview) -> std::io::Result<()> {
     let head = ["replica", "region", "state", "height", "lag", &hash, "lanes", "cores", "memory"];
     table(head, overview.replicas.iter().map(row))?;
 
-    let admitted: f64 = overview.classes.iter().map(|class| class.admitted_per_s).sum();
-    let throttled: f64 = overview.classes.iter().map(|class| class.throttled_per_s).sum();
-    print(format_args!(
-        "\n{} of {} nodes are ready. {admitted:.0} messages a second admitted, {throttled:.0} throttled.",
-        overview.ready_nodes, overview.nodes
-    ))?;
+    let admitted: Option<f64> = overview.classes.iter().map(|class| class.admitted_per_s).sum();
+    let throttled: Option<f64> = overview.classes.iter().map(|class| class.throttled_per_s).sum();
+    let load = match admitted.zip(throttled) {
+        Some((admitted, throttled)) => {
+            format!("{admitted:.0} messages a second admitted, {throttled:.0} throttled")
+        }
+        None => "The load is unknown".into(),
+    };
+    print(format_args!("\n{} of {} nodes are ready. {load}.", overview.ready_nodes, overview.nodes))?;
     for height in &overview.diverged {
         print(format_args!("STATE HASHES DIFFER at block {height}"))?;
     }
@@ -68,7 +71,7 @@ fn row(replica: &ReplicaView) -> [String; 9] {
         number(replica.lag_blocks),
         format!("{:.16}", replica.hash.as_deref().unwrap_or("-")),
         replica.lanes.iter().map(lanes).collect::<Vec<_>>().join(" "),
-        format!("{:.1}", replica.cpu_cores),
-        format!("{} MB", replica.rss_bytes / 1_000_000),
+        replica.cpu_cores.map_or("-".to_owned(), |cores| format!("{cores:.1}")),
+        replica.rss_bytes.map_or("-".to_owned(), |bytes| format!("{} MB", bytes / 1_000_000)),
     ]
 }

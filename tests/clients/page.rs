@@ -6,7 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::Signal;
-use tidewater_cluster::Target;
+use tidewater_cluster::{Disk, Target};
 use tidewater_types::action::Operation;
 use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard, Side, TimeInForce};
 
@@ -84,7 +84,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
 
     let workers = (0..4).map(|replica| Target::Node(NodeId::Worker(ReplicaId(replica), Shard(0))));
     workers.clone().for_each(|worker| venue.cluster.pause(worker).unwrap());
-    browser.await_text("#verdict.bad", "there is no quorum");
+    browser.await_text("#verdict.bad", "there is no quorum in shard 0");
     workers.for_each(|worker| venue.cluster.resume(worker).unwrap());
     browser.await_text("#verdict.bad", "every market is halted");
 
@@ -98,6 +98,22 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     browser.await_text("#verdict.bad", "there is no quorum");
     browser.await_text("#totals", "3 of 3 hashes agree · down: 0, 1, 2, 3");
     browser.screenshot("no-quorum");
+
+    // A replica that cannot catch up has no hash, which is not one that disagrees.
+    venue.cluster.restart(Target::Node(NodeId::Primary(ReplicaId(0))), Disk::Kept).unwrap();
+    browser.await_text("#totals", "down: 1, 2, 3");
+    let totals = browser.text("#totals");
+    assert!(["3 of 3 hashes", "4 of 4 hashes"].iter().any(|it| totals.contains(it)), "{totals}");
+
+    venue.cluster.file().processes().for_each(|node| venue.cluster.kill(Target::Node(node)).unwrap());
+    browser.await_text("#verdict.bad", "no node answers");
+    browser.await_text("#classes", "cancel\t–\t–\t–");
+    assert_says(browser.text("#replicas tr"), "down\t–\t–");
+    assert!(!browser.text("#replicas").contains("MB"));
+    let totals = browser.text("#totals");
+    assert!(!totals.contains("hashes") && !totals.contains("connections"), "{totals}");
+    browser.screenshot("no-answer");
+    assert_says(run(venue.path(), "status", 1), "The load is unknown");
 }
 
 #[tokio::test(flavor = "multi_thread")]

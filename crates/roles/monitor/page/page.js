@@ -22,7 +22,9 @@ function element(tag, children, className = "") {
 const judged = (text, good) => element("span", text, good ? "good" : "bad");
 const hash = (hex, digits) => element("span", hex?.slice(0, digits), "hash");
 const figure = (value, digits) => value?.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
-const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
+/** What no node has given is null, and so is all that is made from it. It is shown as a dash, or left out. */
+const known = (value, show) => (value === null ? null : show(value));
+const sum = (items, key) => items.reduce((total, item) => known(total, () => known(item[key], (it) => total + it)), 0);
 
 function fill(id, rows) {
   byId(id).replaceChildren(...rows.map((cells) => element("tr", cells.map((cell) => element("td", cell)))));
@@ -44,16 +46,16 @@ function showOverview(venue) {
   const leader = venue.replicas.find((replica) => replica.state === "leader");
   const inState = (state) => venue.replicas.filter((replica) => replica.state === state).map((it) => it.replica);
   const [down, disagreeing] = ["down", "disagrees"].map(inState);
-  const agreeing = venue.replicas.filter((replica) => replica.hash && replica.state !== "disagrees").length;
+  const compared = venue.replicas.filter((replica) => replica.hash || replica.state === "disagrees").length;
   byId("totals").textContent = [
-    leader ? `replica ${leader.replica} leads` : "no leader",
-    `${agreeing} of ${venue.replicas.length - down.length} hashes agree`,
+    leader ? `replica ${leader.replica} leads` : "no leader is known",
+    compared ? `${compared - disagreeing.length} of ${compared} hashes agree` : null,
     ...disagreeing.map((replica) => `replica ${replica} disagrees`),
     ...(down.length ? [`down: ${down.join(", ")}`] : []),
     `${venue.ready_nodes} of ${venue.nodes} nodes ready`,
-    `${venue.connections} connections`,
+    known(venue.connections, (count) => `${count} connections`),
     `venue ${venue.venue.slice(0, 8)}`,
-  ].join(" · ");
+  ].filter((part) => part !== null).join(" · ");
   byId("problems").replaceChildren(...problems.map((problem) => element("li", problem)));
   byId("hash-height").textContent = venue.hash_height ? `hashes after block ${venue.hash_height}` : "";
   const lowered = venue.capacity_per_s < venue.ceiling_per_s
@@ -71,8 +73,8 @@ function showOverview(venue) {
     it.lag_blocks,
     hash(it.hash, 16),
     it.lanes.map((lanes) => judged(lanes ? `${lanes.healthy ? "ok" : "slow"} ${Math.round(lanes.lag_ms)}` : "down", lanes?.healthy)),
-    it.cpu_cores.toFixed(1),
-    `${Math.round(it.rss_bytes / 1e6)} MB`,
+    figure(it.cpu_cores, 1),
+    known(it.rss_bytes, (bytes) => `${Math.round(bytes / 1e6)} MB`),
   ]));
   const money = venue.finances ?? {};
   fill("finances", [
@@ -84,9 +86,9 @@ function showOverview(venue) {
   ]);
   fill("classes", venue.classes.map((it) => [
     it.class,
-    compact(it.admitted_per_s),
-    it.throttled_per_s ? judged(compact(it.throttled_per_s), false) : 0,
-    it.level_per_s === null ? "open" : compact(it.level_per_s),
+    known(it.admitted_per_s, compact),
+    it.throttled_per_s && judged(compact(it.throttled_per_s), false),
+    known(it.is_limited, (isLimited) => (isLimited ? compact(it.level_per_s) : "open")),
   ]));
   fill("holders", venue.holders.map((it) => [
     it.holder,

@@ -15,8 +15,9 @@ const LATENCY: &str = "gateway_latency_seconds_bucket";
 #[derive(Clone, Debug, Serialize)]
 pub struct ClassLoad {
     pub class: Class,
-    pub admitted_per_s: f64,
-    pub throttled_per_s: f64,
+    pub admitted_per_s: Option<f64>,
+    pub throttled_per_s: Option<f64>,
+    pub is_limited: Option<bool>,
     /// The rate that a holder of weight 1 is held to, while the class is overloaded.
     pub level_per_s: Option<f64>,
 }
@@ -42,6 +43,7 @@ pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
             class,
             admitted_per_s: now.rate_per_s(before, "admission_admitted_total", filter),
             throttled_per_s: now.rate_per_s(before, "admission_throttled_total", filter),
+            is_limited: now.metrics("admission_limited", filter).next().map(|_| !limited.is_empty()),
             level_per_s: levels.map(|(_, metric)| metric.value).reduce(f64::min),
         }
     })
@@ -73,7 +75,7 @@ pub(crate) fn latency(before: &Sample, now: &Sample, class: &str) -> Latency {
     let bounds: BTreeSet<&str> =
         now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "le")).collect();
     let bucket = |bound: &str| {
-        let count = now.rate_per_s(before, LATENCY, &[("class", class), ("le", bound)]);
+        let count = now.rate_per_s(before, LATENCY, &[("class", class), ("le", bound)])?;
         Some(((bound.parse::<f64>().ok()? * 1e3).min(f64::MAX), count))
     };
     let buckets: Vec<(f64, f64)> = bounds.into_iter().filter_map(bucket).collect();

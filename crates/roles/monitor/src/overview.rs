@@ -1,3 +1,5 @@
+use std::ops::Add;
+
 use serde::Serialize;
 use tidewater_config::{ClusterFile, NodeName};
 use tidewater_types::machine::HolderLoad;
@@ -8,6 +10,7 @@ use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 
+/// A figure that no node has given is `None`, here and in all its parts.
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
     pub orders: Verdict,
@@ -27,7 +30,7 @@ pub struct Overview {
     pub holders: Vec<HolderLoad>,
     pub cancel_latency: Latency,
     pub order_latency: Latency,
-    pub connections: f64,
+    pub connections: Option<f64>,
     pub nodes: usize,
     pub ready_nodes: usize,
     /// Why each of the other nodes is not ready, and which nodes do not have the whole archive yet.
@@ -46,8 +49,8 @@ pub struct ReplicaView {
     pub hash: Option<String>,
     /// By shard. `None` for a worker that does not answer.
     pub lanes: Vec<Option<Lanes>>,
-    pub cpu_cores: f64,
-    pub rss_bytes: u64,
+    pub cpu_cores: Option<f64>,
+    pub rss_bytes: Option<u64>,
 }
 
 /// One worker's two lanes.
@@ -78,7 +81,7 @@ impl Overview {
             holders: load::busiest(now),
             cancel_latency: load::latency(before, now, "cancel"),
             order_latency: load::latency(before, now, "order"),
-            connections: now.metrics("gateway_connections", &[]).fold(0.0, |sum, (_, it)| sum + it.value),
+            connections: now.metrics("gateway_connections", &[]).map(|(_, it)| it.value).reduce(f64::add),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
             problems: problems(now).into_iter().chain(short_archives(cluster, now)).collect(),
@@ -200,32 +203,32 @@ impl ReplicaView {
         };
 
         let height = now.gauge(executor, "height");
-        let highest = now.metrics("committed_height", &[]).map(|(_, it)| it.value).fold(0.0, f64::max);
+        let highest = load::highest(now, "committed_height");
         let hashes = now.reports.get(&executor).into_iter().flat_map(|report| &report.status.hashes);
         let lanes = |worker| {
             let lag_ms = 1000.0 * now.gauge(worker, "lane_lag_seconds")?;
             Some(Lanes { healthy: now.gauge(worker, "lanes_healthy")? > 0.0, lag_ms })
         };
 
-        let (mut cpu_s, mut rss_bytes) = (0.0, 0);
-        for node in workers.clone().chain([primary]) {
-            let Some(usage) = now.reports.get(&node).map(|report| report.usage) else { continue };
-            cpu_s +=
-                before.reports.get(&node).map_or(0.0, |earlier| (usage.cpu_s - earlier.usage.cpu_s).max(0.0));
-            rss_bytes += usage.rss_bytes;
-        }
+        let processes = || workers.clone().chain([primary]).filter_map(|node| now.reports.get(&node));
+        let cpu_s = processes().filter_map(|report| {
+            Some(report.usage.cpu_s - before.reports.get(&report.node.0)?.usage.cpu_s)
+                .filter(|&rise| rise >= 0.0)
+        });
+        let cpu_cores = cpu_s.reduce(f64::add).and_then(|cpu_s| now.per_second(before, cpu_s));
+        let rss_bytes = processes().map(|report| report.usage.rss_bytes).reduce(u64::add);
         Self {
             replica,
             region: cluster.region(primary),
             state,
             height: height.map(|height| height as u64),
-            lag_blocks: height.map(|height| (highest - height) as u64),
+            lag_blocks: height.zip(highest).map(|(height, highest)| (highest - height) as u64),
             hash: hashes
                 .filter(|(height, _)| Some(*height) == compared.height)
                 .map(|(_, hash)| hash.clone())
                 .next(),
             lanes: workers.map(lanes).collect(),
-            cpu_cores: now.per_second(before, cpu_s),
+            cpu_cores,
             rss_bytes,
         }
     }

@@ -1,10 +1,13 @@
 use std::collections::BTreeMap;
+use std::ops::Add;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
 use tidewater_types::NodeId;
 use tidewater_types::machine::Metric;
+
+const LONGEST_SPAN: Duration = Duration::from_secs(10);
 
 /// What every node said at about one time.
 #[derive(Clone, Debug)]
@@ -57,18 +60,20 @@ impl Sample {
         status::metric(self.reports.get(&node)?, name)
     }
 
-    /// How fast a counter rose since `before`, summed over nodes. One that restarted or was silent adds 0.
-    pub(crate) fn rate_per_s(&self, before: &Self, name: &str, filter: Filter<'_>) -> f64 {
+    /// How fast a counter rose since `before`, summed over the nodes that show it at both times and did not restart.
+    pub(crate) fn rate_per_s(&self, before: &Self, name: &str, filter: Filter<'_>) -> Option<f64> {
         let earlier: BTreeMap<_, _> =
             before.metrics(name, filter).map(|(node, it)| ((node, &it.labels), it.value)).collect();
         let rise = |(node, metric): (NodeId, &Metric)| {
-            Some((metric.value - earlier.get(&(node, &metric.labels))?).max(0.0))
+            Some(metric.value - earlier.get(&(node, &metric.labels))?).filter(|&rise| rise >= 0.0)
         };
-        self.per_second(before, self.metrics(name, filter).filter_map(rise).fold(0.0, |sum, rise| sum + rise))
+        self.per_second(before, self.metrics(name, filter).filter_map(rise).reduce(f64::add)?)
     }
 
-    pub(crate) fn per_second(&self, before: &Self, amount: f64) -> f64 {
-        amount / self.taken.duration_since(before.taken).as_secs_f64().max(0.001)
+    /// `None` unless `before` is earlier, and recent enough for the rate to be that of now.
+    pub(crate) fn per_second(&self, before: &Self, amount: f64) -> Option<f64> {
+        let span = self.taken.duration_since(before.taken);
+        (!span.is_zero() && span <= LONGEST_SPAN).then(|| amount / span.as_secs_f64())
     }
 }
 
