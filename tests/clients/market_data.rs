@@ -5,6 +5,7 @@ use tidewater_client::Error;
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Topic, Update, fresh_key};
 use tidewater_types::query::QueryError;
+use tidewater_types::risk::Control;
 use tidewater_types::{MarketId, Side, TimeInForce};
 
 use crate::assert_says;
@@ -31,6 +32,15 @@ async fn anybody_follows_the_market_and_nobody_else_an_account() {
     assert_eq!(next().await.open_interest, 1);
     venue.operate(Operation::Halt { market: MarketId(0) }).await;
     assert!(next().await.halted);
+    let mut full = public.subscribe(Topic::FullTickers(None), None).await.unwrap();
+    let mut next_full = async || loop {
+        if let (_, Update::FullTickers(changed)) = full.next().await.unwrap()
+            && let [it] = changed[..]
+        {
+            break (it.ticker.halted, it.delisted);
+        }
+    };
+    assert_eq!(next_full().await, (true, false));
 
     assert_eq!(public.account(ALICE).await.unwrap_err(), Error::Query(QueryError::Forbidden));
     let mut private = public.subscribe(Topic::Account(ALICE), None).await.unwrap();
@@ -54,6 +64,11 @@ async fn anybody_follows_the_market_and_nobody_else_an_account() {
     assert_says(run(venue.path(), "candles btc-perp --interval 1h", 0), "49.998");
     assert_says(run(venue.path(), "tickers", 0), "halted");
     assert_says(run(venue.path(), "account", 2), "alice.key");
+
+    venue.operate(Operation::Control(Control::Delist { market: MarketId(0), price: None })).await;
+    while next_full().await != (true, true) {}
+    assert_eq!(ask(json!({ "type": "tickers" })).await["tickers"][0]["delisted"], true);
+    assert!(public.tickers(None).await.unwrap()[0].halted && public.markets().await.unwrap()[0].halted);
 }
 
 #[tokio::test(flavor = "multi_thread")]

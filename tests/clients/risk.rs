@@ -43,7 +43,18 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     assert_eq!(risk["risk"][1]["pending_price"], "0.01");
     assert_says(ok("risk"), "0.0012500%");
 
+    ok("operator halt M");
+    let state = |command| ok(command).lines().find(|line| line.starts_with("M ")).unwrap().to_owned();
+    for command in ["markets", "tickers"] {
+        assert_says(state(command), "halted");
+    }
     ok("operator delist M --price 102");
+    for command in ["markets", "tickers"] {
+        assert_says(state(command), "delisted");
+        let json: Value = serde_json::from_str(&ok(&format!("{command} --json"))).unwrap();
+        let flags = |market: usize| ["halted", "delisted"].map(|flag| json[command][market][flag].clone());
+        assert_eq!([flags(0), flags(1)], [[false; 2], [true; 2]]);
+    }
     let alice = venue.login("alice", 0).await;
     let mut feed = alice.subscribe(Topic::Account(ALICE), Some(Height(1))).await.unwrap();
     let (mut amounts, mut is_settled) = (Vec::new(), false);

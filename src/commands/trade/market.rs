@@ -69,7 +69,12 @@ pub fn show_tickers(tickers: Vec<Ticker>) -> io::Result<()> {
     let best =
         |level: Option<Level>| level.map_or("none".into(), |it| format!("{}@{}", it.size.0, it.price.0));
     let row = |it: Ticker| {
-        let states = [(it.halted, "halted"), (it.stale, "stale oracle"), (it.reopening, "reopening")];
+        let states = [
+            (it.delisted, "delisted"),
+            (it.halted, "halted"),
+            (it.stale, "stale oracle"),
+            (it.reopening, "reopening"),
+        ];
         let state = states.into_iter().find(|state| state.0).map_or("open", |state| state.1);
         let funding = percent(it.next_funding_rate_ppb);
         [it.market, it.mark.0, best(it.bid), best(it.ask), it.open_interest.0, funding, state.into()]

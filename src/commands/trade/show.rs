@@ -148,8 +148,9 @@ pub fn word(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().into()
 }
 
-fn market_row(Market { spec, mark, halted, stale, open_interest, .. }: Market) -> [String; 8] {
+fn market_row(Market { spec, mark, halted, delisted, stale, open_interest, .. }: Market) -> [String; 8] {
     let state = match (halted, stale) {
+        _ if delisted == Some(true) => "delisted",
         (true, _) => "halted",
         (_, true) => "stale oracle",
         _ => "open",

@@ -32,9 +32,10 @@ impl Index {
                 Ok(MarketAnswer::Candles { market, candles: index.candles(blocks, market, length_ms, span)? })
             }
             MarketQuery::Days { market } => index.days(blocks, market).map(MarketAnswer::Days),
-            MarketQuery::Candles { .. } | MarketQuery::Tickers { .. } | MarketQuery::Depth { .. } => {
-                Err(QueryError::NotFound.into())
-            }
+            MarketQuery::Candles { .. }
+            | MarketQuery::Tickers { .. }
+            | MarketQuery::FullTickers { .. }
+            | MarketQuery::Depth { .. } => Err(QueryError::NotFound.into()),
         })
     }
 

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::past::PastAnswer;
-use tidewater_types::query::{self, AccountView, BookView, MarketView, PositionView};
+use tidewater_types::query::{self, AccountView, BookView, FullMarket, MarketView, PositionView};
 use tidewater_types::units::Catalog;
 use tidewater_types::{Height, Price, venue};
 use utoipa::ToSchema;
@@ -116,7 +116,11 @@ pub struct Market {
     pub id: u16,
     pub spec: MarketSpec,
     pub mark: Decimal,
+    /// The market is halted or delisted.
     pub halted: bool,
+    /// The market is closed for good. An audit leaves this out.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub delisted: Option<bool>,
     /// The oracle's price is too old, so the market takes cancels only.
     pub stale: bool,
     pub open_interest: Decimal,
@@ -241,6 +245,7 @@ impl Answer {
         Ok(match answer {
             A::Fate(fate) => Self::Fate { fate: Fate::describe(*fate, catalog)? },
             A::Markets(markets) => Self::Markets { markets: markets.iter().map(Market::from).collect() },
+            A::FullMarkets(markets) => Self::Markets { markets: markets.iter().map(Market::from).collect() },
             A::Book(book) => Self::Book { book: Book::describe(book, catalog)? },
             A::Account(account) => Self::Account { account: Account::describe(account, catalog)? },
             A::OpenOrders { orders, more } => Self::OpenOrders {
@@ -323,6 +328,12 @@ impl Answer {
     }
 }
 
+impl From<&FullMarket> for Market {
+    fn from(FullMarket { view, delisted }: &FullMarket) -> Self {
+        Self { delisted: Some(*delisted), ..view.into() }
+    }
+}
+
 impl From<&MarketView> for Market {
     fn from(view: &MarketView) -> Self {
         Self {
@@ -330,6 +341,7 @@ impl From<&MarketView> for Market {
             spec: MarketSpec::describe(&view.spec),
             mark: Decimal(view.spec.format_price(view.mark)),
             halted: view.halted,
+            delisted: None,
             stale: view.stale,
             open_interest: Decimal(view.spec.format_lots(view.open_interest)),
         }

@@ -10,6 +10,7 @@ use utoipa::{IntoParams, ToSchema};
 use crate::{Answer, Cursor, Decimal, Invalid, Level, Page, Query, Result, Side, each};
 
 const DEFAULT_CANDLES: u32 = 100;
+pub(crate) const BINARY_ONLY: Invalid = Invalid::Shape("only the binary protocol has this answer");
 const NO_INTERVAL: Invalid =
     Invalid::Shape("an interval is one of 1m, 3m, 5m, 15m, 30m, 1h, 2h, 4h, 8h, 12h, 1d, 3d and 1w");
 
@@ -27,6 +28,8 @@ pub struct Ticker {
     pub next_funding_rate_ppb: i64,
     /// The market is halted or delisted, or the whole venue takes only cancels.
     pub halted: bool,
+    /// The market is closed for good.
+    pub delisted: bool,
     /// The oracle's price is too old, so the market takes only cancels.
     pub stale: bool,
     /// Orders may rest, but none may take yet.
@@ -101,7 +104,9 @@ pub(crate) fn describe_any(market: Option<MarketId>, catalog: &Catalog) -> Resul
 
 pub(crate) fn describe_query(query: MarketQuery, catalog: &Catalog) -> Result<Query> {
     Ok(match query {
-        MarketQuery::Tickers { market } => Query::Tickers { market: describe_any(market, catalog)? },
+        MarketQuery::Tickers { market } | MarketQuery::FullTickers { market } => {
+            Query::Tickers { market: describe_any(market, catalog)? }
+        }
         MarketQuery::Depth { .. } => return Err(Invalid::Shape("only the binary protocol has this query")),
         MarketQuery::Days { market } => Query::Days { market: describe_any(market, catalog)? },
         MarketQuery::Trades { market, span } => {
@@ -122,12 +127,12 @@ pub(crate) fn describe_query(query: MarketQuery, catalog: &Catalog) -> Result<Qu
 
 pub(crate) fn describe_answer(answer: &MarketAnswer, catalog: &Catalog) -> Result<Answer> {
     Ok(match answer {
-        MarketAnswer::Tickers { height, time, tickers } => Answer::Tickers {
+        MarketAnswer::FullTickers { height, time, tickers } => Answer::Tickers {
             height: height.0,
             time_ms: *time,
             tickers: each(tickers, |ticker| Ticker::describe(ticker, catalog))?,
         },
-        MarketAnswer::Depth(_) => return Err(Invalid::Shape("only the binary protocol has this answer")),
+        MarketAnswer::Tickers { .. } | MarketAnswer::Depth(_) => return Err(BINARY_ONLY),
         MarketAnswer::Days(days) => Answer::Days {
             days: each(days, |(market, day)| catalog.spec(*market).map(|spec| Candle::describe(day, spec)))?,
         },
@@ -142,7 +147,10 @@ pub(crate) fn describe_answer(answer: &MarketAnswer, catalog: &Catalog) -> Resul
 }
 
 impl Ticker {
-    pub fn describe(ticker: &market::Ticker, catalog: &Catalog) -> Result<Self> {
+    pub fn describe(
+        &market::FullTicker { ticker, delisted }: &market::FullTicker,
+        catalog: &Catalog,
+    ) -> Result<Self> {
         let spec = catalog.spec(ticker.market)?;
         let level = |best: Option<(Price, u64)>| best.as_ref().map(|best| Level::describe(best, spec));
         Ok(Self {
@@ -154,6 +162,7 @@ impl Ticker {
             funding_rate_ppb: ticker.funding_rate_ppb,
             next_funding_rate_ppb: ticker.next_funding_rate_ppb,
             halted: ticker.halted,
+            delisted,
             stale: ticker.stale,
             reopening: ticker.reopening,
         })

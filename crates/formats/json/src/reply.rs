@@ -8,6 +8,7 @@ use tidewater_types::{self as wire, FollowerId, GatewayId, Height, HolderId, Nod
 use tidewater_types::{PublicKey, ReplicaId, SenderId, query};
 use utoipa::ToSchema;
 
+use crate::market::BINARY_ONLY;
 use crate::{
     Answer, Block, Book, Decimal, Header, Hex, Invalid, Problem, Record, Result, Side, Ticker, Verdict, each,
 };
@@ -226,7 +227,8 @@ impl Update {
                     .map(|&(side, price, size)| Quantity::describe(side, price, size.0.into(), spec));
                 Self::Trades { market: spec.symbol.clone(), trades: trades.collect() }
             }
-            U::Tickers(tickers) => {
+            U::Tickers(_) => return Err(BINARY_ONLY),
+            U::FullTickers(tickers) => {
                 Self::Tickers { tickers: each(tickers, |it| Ticker::describe(it, catalog))? }
             }
             U::Account(records) => {

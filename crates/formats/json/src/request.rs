@@ -263,7 +263,7 @@ impl Query {
                 ));
             }
             Self::Fate { key } => Q::Fate { key: key.0 },
-            Self::Markets {} => Q::Markets,
+            Self::Markets {} => Q::FullMarkets,
             Self::Book { ref market, depth } => {
                 Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
             }
@@ -284,7 +284,7 @@ impl Query {
             Self::Accounts { after } => Q::Accounts { after: after.map(AccountId) },
             Self::Details { key } => Q::Details { key: key.0 },
             Self::Tickers { ref market } => {
-                Q::Market(MarketQuery::Tickers { market: resolve_any(market, catalog)? })
+                Q::Market(MarketQuery::FullTickers { market: resolve_any(market, catalog)? })
             }
             Self::Days { ref market } => {
                 Q::Market(MarketQuery::Days { market: resolve_any(market, catalog)? })
@@ -324,7 +324,7 @@ impl Query {
         use query::Query as Q;
         Ok(match *query {
             Q::Fate { key } => Self::Fate { key: Key(key) },
-            Q::Markets => Self::Markets {},
+            Q::Markets | Q::FullMarkets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
             Q::MarkedAccount { .. } => {
@@ -384,7 +384,7 @@ impl Topic {
         Ok(match self {
             Self::Headers {} => T::Headers,
             Self::Blocks {} => T::Blocks,
-            Self::Tickers { market } => T::Tickers(resolve_any(market, catalog)?),
+            Self::Tickers { market } => T::FullTickers(resolve_any(market, catalog)?),
             Self::Book { market } => T::Book(catalog.id(market)?),
             Self::Trades { market } => T::Trades(catalog.id(market)?),
             Self::Account { account } => T::Account(AccountId(*account)),
@@ -396,7 +396,9 @@ impl Topic {
         Ok(match topic {
             T::Headers => Self::Headers {},
             T::Blocks => Self::Blocks {},
-            T::Tickers(market) => Self::Tickers { market: describe_any(market, catalog)? },
+            T::Tickers(market) | T::FullTickers(market) => {
+                Self::Tickers { market: describe_any(market, catalog)? }
+            }
             T::Book(market) => Self::Book { market: catalog.symbol(market)? },
             T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },
             T::Account(account) => Self::Account { account: account.0 },

@@ -10,7 +10,7 @@ use sha2::{Digest, Sha256};
 
 use crate::block::{Block, BlockHeader, Record};
 use crate::detail::Detail;
-use crate::query::market::Ticker;
+use crate::query::market::{FullTicker, Ticker};
 use crate::query::{Answer, BookView, Query, QueryError};
 use crate::venue::Identity;
 use crate::{
@@ -207,12 +207,17 @@ pub enum Topic {
     /// The tickers of one market or of all, and then those that change. It has no past: each start, also from a
     /// cursor, gives them all as they stand.
     Tickers(Option<MarketId>),
+    /// As `Tickers`, and says which markets are delisted.
+    FullTickers(Option<MarketId>),
 }
 
 impl Topic {
     /// Whether [`SenderId::PUBLIC`] may follow it.
     pub fn is_public(self) -> bool {
-        matches!(self, Self::Headers | Self::Book(_) | Self::Trades(_) | Self::Tickers(_))
+        matches!(
+            self,
+            Self::Headers | Self::Book(_) | Self::Trades(_) | Self::Tickers(_) | Self::FullTickers(_)
+        )
     }
 }
 
@@ -234,6 +239,7 @@ pub enum Update {
     Trades(Arc<[(Side, Price, Size)]>),
     Account(Vec<Record>),
     Tickers(Vec<Ticker>),
+    FullTickers(Vec<FullTicker>),
 }
 
 /// A fresh key from the system clock. Keys made by one process rise strictly.

@@ -89,6 +89,8 @@ pub enum Query {
     MarkedAccount {
         account: AccountId,
     },
+    /// As `Markets`, and says which are delisted.
+    FullMarkets,
 }
 
 impl Query {
@@ -97,6 +99,7 @@ impl Query {
         matches!(
             self,
             Self::Markets
+                | Self::FullMarkets
                 | Self::Book { .. }
                 | Self::Header { .. }
                 | Self::Status
@@ -159,6 +162,7 @@ pub enum Answer {
         view: AccountView,
         marks: Vec<PositionMark>,
     },
+    FullMarkets(Vec<FullMarket>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -191,9 +195,16 @@ pub struct MarketView {
     pub id: MarketId,
     pub spec: MarketSpec,
     pub mark: Price,
+    /// The market is halted or delisted.
     pub halted: bool,
     pub stale: bool,
     pub open_interest: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullMarket {
+    pub view: MarketView,
+    pub delisted: bool,
 }
 
 /// Levels from the best price outwards. It holds all of block `height`, and may hold cancels of the next.

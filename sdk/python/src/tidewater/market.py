@@ -35,6 +35,8 @@ class Ticker(Plain):
     """The oracle's price is too old, so the market takes only cancels."""
     reopening: bool
     """Orders may rest, but none may take yet."""
+    delisted: bool = False
+    """The market is closed for good."""
 
 
 class TradeRow(Plain):

@@ -12,9 +12,12 @@ class Market(Plain):
     spec: MarketSpec
     mark: Decimal
     halted: bool
+    """The market is halted or delisted."""
     stale: bool
     """The oracle's price is too old, so the market takes cancels only."""
     open_interest: Decimal
+    delisted: bool = False
+    """The market is closed for good."""
 
 
 class Level(Plain):

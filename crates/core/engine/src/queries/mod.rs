@@ -10,8 +10,8 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
-    AccountSummary, AccountView, Answer, Audit, BookView, MOST_WORKING_ORDERS, MarketView, OpenOrder,
-    PositionView, Query, QueryError,
+    AccountSummary, AccountView, Answer, Audit, BookView, FullMarket, MOST_WORKING_ORDERS, MarketView,
+    OpenOrder, PositionView, Query, QueryError,
 };
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, MarketId, Money, Order, SenderId, Side, Size};
@@ -26,8 +26,10 @@ const MAX_QUEUED_SHOWN: usize = 4 * PAGE;
 impl Engine {
     /// `None` for a query that needs history, or admission, rather than the state.
     pub fn query(&self, asker: SenderId, query: &Query) -> Option<Answer> {
+        let (height, time) = (self.block.parent().height, self.block.parent().time);
         let answer = match *query {
             Query::Markets => Ok(Answer::Markets(self.market_views())),
+            Query::FullMarkets => Ok(Answer::FullMarkets(self.full_markets())),
             Query::Book { market, depth } => self.book_view(market, depth).map(Answer::Book),
             Query::Account { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
@@ -68,7 +70,13 @@ impl Engine {
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Status => Ok(Answer::Status(self.status())),
             Query::Risk => Ok(Answer::Risk(self.market_risks())),
-            Query::Market(MarketQuery::Tickers { market }) => self.tickers(market).map(Answer::Market),
+            Query::Market(MarketQuery::Tickers { market }) => self.tickers(market).map(|tickers| {
+                let tickers = tickers.into_iter().map(|full| full.ticker).collect();
+                Answer::Market(MarketAnswer::Tickers { height, time, tickers })
+            }),
+            Query::Market(MarketQuery::FullTickers { market }) => self
+                .tickers(market)
+                .map(|tickers| Answer::Market(MarketAnswer::FullTickers { height, time, tickers })),
             Query::Market(MarketQuery::Depth { market }) => self.depth(market).map(Answer::Market),
             Query::Fate { .. }
             | Query::Market(_)
@@ -96,6 +104,11 @@ impl Engine {
             (self.policy(), self.access.senders().holder(asker));
         let shown = weights.iter().filter(|(holder, _)| asker.reads_all() || own == Some(*holder));
         Policy { capacity: *capacity, budgets: *budgets, weights: shown.copied().collect() }
+    }
+
+    fn full_markets(&self) -> Vec<FullMarket> {
+        let markets = self.market_views().into_iter().zip(self.markets.iter());
+        markets.map(|(view, market)| FullMarket { view, delisted: market.delisted }).collect()
     }
 
     pub(super) fn market_views(&self) -> Vec<MarketView> {

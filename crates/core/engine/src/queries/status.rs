@@ -1,7 +1,7 @@
 //! What anyone may ask of the venue's state: whether it trades, and each market's funding and limits.
 
 use tidewater_types::query::QueryError;
-use tidewater_types::query::market::{MarketAnswer, Ticker};
+use tidewater_types::query::market::{FullTicker, Ticker};
 use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::{MarketId, Money, Side};
 
@@ -40,11 +40,11 @@ impl Engine {
         self.markets.get(market).is_ok()
     }
 
-    pub(super) fn tickers(&self, only: Option<MarketId>) -> Result<MarketAnswer, QueryError> {
+    pub(super) fn tickers(&self, only: Option<MarketId>) -> Result<Vec<FullTicker>, QueryError> {
         let ticker = |market: &Market| {
             let best =
                 |side| self.books.levels(market.id, side).next().map(|(price, level)| (price, level.lots));
-            Ticker {
+            let ticker = Ticker {
                 market: market.id,
                 mark: market.mark,
                 bid: best(Side::Buy),
@@ -55,16 +55,12 @@ impl Engine {
                 halted: market.halted || market.delisted || self.controls.check_open().is_err(),
                 stale: market.is_stale(self.clock.now()),
                 reopening: self.controls.is_reopening(self.clock.now()),
-            }
+            };
+            FullTicker { ticker, delisted: market.delisted }
         };
-        let tickers = match only {
+        Ok(match only {
             Some(market) => vec![ticker(self.markets.get(market).map_err(|_| QueryError::NotFound)?)],
             None => self.markets.iter().map(ticker).collect(),
-        };
-        Ok(MarketAnswer::Tickers {
-            height: self.block.parent().height,
-            time: self.block.parent().time,
-            tickers,
         })
     }
 

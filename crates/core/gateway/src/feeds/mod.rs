@@ -98,7 +98,9 @@ impl Feeds {
             Topic::Blocks | Topic::Trades(_) | Topic::Account(_) => {
                 cx.venue.is_current(cx.now, cx.venue.committed_time())
             }
-            Topic::Headers | Topic::Book(_) | Topic::Tickers(_) => cx.venue.published() > Height(0),
+            Topic::Headers | Topic::Book(_) | Topic::Tickers(_) | Topic::FullTickers(_) => {
+                cx.venue.published() > Height(0)
+            }
         };
         if interest.from.is_none() && !knows_now {
             return Err(QueryError::Unavailable);
@@ -119,7 +121,8 @@ impl Feeds {
         let mut subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
         self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
-        self.tickers.followers += usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
+        self.tickers.followers +=
+            usize::from(matches!(subscription.interest.topic, Topic::Tickers(_) | Topic::FullTickers(_)));
         if subscription.interest.topic == Topic::Blocks {
             self.reading_whole.insert(id);
         }
@@ -154,7 +157,8 @@ impl Feeds {
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
         self.needing[subscription.need() as usize] -= 1;
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
-        self.tickers.followers -= usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
+        self.tickers.followers -=
+            usize::from(matches!(subscription.interest.topic, Topic::Tickers(_) | Topic::FullTickers(_)));
         self.reading_whole.remove(&id);
         self.places.remove(subscription.interest.identity(), id);
         subscription.query.and_then(|query| queries.take(query));
@@ -330,10 +334,14 @@ impl Feeds {
             self.end(id, QueryError::Unavailable, cx);
         } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
             self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
-        } else if let Topic::Tickers(market) = subscription.interest.topic {
+        } else if let Topic::Tickers(market) | Topic::FullTickers(market) = subscription.interest.topic {
             let news = self.tickers.read(market, subscription.told, next);
-            let work = if let Some((_, Update::Tickers(tickers))) = &news { tickers.len() } else { 0 };
-            if let Some((height, update)) = news {
+            let work = news.as_ref().map_or(0, |(_, tickers)| tickers.len());
+            if let Some((height, tickers)) = news {
+                let update = match subscription.interest.topic {
+                    Topic::FullTickers(_) => Update::FullTickers(tickers),
+                    _ => Update::Tickers(tickers.into_iter().map(|full| full.ticker).collect()),
+                };
                 (subscription.told, subscription.next) = (Some(height), Height(height.0 + 1));
                 cx.sessions.reply(connection, Reply::Feed { id: subscription.interest.id, height, update });
             }

@@ -63,7 +63,7 @@ impl Subscription {
 
     pub fn need(&self) -> Need {
         match self.interest.topic {
-            Topic::Headers | Topic::Tickers(_) => Need::Header,
+            Topic::Headers | Topic::Tickers(_) | Topic::FullTickers(_) => Need::Header,
             Topic::Blocks => Need::Body,
             Topic::Book(_) | Topic::Trades(_) | Topic::Account(_) => Need::Index,
         }
@@ -86,8 +86,11 @@ impl Subscription {
     /// The query whose answer says that the topic exists and that the asker may read it.
     pub fn check(&self) -> Option<Query> {
         match self.interest.topic {
-            Topic::Headers | Topic::Blocks | Topic::Tickers(None) => None,
-            Topic::Book(market) | Topic::Trades(market) | Topic::Tickers(Some(market)) => {
+            Topic::Headers | Topic::Blocks | Topic::Tickers(None) | Topic::FullTickers(None) => None,
+            Topic::Book(market)
+            | Topic::Trades(market)
+            | Topic::Tickers(Some(market))
+            | Topic::FullTickers(Some(market)) => {
                 Some(Query::Book { market, depth: if self.wants_snapshot() { u16::MAX } else { 1 } })
             }
             Topic::Account(account) => Some(Query::Account { account }),

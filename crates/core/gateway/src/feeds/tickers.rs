@@ -4,9 +4,8 @@
 use std::collections::BTreeMap;
 use std::mem;
 
-use tidewater_types::client::Update;
 use tidewater_types::login::Generation;
-use tidewater_types::query::market::{MarketAnswer, MarketQuery, Ticker};
+use tidewater_types::query::market::{FullTicker, MarketAnswer, MarketQuery};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Height, HolderId, MarketId, Micros, SenderId};
 
@@ -19,7 +18,7 @@ pub struct Tickers {
     /// How many subscriptions follow them.
     pub followers: usize,
     /// By market, each with the height at which it last changed.
-    newest: Vec<(Height, Ticker)>,
+    newest: Vec<(Height, FullTicker)>,
     height: Height,
     ask_at_us: Micros,
     is_asking: bool,
@@ -36,7 +35,7 @@ impl Tickers {
             (self.is_asking, self.ask_at_us) = (true, cx.now.mono_us + TICKERS_EVERY_US);
             // Its own allowance, so that no crowd of anonymous queries holds it up.
             let (asker, holder) = (SenderId::PUBLIC, HolderId(SenderId::READER.0));
-            let query = Query::Market(MarketQuery::Tickers { market: None });
+            let query = Query::Market(MarketQuery::FullTickers { market: None });
             cx.queries.ask(
                 cx.now.mono_us,
                 Question { waiter: Waiter::Tickers, asker, holder, generation: Generation::ENDLESS, query },
@@ -47,7 +46,9 @@ impl Tickers {
     /// Returns the subscriptions that may now have something to say.
     pub fn answered(&mut self, answer: Answer) -> Vec<SubscriptionId> {
         self.is_asking = false;
-        let Answer::Market(MarketAnswer::Tickers { height, tickers, .. }) = answer else { return Vec::new() };
+        let Answer::Market(MarketAnswer::FullTickers { height, tickers, .. }) = answer else {
+            return Vec::new();
+        };
         if height <= self.height {
             return Vec::new();
         }
@@ -69,13 +70,12 @@ impl Tickers {
         market: Option<MarketId>,
         told: Option<Height>,
         next: Height,
-    ) -> Option<(Height, Update)> {
+    ) -> Option<(Height, Vec<FullTicker>)> {
         let all = of(&self.newest, market);
         let changed: Vec<_> =
             all.iter().filter(|(at, _)| Some(*at) > told).map(|&(_, ticker)| ticker).collect();
         let is_due = told.map_or(market.is_none(), |told| self.height.0 >= told.0 + CURSOR_EVERY_BLOCKS);
-        (self.height >= next && (is_due || !changed.is_empty()))
-            .then_some((self.height, Update::Tickers(changed)))
+        (self.height >= next && (is_due || !changed.is_empty())).then_some((self.height, changed))
     }
 
     /// One that has been told nothing yet wakes with the next answer, whatever has changed.
@@ -88,6 +88,6 @@ impl Tickers {
     }
 }
 
-fn of(all: &[(Height, Ticker)], market: Option<MarketId>) -> &[(Height, Ticker)] {
+fn of(all: &[(Height, FullTicker)], market: Option<MarketId>) -> &[(Height, FullTicker)] {
     market.map_or(all, |market| all.get(market.0.into()..=market.0.into()).unwrap_or_default())
 }

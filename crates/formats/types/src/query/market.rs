@@ -53,12 +53,16 @@ pub enum MarketQuery {
     Depth {
         market: MarketId,
     },
+    /// As `Tickers`, and says which markets are delisted.
+    FullTickers {
+        market: Option<MarketId>,
+    },
 }
 
 impl MarketQuery {
     pub fn market(self) -> Option<MarketId> {
         match self {
-            Self::Tickers { market } | Self::Days { market } => market,
+            Self::Tickers { market } | Self::FullTickers { market } | Self::Days { market } => market,
             Self::Trades { market, .. } | Self::Candles { market, .. } | Self::Depth { market } => {
                 Some(market)
             }
@@ -73,6 +77,7 @@ pub enum MarketAnswer {
     Trades(Page<Trade>),
     Candles { market: MarketId, candles: Vec<Candle> },
     Depth(Depth),
+    FullTickers { height: Height, time: UnixMillis, tickers: Vec<FullTicker> },
 }
 
 /// Levels from the best price outwards. It holds all of block `height`, and may hold cancels and post-only orders of the next.
@@ -110,6 +115,12 @@ pub struct Ticker {
     pub stale: bool,
     /// Orders may rest, but none may take yet.
     pub reopening: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullTicker {
+    pub ticker: Ticker,
+    pub delisted: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
