@@ -49,28 +49,28 @@ impl Verdict {
             .filter(|(node, it)| matches!(node, NodeId::Primary(_)) && it.status.waiting_for.is_none());
         let replicas =
             serving.iter().filter(|node| matches!(node, NodeId::Executor(_))).count().min(voting.count());
+        let answering = now.reports.keys().filter(|node| matches!(node, NodeId::Primary(_))).count();
 
-        let short_of_workers = short_of_workers(now);
-
-        // A gateway is ready only while it sees new blocks, which go on without a shard.
-        let (cause, why) = if !now.metrics("taking_traders", &[]).any(|(_, it)| it.value > 0.0) {
-            match replicas {
-                ..QUORUM => (
-                    Cause::NoQuorum,
-                    format!("there is no quorum. {replicas} replicas serve, and it takes {QUORUM}"),
-                ),
-                _ if short_of_workers.is_some() => (Cause::NoQuorum, "there is no quorum of workers".into()),
-                _ => (Cause::NoGateway, "no gateway for traders is ready".into()),
-            }
-        } else if serving.is_empty() {
-            return unknown("a gateway is ready, but no replica answers");
-        } else if let Some((shard, workers)) = short_of_workers {
+        // Blocks may stop for want of a shard, and then no replica serves and no gateway is ready. So it comes first.
+        let (cause, why) = if let Some((shard, workers)) = short_of_workers(now) {
             (
                 Cause::NoQuorum,
                 format!(
                     "there is no quorum in shard {shard}. {workers} of its workers run, and it takes {QUORUM}"
                 ),
             )
+        } else if !now.metrics("taking_traders", &[]).any(|(_, it)| it.value > 0.0) {
+            match replicas {
+                ..QUORUM => (
+                    Cause::NoQuorum,
+                    format!(
+                        "there is no quorum. {answering} replicas answer, {replicas} of them serve, and it takes {QUORUM}"
+                    ),
+                ),
+                _ => (Cause::NoGateway, "no gateway for traders is ready".into()),
+            }
+        } else if serving.is_empty() {
+            return unknown("a gateway is ready, but no replica serves");
         } else if most("trading_disks_full") > 0.0 {
             (Cause::DisksFull, "the disks are nearly full. Cancels still run".into())
         } else if most("trading_unconfirmed_clock") > 0.0 {

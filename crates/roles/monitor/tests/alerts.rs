@@ -72,6 +72,14 @@ fn with_workers(mut sample: Sample, workers: u8) -> Sample {
 }
 
 #[test]
+fn a_shard_without_a_quorum_is_named_whatever_it_does_to_replicas_and_gateways() {
+    for (replicas, gateway_is_ready) in [(7, true), (7, false), (0, true), (0, false)] {
+        let Verdict { text, .. } = Verdict::of(&with_workers(venue(replicas, gateway_is_ready, &[]), 3));
+        assert!(text.contains("no quorum in shard 1. 3 of its workers run"), "{text}");
+    }
+}
+
+#[test]
 fn the_alert_gives_the_same_cause_as_status_and_the_page() {
     let (open, none) = (("markets_open", 3.0), ("markets_open", 0.0));
     let cases = [
@@ -81,6 +89,7 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         (with_workers(venue(7, true, &[open]), 3), json!("no_quorum")),
         (with_workers(venue(7, true, &[none, ("markets_stale", 2.0)]), 0), json!("no_quorum")),
         (with_workers(venue(7, false, &[open]), 3), json!("no_quorum")),
+        (with_workers(venue(0, true, &[open]), 0), json!("no_quorum")),
         (venue(7, false, &[none]), json!("no_gateway")),
         (venue(6, true, &[open, ("trading_disks_full", 1.0), ("trading_stopped", 1.0)]), json!("disks_full")),
         (
