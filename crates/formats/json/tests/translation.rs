@@ -5,7 +5,7 @@ use proptest::prelude::*;
 use serde_json::{Value, json};
 use tidewater_json::{Reply, Request};
 use tidewater_types::query::Query;
-use tidewater_types::query::market::MOST_CANDLES;
+use tidewater_types::query::market::{MOST_CANDLES, MarketQuery};
 use tidewater_types::query::past::{MOST_ROWS, PastQuery};
 use tidewater_types::units::Catalog;
 use tidewater_types::venue::MarketSpec;
@@ -145,8 +145,11 @@ proptest! {
     #[test]
     fn queries_and_subscriptions_survive_the_round_trip(request in decoded::<client::Request>(vec![2, 3, 4, 5])) {
         if let Ok(described) = Request::describe(&request, &catalog()) {
-            // JSON always asks for orders with their labels.
+            // JSON always asks for orders with their labels, and for markets with whether they are delisted.
             let mut request = request;
+            if let client::Request::Subscribe { topic, .. } = &mut request && let client::Topic::Tickers(market) = *topic {
+                *topic = client::Topic::FullTickers(market);
+            }
             if let client::Request::Query { query, .. } = &mut request {
                 *query = match query.clone() {
                     Query::Fate { key } if key.created() == 0 => {
@@ -155,6 +158,8 @@ proptest! {
                     }
                     Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } => Query::LabelledOrders { account, after },
                     Query::Past(PastQuery::Orders { account, span }) => Query::Past(PastQuery::LabelledOrders { account, span }),
+                    Query::Markets => Query::FullMarkets,
+                    Query::Market(MarketQuery::Tickers { market }) => Query::Market(MarketQuery::FullTickers { market }),
                     other => other,
                 };
             }
