@@ -56,7 +56,7 @@ impl<'a> Faults<'a> {
         self.excused.iter().any(|excused| overlap(excused, &span))
     }
 
-    /// For how long the workload held up a copy on its way to this gateway. One that was never released never arrived.
+    /// For how long the workload held up a copy on its way to this gateway.
     pub fn held_us(&self, sent_us: Micros, gateway: GatewayId) -> Micros {
         let holds = |fault: &&Fault| {
             fault.holds_clients && fault.gateways.contains(&gateway) && lasts(fault).contains(&sent_us)

@@ -171,13 +171,16 @@ impl Intake<'_> {
             && let Some(offset_us) = self.run.offset_us(copy.sent_us)
             && !copy.end.is_duplicate()
         {
+            // What is held up on a link that then closes is never released.
+            let was_released = admitted || copy.arrived.is_some();
+            let held_us = if was_released { self.run.faults.held_us(copy.sent_us, copy.gateway) } else { 0 };
             let offer = Offer {
                 sent_us: offset_us,
                 copy: copy.number,
                 holder: sender.holder,
                 class,
                 name: short_name(name),
-                held_us: self.run.faults.held_us(copy.sent_us, copy.gateway).try_into().unwrap_or(u32::MAX),
+                held_us: held_us.try_into().unwrap_or(u32::MAX),
                 list_price: cost.try_into().unwrap_or(u16::MAX),
                 cost,
                 ran: admitted || matches!(copy.end, End::Outcome { .. }),

@@ -29,7 +29,8 @@ pub(crate) enum Mark {
     WithinShare = 1,
     /// It passes test 1.
     UnderFloor = 2,
-    /// It passes test 1 with 170 ms for the 100, which no venue can tell from passing it.
+    /// It passes test 1 with 170 ms for the 100, which no venue can tell from passing it. A cut take does not, since
+    /// it offered far more than it cost.
     NearFloor = 4,
     /// It was throttled within its share, and nothing excuses that.
     WronglyThrottled = 8,
@@ -117,7 +118,8 @@ impl Shares {
                 let is_under_floor = keeps_to(TENTH_US, 0);
                 self.mark(Mark::WithinShare, copy, is_given || is_under_floor);
                 self.mark(Mark::UnderFloor, copy, is_under_floor);
-                self.mark(Mark::NearFloor, copy, is_near_a_throttle && keeps_to(NEAR_FLOOR_SLACK_US, 0));
+                let is_near_floor = is_near_a_throttle && !offer.cut && keeps_to(NEAR_FLOOR_SLACK_US, 0);
+                self.mark(Mark::NearFloor, copy, is_near_floor);
                 self.mark(Mark::WronglyThrottled, copy, offer.throttled && is_given);
                 if offer.throttled && !is_given && keeps_to(TENTH_US, offer.cut.into()) {
                     claims.push(Claim { offer: *offer, rate_per_s });

@@ -1,7 +1,8 @@
 //! What excuses the throttle of a copy under its floor, and what only looks as if it might.
 
 use tidewater_check::Promise::{Late, WronglyThrottled};
-use tidewater_check::history::{Event, Expect, Fault};
+use tidewater_check::history::{ConnectionId, Event, Expect, Fault};
+use tidewater_types::block::OrderRef;
 use tidewater_types::*;
 
 use crate::script::*;
@@ -37,7 +38,30 @@ fn a_stall_of_the_holders_own_link_excuses_only_what_is_over_the_floor_as_it_is_
     throttled_in(stall(400, true), 69).holds();
     throttled_in(stall(400, true), 160).holds();
     throttled_in(stall(100, true), 160).breaks(WronglyThrottled);
+    throttled_in(Fault { start_us: 5 * T + 300 * MS, ..stall(400, true) }, 160).breaks(WronglyThrottled);
     throttled_in(Fault { gateways: vec![GatewayId(1)], ..stall(400, true) }, 160).breaks(WronglyThrottled);
+}
+
+#[test]
+fn what_was_held_up_and_never_arrived_excuses_nothing() {
+    let throttled_after_a_stall = |has_arrived: bool| {
+        let mut script = Script::new();
+        busy_at(&mut script, 5 * T);
+        script.facts.faults.push(stall(400, true));
+        for at_us in (5 * T..5 * T + 400 * MS).step_by(2500) {
+            if has_arrived {
+                burst(&mut script, at_us, MAKER, 1);
+            } else {
+                let entry = script.entry(at_us, MAKER, junk_cancel());
+                script.send(at_us, &entry);
+            }
+        }
+        script.refuse(5 * T + 450 * MS, MAKER, THROTTLED);
+        script.events.push(Event::Disconnected { connection: ConnectionId(0), at_us: 6 * T });
+        script
+    };
+    throttled_after_a_stall(true).holds();
+    throttled_after_a_stall(false).breaks(WronglyThrottled);
 }
 
 #[test]
@@ -90,6 +114,39 @@ fn only_the_same_holder_and_class_within_100_ms_excuses() {
     assert_eq!(beside(5 * T + 100 * MS + 1, MAKER, junk_cancel, DONE), 1);
     assert_eq!(beside(5 * T, TAKER, junk_cancel, DONE), 1);
     assert_eq!(beside(5 * T, MAKER, quote, RESTS), 1);
+}
+
+#[test]
+fn the_100_ms_count_from_each_throttle() {
+    // The 47th of the burst is over the floor, and admitted. Copies under the floor are throttled at these times.
+    let wrong_at = |times_us: [Micros; 2]| {
+        let mut script = Script::new();
+        busy_at(&mut script, 5 * T);
+        burst(&mut script, 5 * T, MAKER, 47);
+        times_us.into_iter().for_each(|at_us| _ = script.refuse(at_us, MAKER, THROTTLED));
+        wrong_throttles(&script)
+    };
+    assert_eq!(wrong_at([5 * T - 100 * MS, 6 * T]), 1);
+    assert_eq!(wrong_at([5 * T - 100 * MS - 1, 6 * T]), 2);
+    assert_eq!(wrong_at([5 * T + 100 * MS, 6 * T]), 1);
+    assert_eq!(wrong_at([5 * T + 100 * MS + 1, 6 * T]), 2);
+}
+
+#[test]
+fn a_throttle_needs_as_much_cost_to_excuse_it() {
+    let wrong_beside = |admitted| {
+        let mut script = Script::new();
+        busy_at(&mut script, 5 * T);
+        let mut many = |count| {
+            let orders = vec![OrderRef { sender: MAKER, key: Key::default() }; count];
+            script.entry(5 * T, MAKER, Action::CancelMany { orders })
+        };
+        let (under, over) = (many(46), many(admitted));
+        script.answer(5 * T, &under, THROTTLED);
+        script.run_in(next(5 * T), 5 * T, &over, Effect::Swept { orders: 0 });
+        wrong_throttles(&script)
+    };
+    assert_eq!([45, 46].map(wrong_beside), [1, 0]);
 }
 
 #[test]

@@ -291,6 +291,28 @@ fn bounds_widen_by_one_large_message_but_only_once_in_a_steady_overload() {
 }
 
 #[test]
+fn so_do_the_venues() {
+    // One message of 200 is refused in each 2 s, so the venue must admit 1,800 - 199 in those.
+    let admitting = |each_tenth, end_us| {
+        let mut script = Script::new();
+        script.facts.end_us = end_us;
+        (0..end_us)
+            .step_by(100 * MS as usize)
+            .for_each(|at_us| offer(&mut script, at_us, TAKER, 200, each_tenth));
+        for at_us in (0..end_us).step_by(2 * T as usize) {
+            let orders = vec![OrderRef { sender: MAKER, key: Key::default() }; 200];
+            let entry = script.entry(at_us, MAKER, Action::CancelMany { orders });
+            script.answer(at_us, &entry, THROTTLED);
+        }
+        script
+    };
+    admitting(81, 4 * T).holds();
+    admitting(80, 4 * T).breaks(Unfair);
+    admitting(88, 10 * T).holds();
+    admitting(87, 10 * T).breaks(Unfair);
+}
+
+#[test]
 fn one_holders_large_messages_widen_no_other_holders_bounds() {
     let mut script = overload([56, 44]);
     let orders = vec![OrderRef { sender: AGENT, key: Key::default() }; 500];
@@ -305,13 +327,13 @@ fn one_holders_large_messages_widen_no_other_holders_bounds() {
 /// taker has the weight of the other nine, and gets the rest.
 fn beside_a_flood(offered_per_s: u64, admitted_per_s: u64) -> Script {
     let mut script = Script::new();
-    (script.facts.end_us, script.facts.budgets) = (6 * T, [0, 100, 0, 0]);
+    (script.facts.end_us, script.facts.budgets) = (8 * T, [0, 100, 0, 0]);
     script.facts.weights.push((HolderId(TAKER.0), 9));
-    for number in 0..5 * offered_per_s {
+    for number in 0..7 * offered_per_s {
         let is_admitted = number < 20 || number * admitted_per_s % offered_per_s < admitted_per_s;
         offer(&mut script, T + number * T / offered_per_s, MAKER, 1, is_admitted.into());
     }
-    for at_us in (T..6 * T).step_by(100 * MS as usize) {
+    for at_us in (T..8 * T).step_by(100 * MS as usize) {
         offer(&mut script, at_us, TAKER, 200, if at_us == T { 91 } else { 88 });
     }
     script
@@ -321,6 +343,11 @@ fn beside_a_flood(offered_per_s: u64, admitted_per_s: u64) -> Script {
 fn what_cannot_be_told_from_the_floor_may_be_admitted_but_a_flooder_gets_no_such_room() {
     beside_a_flood(116, 116).holds();
     beside_a_flood(119, 119).breaks(Unfair);
+    let mut one_more = beside_a_flood(116, 116);
+    let entry = one_more.entry(7 * T + 999 * MS, MAKER, junk_cancel());
+    one_more.record(next(8 * T), Record::Detail { message: name(&entry), detail: Detail::Cost(10) });
+    one_more.run_in(next(8 * T), 7 * T + 999 * MS, &entry, DONE);
+    one_more.breaks(Unfair);
     beside_a_flood(1000, 108).holds();
     beside_a_flood(1000, 113).breaks(Unfair);
 }
@@ -352,4 +379,19 @@ fn a_slice_ends_where_a_group_starts_and_old_flooders_do_not_keep_their_level() 
     // Its sliced part is 245, so it may get 274.
     joined_by_a_crowd(12).breaks(Unfair);
     joined_by_a_crowd(50).breaks(Unfair);
+}
+
+#[test]
+fn a_group_that_starts_outside_a_window_changes_nothing_in_it() {
+    // Its part is 1,000, and 1,102 is within a tenth and 5 of that. The only window that is judged is from 3 s to 5 s.
+    let with_edge = |at_us| {
+        let mut script =
+            traffic(|at_us| if at_us == 4 * T { [(200, 57), (200, 43)] } else { [(200, 55), (200, 45)] });
+        (script.facts.end_us, script.facts.group_edges_us) = (5 * T, vec![at_us]);
+        script
+    };
+    with_edge(3 * T + 1).holds();
+    with_edge(5 * T - 1).holds();
+    with_edge(3 * T).breaks(Unfair);
+    with_edge(5 * T).breaks(Unfair);
 }

@@ -40,6 +40,20 @@ fn a_later_retry_does_not_hide_that_it_ran() {
 }
 
 #[test]
+fn nor_does_one_that_was_sent_in_time_and_arrived_too_late() {
+    let arriving_in = |arrived| {
+        let (mut script, entry) = with_refusal();
+        let (copy, outcome) = (script.send(6 * T, &entry), Outcome { height: next(7 * T), effect: DONE });
+        let verdict = Verdict::Outcome { outcome, duplicate: true };
+        script.events.push(Event::Replied { copy, at_us: 8 * T, arrived, verdict });
+        script.execute(outcome.height, &entry, DONE);
+        script
+    };
+    arriving_in(height(7 * T)).holds();
+    arriving_in(next(7 * T)).breaks(RefusedButExecuted);
+}
+
+#[test]
 fn it_does_not_claim_its_key() {
     let other_content_at = |at_us| {
         let (mut script, entry) = with_refusal();
