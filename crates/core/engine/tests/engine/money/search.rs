@@ -473,6 +473,13 @@ fn no_gang_gains_by_drift_in_a_long_halt() {
 }
 
 #[test]
+fn a_slide_in_a_long_halt_costs_no_more_than_its_last_second() {
+    assert_nothing_found(FEW, 10, Search::run_slide_in_a_halt);
+    // One of the few that leave a deficit.
+    assert_eq!(Search::new(&FEW, 1_569).run_slide_in_a_halt(), Ok(()));
+}
+
+#[test]
 fn no_gang_gains_by_hedges_in_a_halt() {
     assert_nothing_found(FEW, 2, Search::run_hedges_in_a_halt);
 }

@@ -213,6 +213,15 @@ impl Search {
     /// One market is halted and jumps, while the main one only drifts. With a deep book it then bears no deficit, and with
     /// none at most what a position loses in one step.
     pub(super) fn run_drift_in_a_halt(&mut self) -> Verdict {
+        self.drift_in_a_halt(1_100, 0)
+    }
+
+    /// Twice as fast, which the mark follows a second late. The market may bear what a position loses meanwhile.
+    pub(super) fn run_slide_in_a_halt(&mut self) -> Verdict {
+        self.drift_in_a_halt(550, 1)
+    }
+
+    fn drift_in_a_halt(&mut self, step_ms: u64, late_steps: i128) -> Verdict {
         (self.halvings, self.is_quoting) = (0, false);
         self.venue.engine.halve_budgets(0);
         self.watch.longest_delay = 1;
@@ -235,11 +244,11 @@ impl Search {
                 self.cancel_all(self.outsider);
                 self.place(self.outsider, MAIN, lots as i64, self.prices[1].0 - 1, TimeInForce::PostOnly);
             }
-            self.block(1_100)?;
+            self.block(step_ms)?;
         }
         self.drain()?;
         let borne = fund - self.watch.audit.insurance.0 + self.watch.deleveraged[usize::from(MAIN.0)];
-        let most = if is_quoted { 0 } else { lots * 10 * i128::from(STEP) * TICK_VALUE };
+        let most = (late_steps + i128::from(!is_quoted)) * lots * 10 * i128::from(STEP) * TICK_VALUE;
         ensure(borne <= most, "a market that only drifted pays for a halted one")?;
         self.finish()
     }
