@@ -34,3 +34,23 @@ each excuse came with a planted breach that it must still catch.
 - **A group starts or stops only if it has no steady rate.** A burst on top of a steady rate ends no slice. That is the
   stricter reading.
 - **A cut is a `Detail` in the block,** beside the cost, so the checker needs no new event.
+
+## An independent reading
+
+A model that had written none of this held the checker against the contract, sentence by sentence. Each planted breach above is
+caught, and no other check of fairness is looser than 0.3.0's. But it wrote two real breaches that passed:
+
+| breach | cause | now |
+|---|---|---|
+| A client leaves a deaf gateway, and is throttled under its floor elsewhere as the deafness ends | Copies that died with the link counted as released | Only a copy that got a reply, or ran, was released |
+| A flooder's takes are all cut at 1.15 shares | Each passed test 1 with 170 ms at the cost of its cut, which raised the upper bound | For `unfair` it offered 32,768, so it is not near its floor |
+
+It then changed the new rules in 66 ways, one at a time. The tests missed 19, among them excuse B's window and its "as much
+cost", the venue's bound over a whole overload, and which edges belong to a window. With seven more tests, and more cases in four, they miss two: the tolerance of an
+overload that is sliced only in part, which is 5 messages, and the joining of two overloads that lie end to end.
+
+**What it still cannot see.**
+
+- A holder is over its share throughout only if it sends in every 100 ms. One that sends 200 twice a second may be starved, and no promise is broken.
+- A late throttle is timed from the `arrived` that the venue reports, and a cancel that is held and then refused as `unavailable` is not timed at all.
+- No stop order exists yet, so nothing checks its cost.

@@ -168,16 +168,53 @@ A model that had written none of these changes reviewed them. It found that each
 
 On one record of 507 certified orders, those with over 2 ms of slack fell from 254 to 215.
 
+## From 0.3.0 to 0.4.0
+
+**Judged by** a model that had written none of these changes, from the diffs. It ran what is said below to have been run, and
+nothing else. The new wording of fairness has [its own reading](fairness-wording.md#an-independent-reading).
+
+### Limits that were raised, and workloads that were changed
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| The checker gives a whole cold start ten round trips, if that is over 1 s | Yes. The limit is the manual's, and no start on `global` can meet it | It changes only `global`, and not the contract's gap. **Run:** the six seeds pass with eight and fail with seven. No test pinned the ten, and one now does |
+| The money search's drift in a halt steps every 1,100 ms, not 550 | **No.** Its premise changed, but the faster drift is a real case that got worse, and was left with no test | **Mended.** **Run:** at 550 ms, 5 of 4,000 seeds break the old bound, and none breaks it with one step more. Both speeds are now searched |
+| A crash of 40,000 accounts may make 4,096 fills in a block, not 2,048 | No, but its subject changed: a deficit is now dealt to many | No. The engine's budget of 8,192 steps is the same, and so is the bound on blocks. The most seen is said to be 3,362. Nobody has timed such a block |
+| "Deleveraging takes more than a deficit" excuses a ring's dust | Yes, for a closed ring | **Not quite.** See below |
+| `reopening` allows a rejection with no gap between blocks | Yes: the contract now says so | Stricter about fills, and **looser** about length. See below |
+| After slow disks recover, the first gap may be 250 ms and not 200, if a seal had just been written | Yes: 200 was nobody's promise, and failed on any reshuffle | As strict as the contract |
+| The audit's possible marks are the prices of 1.1 s, not the last three | Yes: that is the new rule for marks | As strict under that rule |
+| `liquidation_hands_no_profit…` has 1,000 more lots, and an outsider's 500 is shared by two | Yes: dealing in proportion | Yes. The amounts are as exact |
+| Hosts are numbered `[7, 1, … 6]` in `machines_that_get_each_others_addresses…` | Yes: `init` no longer guesses that numbering | Yes. It is the same venue, and the same verdict |
+| `trace` may count a throttled copy twice | No | [Put back to once](bugs/operating/unknowns-shown-as-values.md) |
+| JSON's round trip expects `FullMarkets` and `FullTickers` | Yes, as for labelled orders | The reader made this change itself, so this is no independent verdict |
+
+### Tests that went with their subject
+
+| tests | verdict |
+|---|---|
+| The live engine's tests of rules 2 | Justified. The frozen source is pinned by its hash and by recordings. What can still change is the import, which `from_rules_3` compares with the frozen engine. The search's only proof that it could fail went too, and `search::plants` replaces it. Those falsify records and not the engine, so they prove less of its scenarios |
+| The search's crashes across an upgrade, and four cases of deficits that wait across one | Their subject is gone only in part: money in distress now crosses the import from rules 3. Recorded states do, but no search draws new ones |
+| The guess of a hash under rules 2 | Justified, and stricter: no replica may make the block |
+| Set-backs under today's rules, and `certify_across_a_set_back` | Justified. Those that old data can hold run under rules 3, and are then imported |
+| The inferences of `enrol` and `init`; withdrawals by number; 0.1.0's protocol; Hyperliquid's paging and rounded prices | Justified. Each new test asserts the refusal or the exact answer |
+| A second drill in the store; a short list of candles; a subscription in an outage | The old ones demanded the wrong answer. The new ones are stricter |
+| Known issues that became limits: three of money, two of archives under rules 2, a removed gateway's key, an unanswered order | Each now asserts exact figures or the remedy |
+| The model check tries only an incarnation's last vote | Sound: a later vote of one term says all that an earlier one does |
+
 ## Still too loose
 
+- After any loss of a quorum, the checker allows a reopening about 2.25 s longer than the outage. It used to allow only the gap
+  between blocks. The audit allows until 1.5 s after every node is ready, and as long again. Only the simulator's witness is tighter.
+- After a cold start the checker demands 2 s from the last block before it, not from the first after it. So where the clocks show
+  a gap of 0.9 s, a reopening of 1.1 s passes. That check is new, so nothing was lost.
+- The search forgets at the end of each block who took more than a deficit from a ring's member, and checks that it kept none
+  only if no account is negative by then. An account that has once been bankrupt counts as such a member for good.
 - The audit's `priority` excuses a stamp back to its send plus the usual delay, within the block that committed it, or without
   that limit if the key had several copies. Before `6731c5ef` it did not. Certificates do not show the time of a commit. The
   reviewer would excuse it only near a pause, but a loaded machine pauses a primary at times that no record shows.
 - The test over HTTP tries new orders until one has only duplicates, so it would pass a venue that charged for some retries.
   The reviewer would tie each `"duplicate":false` to a count of the gateway's. But no metric counts the copies that go to a
   worker on trial, or those that a probe or another executor's late notice settles.
-- `the_operator_sees_and_stops_a_customers_orders` wanted `trace` to count one throttled copy once, and got 2 on a loaded machine.
-  By reading, each worker that a gateway offers it to counts its own refusal. The test now allows 1 or 2. An
-  independent review, by reading, found the old test wrong, and a second worker on trial the only way to more than 1.
 - A client may keep a limping gateway as its spare, so the tests accept 2.7 s of trading without it in place of a hang-up.
 - The simulator allows a reopening after any gap of over 1 s, [as above](#a-cold-starts-blocks).

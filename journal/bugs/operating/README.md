@@ -44,5 +44,6 @@
 | `status` exited 0 while the only archive lacked some blocks' input | [status-passed-records-without-input](status-passed-records-without-input.md) |
 | `trace` left out the take that filled an order, and said that a quote which traded never ran | [trace-leaves-out-takes](trace-leaves-out-takes.md) |
 | `trace` showed another sender's message that had the same key | [trace-mixed-senders](trace-mixed-senders.md) |
+| The page showed unknowns as 0, a delisted market was called halted, and `trace` counted a throttle twice | [unknowns-shown-as-values](unknowns-shown-as-values.md) |
 | A cluster file that was unreadable at first was never read | [unreadable-file-never-read](unreadable-file-never-read.md) |
 | A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |
