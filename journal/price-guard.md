@@ -16,7 +16,11 @@ prices at the end of a real move were "the last two", so the mark went all the w
 A price acts at once if it is near all those marks. Otherwise the mark moves as far as all those prices agree. That needs no timer, so the check at each seal is gone. A
 price between two recent marks acts at once too: without that, the true price was just too far from a slip that had reached the edge, and had to wait.
 
-Prices that are replaced within the same 100 ms are kept as one range, so a market holds at most 11 whatever the oracle's rate. The wait is then from 1 to 1.1 s.
+Prices that are replaced within the same 100 ms are kept as one range, so a market holds about 11 whatever the oracle's rate. The wait is then from 1 to 1.1 s.
+
+**Whose second.** At first it was the venue's alone. A slip of 300 ms whose second price was [held up on the way](bugs/money/delay-stretches-a-slip.md)
+then seemed to have lasted 1 s. Now the prices' keys must show that second too. The keys alone would not do: a backlog, or a leap of the oracle's clock, would move the
+mark at once. Counting only a block's last price would miss a correction in the next block. The price is that keys which lag keep a range longer, so a market may hold about 120.
 
 **Cost.** A real slide of more than near a second, which is 0.5% at a leverage of 50, is followed 1 s late. It used to be followed at once if its steps were small. The book is then
 ahead of the mark, so liquidation finds fewer bids within its limit. With steps of 0.4% every 550 ms, 5 of 4,000 seeds of the search's drift left a deficit that the old rule

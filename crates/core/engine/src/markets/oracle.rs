@@ -3,6 +3,9 @@
 //! The mark follows at once a price that is near every mark of the last second. Otherwise it moves only as far as all prices of
 //! the last second agree, and the newest is *pending*. So prices that are wrong for less than a second close no sound position,
 //! however many they are and however small their steps.
+//!
+//! That second must have passed both in the venue and by the oracle's keys. A delay on the way would stretch a slip, and a
+//! backlog or a leap of the oracle's clock would leave no time to put it right.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
@@ -32,10 +35,23 @@ impl Range {
     }
 }
 
+/// When a price ran, and when its key was created.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Moment {
+    ran: UnixMillis,
+    made: UnixMillis,
+}
+
+impl Moment {
+    fn since(self, earlier: Self) -> u64 {
+        self.ran.saturating_sub(earlier.ran).min(self.made.saturating_sub(earlier.made))
+    }
+}
+
 /// The prices and the marks that stood until a later price came.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Replaced {
-    at: UnixMillis,
+    at: Moment,
     prices: Range,
     marks: Range,
 }
@@ -68,12 +84,12 @@ impl Prices {
     }
 
     /// Makes `price` the newest, and leaves it pending. Returns all that has stood in the second before it.
-    fn replace(&mut self, price: Price, mark: Price, now: UnixMillis) -> Replaced {
-        self.replaced.retain(|it| now.saturating_sub(it.at) < FAR_PRICE_WAIT_MS);
+    fn replace(&mut self, price: Price, mark: Price, now: Moment) -> Replaced {
+        self.replaced.retain(|it| now.since(it.at) < FAR_PRICE_WAIT_MS);
         let before = self.pending.replace(price).unwrap_or(mark);
         let newest = Replaced { at: now, prices: Range::at(before), marks: Range::at(mark) };
         match self.replaced.last_mut() {
-            Some(last) if last.at / PRICE_SLOT_MS == now / PRICE_SLOT_MS => *last = last.join(newest),
+            Some(last) if last.at.ran / PRICE_SLOT_MS == now.ran / PRICE_SLOT_MS => *last = last.join(newest),
             _ => self.replaced.push(newest),
         }
         self.replaced.iter().copied().fold(newest, Replaced::join)
@@ -81,7 +97,7 @@ impl Prices {
 
     /// For a far price that an earlier release had heard.
     pub fn set_pending(&mut self, price: Price, mark: Price, since: UnixMillis) {
-        self.replace(price, mark, since);
+        self.replace(price, mark, Moment { ran: since, made: since });
     }
 }
 
@@ -108,8 +124,9 @@ impl Market {
         u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()
     }
 
-    fn offer(&mut self, price: Price, now: UnixMillis) {
-        let Replaced { prices, mut marks, .. } = self.prices.replace(price, self.mark, now);
+    fn offer(&mut self, price: Price, key: Key, now: UnixMillis) {
+        let moment = Moment { ran: now, made: key.created() };
+        let Replaced { prices, mut marks, .. } = self.prices.replace(price, self.mark, moment);
         let agreed = prices.join(Range::at(price)).nearest_to(self.mark);
         if agreed != self.mark {
             self.set_mark(agreed, now);
@@ -146,7 +163,7 @@ impl Markets {
             let now = clock.now();
             self.change(id, |market| {
                 if is_held {
-                    market.offer(price, now);
+                    market.offer(price, key, now);
                 } else {
                     market.set_mark(price, now);
                     market.prices.replaced.clear();

@@ -57,6 +57,45 @@ fn a_burst_does_not_ride_on_a_move_that_is_real() {
     assert_eq!(venue.lots(ann, A), 99);
 }
 
+/// A stall of under a second is no outage, so liquidation goes on after it.
+#[test]
+fn a_delay_on_the_way_does_not_make_a_short_slip_last_a_second() {
+    for is_one_block in [true, false] {
+        let (mut venue, ann) = levered();
+        price(&mut venue, 0, 7_000);
+        let held_up = [7_000, 10_000].map(|cents| {
+            venue.wait(150);
+            venue.entry(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents))]))
+        });
+        venue.wait(750);
+        for entry in held_up {
+            venue.commit(entry);
+            (!is_one_block).then(|| venue.seal());
+        }
+        venue.seal();
+        assert_eq!((audit(&venue.engine).markets[0].mark.0, venue.lots(ann, A)), (10_000, 99));
+    }
+}
+
+/// Down by a third at 5% a second, and back as fast. With `noise`, each price is up to that many cents off.
+#[test]
+fn a_crash_and_its_rebound_are_followed_at_most_a_second_and_a_price_late_at_any_rhythm() {
+    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+    for gap_ms in [7, 100, 450, 999, 1_000, 5_000] {
+        for noise in [0, 300] {
+            let (mut venue, ann, bob) = pair(100_000);
+            venue.trade(A, ann, bob, 10);
+            let truth = |ms: u64| 6_500 + ms.abs_diff(7_000).min(7_000) as u32 / 2;
+            for ms in (gap_ms..30_000).step_by(gap_ms as usize) {
+                let mark = price(&mut venue, gap_ms, truth(ms) + rng.random_range(0..=noise));
+                let lately = (ms.saturating_sub(1_100 + gap_ms)..=ms).map(truth);
+                let (low, high) = (lately.clone().min().unwrap(), lately.max().unwrap() + noise);
+                assert!((low..=high).contains(&mark), "{mark} at {ms} ms, with a price every {gap_ms}");
+            }
+        }
+    }
+}
+
 #[test]
 fn a_fast_slide_is_followed_a_second_late_and_in_its_own_steps() {
     let (mut venue, ann, bob) = pair(100_000);

@@ -21,8 +21,8 @@ pub struct Market {
     priced_at: u64,
     price_key: Key,
     pub pending: Option<i128>,
-    /// Each earlier price, with the mark beside it and when a later price came.
-    earlier: Vec<(i128, i128, u64)>,
+    /// Each earlier price, with the mark beside it and when a later price came and was made.
+    earlier: Vec<(i128, i128, u64, u64)>,
     /// What a lot was worth when all its holders could last pay, with the funding since, in billionths.
     pub settled: i128,
     pub is_unsettled: bool,
@@ -103,12 +103,11 @@ impl Market {
         self.pending = None;
     }
 
-    fn hear(&mut self, price: i128, now: u64) {
-        let last_in_slot =
-            |at: u64| self.earlier.iter().map(|it| it.2).filter(|it| it / 100 == at / 100).max();
-        self.earlier =
-            self.earlier.iter().copied().filter(|it| now - last_in_slot(it.2).unwrap() < 1_000).collect();
-        self.earlier.push((self.pending.unwrap_or(self.mark), self.mark, now));
+    fn hear(&mut self, price: i128, now: u64, made: u64) {
+        let last_in_slot = |at: u64| self.earlier.iter().rfind(|it| it.2 / 100 == at / 100).unwrap();
+        let is_recent = |last: &(_, _, u64, u64)| now - last.2 < 1_000 || made - last.3 < 1_000;
+        self.earlier = self.earlier.iter().copied().filter(|it| is_recent(last_in_slot(it.2))).collect();
+        self.earlier.push((self.pending.unwrap_or(self.mark), self.mark, now, made));
         let moves =
             Vec::from_iter(self.earlier.iter().map(|it| it.0).chain([price]).map(|it| it - self.mark));
         if moves.iter().all(|it| it * moves[0] > 0) {
@@ -278,7 +277,7 @@ impl Exchange {
         if key > market.price_key {
             market.price_key = key;
             if is_held {
-                market.hear(price.0.into(), now);
+                market.hear(price.0.into(), now, key.created());
             } else {
                 market.set_mark(price.0.into(), now);
                 market.earlier.clear();
