@@ -101,8 +101,31 @@ stayed slow because a share is rounded up to a millionth, so the large position 
 as spent. One with a little equity left then kept a ring open and was never dealt to, so an account is spent only while it has less than one lot's loss.
 
 Doubling an account's cuts would bound every ring, but hands the inflated deficit to any outsider that the next member has lost to. It was not built. Closing at once is
-safe only because a closed ring has no such outsider, and no cover. A ring of 256 accounts ends within five blocks. A longer one is not recognised: 258, in as many markets, had not ended
-after 1,000. Remembering every account would make each returning deficit read all those of a crash.
+safe only because a closed ring has no such outsider, and no cover.
+
+### Rings of any size
+
+Each returning deficit reads all the remembered accounts, so at first only the latest 256 were kept, and a larger ring was never recognised. That needs no 258 markets:
+400 accounts that hedge two markets in opposite ways are such a ring. Blocks until all is settled, with about a million lots in each position:
+
+| rule | 400 alone | 2,000 alone | 2,000, and outsiders with 7% of the lots | 10,000, likewise |
+|---|---|---|---|---|
+| The latest 256 | Over 1,000 | Over 1,000 | 3 | Not run |
+| An account that returns after it was forgotten twice gets a place of its own | 78 | Stopped after 40 s | Not run | Not run |
+| The same, and a large closed ring is searched once in a block | 3 | 41 | 23 | Stopped after a minute |
+| The same, after 8 times | 9 | 78 | 4 | 49 |
+| **The same, after 16 times** | 18 | 109 | 3 | 16 |
+| The same, after 32 times | 35 | Not run | 3 | Not run |
+
+A lap without the search is cheap, and most crashes end within a few, so the memory grows only where deficits keep returning. Once each account has been forgotten 16 times,
+nobody is forgotten any more. A ring through 1,022 markets then ends in 21 blocks.
+
+Recognising the ring was not enough. One member closed against all the others, each of which then searched the ring again to hand the money back: the cube of its size.
+So its members now close in order of account for the rest of the block. One may then take more than its deficit from another that has just done so, though they end with
+dust. The search's watcher objects to that in a ring of three, so rings of up to 256 keep the stricter rule. The reference model has eight accounts, and knows nothing of larger ones.
+
+The time still grows with the square of the ring: 10,000 accounts with few outsiders were not run to their end. An index of spent holders by market would mend that, but every
+change of equity would have to keep it right. It was not built.
 
 ## What is left
 

@@ -6,6 +6,7 @@
 | A trader could give its equity away before the hour's funding reached it | [closing-ahead-of-funding](closing-ahead-of-funding.md) |
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](dead-orders-set-funding.md) |
 | A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](debtor-loses-its-debt-to-a-friend.md) |
+| A delay made a slip of 300 ms look a second long, and a sound account was liquidated | [delay-stretches-a-slip](delay-stretches-a-slip.md) |
 | When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](delayed-deleveraging.md) |
 | Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](deleveraging-past-the-move.md) |
 | Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](doubt-stops-at-the-fourth-market.md) |
@@ -20,6 +21,7 @@
 | A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](hedged-backer-is-sold.md) |
 | A hedger gave its winning leg to a friend while a price was pending | [hedger-hands-over-its-winning-leg](hedger-hands-over-its-winning-leg.md) |
 | Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
+| A bankrupt position was sold at the last price that there is, and its account stayed negative for good | [limit-beyond-the-last-price](limit-beyond-the-last-price.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
 | A pair traded with itself to put its part of a deficit on an outsider | [pair-trades-to-go-last](pair-trades-to-go-last.md) |
 | Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](path-of-prices-in-a-halt.md) |

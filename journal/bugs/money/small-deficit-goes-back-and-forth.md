@@ -18,4 +18,4 @@ once. Three rules had been set aside on paper:
 - Closing all losing lots at once, against a pledge, takes far more than the deficit. That bankrupts sound hedged accounts, which
   was [a worse bug](doubt-taken-for-a-deficit.md).
 
-**Test.** `money::search::all_settles_soon_after_hedges_in_a_halt`, and the rings of 2 to 40 accounts in `money::sharing`, in the engine's tests.
+**Test.** `money::search::all_settles_soon_after_hedges_in_a_halt`, and the rings of 2 to 2,000 accounts in `money::sharing`, in the engine's tests.

@@ -69,8 +69,10 @@ pub const SHORT_TURN_FILLS: usize = sized(256, 1);
 /// A block's bankrupt positions share so many pieces when they are dealt to the other side, and none is more than one such part
 /// of open interest.
 pub const DEALT_PIECES: u64 = sized(256, 2) as u64;
-/// The bankrupt accounts that are remembered, so that no deficit goes round among them.
+/// The bankrupt accounts that are usually remembered, so that no deficit goes round among them.
 pub const MAX_CUT_ACCOUNTS: usize = sized(256, 3);
+/// An account that returns after it has been forgotten so often gets a place beyond those.
+pub const MOST_FORGETTINGS: u32 = sized(16, 1) as u32;
 /// Reading so many of their positions is one step.
 pub const READS_PER_STEP: usize = 16;
 /// Whatever the budget, each market with a passed liquidation price gets a turn within this many blocks.

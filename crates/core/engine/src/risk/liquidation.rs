@@ -46,6 +46,8 @@ struct Sequel {
     bankrupted: BTreeSet<AccountId>,
     /// Those that were deleveraged while they had profit in doubt.
     unfinished: BTreeSet<AccountId>,
+    /// The members of the [crowds](returns) that have been found.
+    crowd: BTreeSet<AccountId>,
 }
 
 impl<'a> Turn<'a> {
@@ -94,7 +96,8 @@ impl RiskPass<'_> {
     pub fn liquidate(&mut self, Distressed { accounts, budget }: Distressed, draw: u64) {
         if self.is_liquidating() && !accounts.is_empty() {
             let dealer = Dealer::new(draw, self.accounts.bankrupt());
-            let mut sequel = Sequel { dealer, bankrupted: BTreeSet::new(), unfinished: BTreeSet::new() };
+            let [bankrupted, unfinished, crowd] = Default::default();
+            let mut sequel = Sequel { dealer, bankrupted, unfinished, crowd };
             self.take_turns_to_close(accounts, budget, &mut sequel);
             self.settle_markets();
             self.finish_closing(budget, &mut sequel);
@@ -201,7 +204,11 @@ impl RiskPass<'_> {
     fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128) -> i128 {
         let position = &self.accounts.positions()[part.slot];
         let (market, side) = (&self.markets[position.market], position.closing_side());
-        if market.delisted {
+        let ticks = loss.div_euclid(market.tick_value.into());
+        let limit = market.worse_by(side, ticks);
+        // It may need a better price than there is.
+        let ticks_lost = side.sign() * (i64::from(limit.0) - i64::from(market.mark.0));
+        if market.delisted || i128::from(ticks_lost) > ticks {
             return 0;
         }
         let taker = Taker {
@@ -210,7 +217,7 @@ impl RiskPass<'_> {
             order: None,
             market: market.id,
             side,
-            limit: market.worse_by(side, loss.div_euclid(market.tick_value.into())),
+            limit,
             lots: self.lots_in(part),
             self_trade: SelfTrade::CancelResting,
         };

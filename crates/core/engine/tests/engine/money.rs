@@ -2,6 +2,7 @@
 
 mod deficits;
 mod doubt;
+mod extremes;
 mod funding;
 mod halts;
 mod invariants;

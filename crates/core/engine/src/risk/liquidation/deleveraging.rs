@@ -47,7 +47,9 @@ impl RiskPass<'_> {
         let account = turn.account;
         if self.has_doubt(account) {
             turn.sequel.unfinished.insert(account);
-            (turn.spent, turn.search_steps) = self.note_cut(account);
+            if !turn.is_in_crowd() {
+                (turn.spent, turn.search_steps) = self.note_cut(account);
+            }
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
             closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
@@ -80,7 +82,7 @@ impl RiskPass<'_> {
         let kept = if means >= own { 0 } else { held - (means * BILLION / moved) as u64 };
         let most = own + market.unsettled_gain(position.lots.signum() * kept as i64);
         let settled = market.price_to_gain(position.closing_side(), div_up(moved, BILLION));
-        if deficit > 0 && self.is_in_closed_ring(turn.account, &turn.spent) {
+        if deficit > 0 && self.has_doubt_in_closed_ring(turn) {
             return self.close_by_force(turn, Part::all(slot), settled);
         }
         if !self.make_up(turn, Part { slot, kept }, deficit.min(most)) {
@@ -156,6 +158,14 @@ impl RiskPass<'_> {
     fn close_by_force(&mut self, turn: &mut Turn, part: Part, price: ForcedPrice) -> bool {
         let position = self.accounts.positions()[part.slot];
         let (market, side) = (position.market, position.closing_side());
+        if turn.is_in_crowd() && self.loss_of(part.slot) > 0 {
+            // The holders have next to nothing together, so there is nothing to share.
+            while turn.closings_left > 0 && self.lots_in(part) > 0 {
+                let other = self.accounts.index_mut().first_holder(market, side).expect("longs equal shorts");
+                self.deleverage(turn, part, other, price);
+            }
+            return self.lots_in(part) == 0;
+        }
         let spent = Vec::from_iter(self.opposite(part.slot, &turn.spent).map(|it| it.0));
         for passed in [&spent[..], &[]] {
             let (lots, dealer) = (self.lots_in(part), turn.sequel.dealer);

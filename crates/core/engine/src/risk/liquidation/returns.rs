@@ -5,39 +5,61 @@
 //! closed them all. So an account that is bankrupt again turns last to those that are *spent*: they have been bankrupt
 //! too, and have less than they have lost on one lot. And if its deficit can reach nobody else, its position closes at once, as
 //! it would have in the end.
+//!
+//! Finding the spent accounts reads all that are remembered, so a crash remembers only its latest. The memory grows by each
+//! account that keeps returning, until it holds a ring of any size. A closed ring that outgrew the usual memory is a *crowd*:
+//! it is not searched again in that block, and its members close against each other in order of account.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::AccountId;
 
+use super::Turn;
 use crate::accounts::{Position, closable};
-use crate::limits::{MAX_CUT_ACCOUNTS, READS_PER_STEP};
+use crate::limits::{MAX_CUT_ACCOUNTS, MOST_FORGETTINGS, READS_PER_STEP};
 use crate::markets::{BILLION, div_up};
 use crate::risk::RiskPass;
 use crate::store::Slot;
 
-/// The last accounts that were bankrupt with profit in doubt, since all open markets were last settled.
+/// The accounts that were bankrupt with profit in doubt, since all open markets were last settled.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct CutAccounts(VecDeque<AccountId>);
+pub struct CutAccounts {
+    /// Those that are remembered, the latest first.
+    recent: VecDeque<AccountId>,
+    /// How often each has dropped out of those.
+    forgotten: BTreeMap<AccountId, u32>,
+}
+
+impl Turn<'_> {
+    pub(super) fn is_in_crowd(&self) -> bool {
+        self.sequel.crowd.contains(&self.account)
+    }
+}
 
 impl RiskPass<'_> {
     /// Notes that the account is bankrupt with profit in doubt. If it was so before, returns the spent accounts, and the steps
     /// that finding them and their positions will take.
     pub(super) fn note_cut(&mut self, account: AccountId) -> (Vec<AccountId>, usize) {
-        let cut = &mut self.risk.cut.0;
-        if !cut.contains(&account) {
-            cut.push_front(account);
-            cut.truncate(MAX_CUT_ACCOUNTS);
+        let CutAccounts { recent, forgotten } = &mut self.risk.cut;
+        if !recent.contains(&account) {
+            recent.push_front(account);
+            let keeps_returning = forgotten.get(&account).is_some_and(|&times| times >= MOST_FORGETTINGS);
+            if recent.len() > MAX_CUT_ACCOUNTS
+                && !keeps_returning
+                && let Some(oldest) = recent.pop_back()
+            {
+                *forgotten.entry(oldest).or_default() += 1;
+            }
             return (Vec::new(), 0);
         }
-        let (cut, count) = (&self.risk.cut.0, |it| self.accounts.open_positions(it).count());
+        let (cut, count) = (&self.risk.cut.recent, |it| self.accounts.open_positions(it).count());
         let reads: usize = cut.iter().map(|&it| count(it) + count(account)).sum();
         (cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect(), reads / READS_PER_STEP)
     }
 
     pub(super) fn forget_cut_accounts(&mut self) {
-        if !self.risk.cut.0.is_empty() && self.markets.iter().all(|it| it.winners().is_none()) {
+        if !self.risk.cut.recent.is_empty() && self.markets.iter().all(|it| it.winners().is_none()) {
             self.risk.cut = CutAccounts::default();
         }
     }
@@ -71,9 +93,21 @@ impl RiskPass<'_> {
         self.loss_of(slot) > 0 && self.opposite(slot, spent).map(|it| it.1).sum::<u64>() == all
     }
 
-    /// Whether `first`'s deficit can reach only `spent` accounts. They then have next to nothing together, so whatever one
+    /// Whether the account has profit in doubt, and its deficit can reach only spent accounts.
+    pub(super) fn has_doubt_in_closed_ring(&self, turn: &mut Turn) -> bool {
+        if turn.is_in_crowd() {
+            return self.has_doubt(turn.account);
+        }
+        let Some(ring) = self.closed_ring(turn.account, &turn.spent) else { return false };
+        if ring.len() > MAX_CUT_ACCOUNTS {
+            turn.sequel.crowd.extend(ring);
+        }
+        true
+    }
+
+    /// All whom `first`'s deficit can reach, if they are `spent`. They then have next to nothing together, so whatever one
     /// gains of another returns.
-    pub(super) fn is_in_closed_ring(&self, first: AccountId, spent: &[AccountId]) -> bool {
+    fn closed_ring(&self, first: AccountId, spent: &[AccountId]) -> Option<BTreeSet<AccountId>> {
         let (mut members, mut reached, mut markets) = (vec![first], BTreeSet::from([first]), BTreeSet::new());
         while let Some(member) = members.pop() {
             for (slot, &Position { market, .. }) in
@@ -83,11 +117,11 @@ impl RiskPass<'_> {
                     || self.accounts.treasury().cover(market) > 0
                     || !self.liquidates_in(market)
                 {
-                    return false;
+                    return None;
                 }
                 members.extend(self.opposite(slot, spent).map(|it| it.0).filter(|&it| reached.insert(it)));
             }
         }
-        true
+        Some(reached)
     }
 }

@@ -1,6 +1,6 @@
 //! Winners share a deficit in proportion to their profit from the move, and it does not go round for long.
 
-use tidewater_engine::limits::{DEALT_PIECES, MAX_CUT_ACCOUNTS, MAX_LIQUIDATION_STEPS};
+use tidewater_engine::limits::{DEALT_PIECES, MAX_CUT_ACCOUNTS, MAX_LIQUIDATION_STEPS, MAX_MARKETS};
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::risk::Terms;
 use tidewater_types::*;
@@ -148,9 +148,67 @@ fn a_deficit_that_goes_round_a_ring_ends_within_two_blocks_of_the_jump() {
     }
 }
 
-/// In a longer one, the first is forgotten before its deficit returns.
 #[test]
-fn the_longest_ring_that_is_remembered_ends_within_five_blocks() {
+fn a_ring_that_fills_the_usual_memory_ends_within_five_blocks() {
     let (blocks, profit) = ring(MAX_CUT_ACCOUNTS as u16, (A, 0));
     assert!(blocks <= 5 && profit == 0, "{blocks} blocks, {profit}");
+}
+
+#[test]
+fn a_ring_through_any_number_of_markets_ends_within_30_blocks() {
+    for members in [MAX_CUT_ACCOUNTS as u16 + 2, MAX_MARKETS as u16 - 2] {
+        for way_out in [(A, 0), (MarketId(members), 1)] {
+            let (blocks, profit) = ring(members, way_out);
+            assert!(blocks <= 30 && profit == 0, "{members} with {way_out:?}: {blocks} blocks, {profit}");
+        }
+    }
+}
+
+/// So many pairs of accounts with no equity hedge `A` with `B` in opposite ways, beside a rich pair with `outside` lots in each.
+/// Both markets jump. Returns for how many blocks anything is held back.
+fn crowd(pairs: u32, outside: u32) -> usize {
+    let (mut venue, [ann, bob, rich]) = set_up(3, [1_000_000 * RICH; 3]);
+    let (drain, mut hedgers) = (MarketId(2), Vec::new());
+    for market in [A, B, drain] {
+        venue.operate(terms(market, Terms { max_open_interest: Some(Money(1 << 80)), ..Terms::default() }));
+    }
+    for pair in 0..pairs {
+        let lots = [JUMPS[1] - 1, JUMPS[0] - 1].map(|lots| lots * (1 + pair % 3));
+        let [one, other] = [(); 2].map(|()| venue.open(i128::from(lots[0] + lots[1]) * 4 * DOLLAR));
+        venue.trade(A, one, other, lots[0]);
+        venue.trade(B, other, one, lots[1]);
+        [one, other].into_iter().for_each(|it| venue.trade(drain, it, rich, lots[0] + lots[1]));
+        hedgers.extend([one, other]);
+    }
+    [A, B].into_iter().for_each(|market| venue.trade(market, ann, bob, outside));
+    venue.move_marks(&[(drain, 9_600)]);
+    (0..100).for_each(|_| drop(venue.seal()));
+    venue.move_marks(&[(A, 10_000 + JUMPS[0]), (B, 10_000 + JUMPS[1])]);
+    let (mut blocks, mut twin) = (0, restored(&venue.engine.snapshot()));
+    while (holds_back(&venue, A) || holds_back(&venue, B)) && blocks < 1_000 {
+        venue.seal();
+        assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
+        twin = restored(&twin.snapshot());
+        blocks += 1;
+    }
+    assert_eq!(fund_pays(&mut venue), 0);
+    // They began with nothing, and each with a deficit or a surplus of less than one lot's move.
+    let kept = Vec::from_iter(hedgers.iter().map(|&it| venue.account(it).equity.0 * 100 / DOLLAR));
+    assert!(kept.iter().all(|ticks| (0..JUMPS[0].into()).contains(ticks)), "one keeps another's money");
+    assert!(kept.iter().sum::<i128>() <= i128::from(pairs) * i128::from(JUMPS[0]), "others bear too much");
+    blocks
+}
+
+#[test]
+fn a_crowd_of_hedgers_with_few_outsiders_or_none_settles() {
+    for (pairs, outside, most) in [(200, 0, 30), (200, 1_000, 30), (200, 200_000, 30), (1_000, 0, 150)] {
+        let blocks = crowd(pairs, outside);
+        assert!(blocks <= most, "{blocks} blocks for {pairs} pairs and {outside} lots");
+    }
+}
+
+/// Their deficits return a few times, which must not make every turn read all of them.
+#[test]
+fn a_crash_of_10000_hedgers_among_others_is_not_slowed_by_the_search_for_rings() {
+    assert!(crowd(5_000, 500_000_000) <= 20);
 }

@@ -382,8 +382,7 @@ impl Exchange {
             return (0, 0);
         }
         let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs() - kept);
-        let limit =
-            (terms.mark + direction(side) * floor(loss_per_lot, terms.tick())).clamp(1, u32::MAX.into());
+        let limit = terms.mark + direction(side) * floor(loss_per_lot, terms.tick());
         let self_trade = SelfTrade::CancelResting;
         let (filled, _) = self.take(&Take { name: None, account, market, side, limit, size, self_trade });
         self.follow_trades();
