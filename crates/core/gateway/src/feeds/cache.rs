@@ -197,7 +197,7 @@ impl BlockCache {
 
     /// The first recent block that someone is still to read and that is not here, or else the next new one.
     fn stream_start(&self, published: Height) -> Height {
-        let recent = |from: &Height| from.0 + REACH_BLOCKS > published.0;
+        let recent = |from: &Height| published.0.saturating_sub(from.0) < REACH_BLOCKS;
         let first_lacking = |from: Height| {
             (from.0..=published.0).map(Height).find(|&height| self.get(height, Need::Body).is_none())
         };

@@ -96,6 +96,15 @@ fn whole_blocks_are_for_the_operator_and_are_pulled_only_while_wanted() {
 }
 
 #[test]
+fn a_reader_of_whole_blocks_may_wait_at_the_greatest_cursor() {
+    let mut rig = Rig::new();
+    read_blocks(&mut rig, Height(u64::MAX));
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    trade(&mut rig, 1..4);
+    assert_eq!(received(&mut rig), (vec![1, 2, 3], None));
+}
+
+#[test]
 fn whole_blocks_wait_for_a_reader_that_lags_while_history_cannot_keep_up() {
     let mut rig = Rig::new();
     let first = rig.height().0 + 1;
