@@ -132,3 +132,11 @@ change of equity would have to keep it right. It was not built.
 [Two owners](bugs/money/two-owners-on-opposite-sides.md), [one owner in a halt](bugs/money/halt-moves-an-owners-deficit.md) and
 [a hedged winner](bugs/money/hedged-backer-is-sold.md) are limits, with their bounds in `money::limits`. In each, money is missing whatever the rule, and
 the venue cannot tell who is hedged elsewhere. Only more margin makes them smaller.
+
+One hand-over is still open, as a known issue in `money::pending`. If one leg falls half a second before both crash, the hedger is bankrupt at the lagging marks, and both legs
+close there. A friend with the only ask gains 300,000, and an outsider misses 260,000. The hedger loses its 40,000, and cannot choose the moment. Two mends were weighed, and not built:
+
+| option | why not |
+|---|---|
+| The book must pay the pending price for the winning leg | The outsider misses as much. An honest ask one tick short is passed over, and the leg closes at the mark |
+| An account that is solvent at the pending prices waits | One that is bankrupt there by 1 hands over as much, and a wrong price would put off deleveraging |

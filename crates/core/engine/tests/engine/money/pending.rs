@@ -87,6 +87,23 @@ fn nor_by_its_own_liquidation() {
     assert_eq!(hedge.others_bear(7_000), 0);
 }
 
+/// `A` falls 5% half a second before both fall to 70. Hal is bankrupt only while the marks follow that first step.
+#[test]
+#[should_panic(expected = "known issue: others bear 260000, and the friend gains 300000")]
+fn known_issue_a_hedger_that_is_bankrupt_only_at_the_lagging_marks_hands_over_no_leg() {
+    let mut hedge = Hedge::new();
+    hedge.friend_sells(10_000);
+    hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_500))]));
+    for _ in 0..2 {
+        hedge.venue.wait(500);
+        hedge.announce(7_000);
+    }
+    hedge.venue.move_marks(&[(A, 7_000), (B, 7_000)]);
+    let gained = dollars(&hedge.venue, [hedge.friend])[0] - 500_000;
+    let borne = hedge.others_bear(7_000);
+    assert!(borne == 0, "known issue: others bear {borne}, and the friend gains {gained}");
+}
+
 #[test]
 fn what_it_gains_by_closing_at_the_pending_price_cannot_leave_or_be_lost_elsewhere() {
     let mut hedge = Hedge::new();
