@@ -183,9 +183,11 @@ nothing else. The new wording of fairness has [its own reading](fairness-wording
 | "Deleveraging takes more than a deficit" excuses a ring's dust | Yes, for a closed ring | **Not quite.** See below |
 | `reopening` allows a rejection with no gap between blocks | Yes: the contract now says so | Stricter about fills, and **looser** about length. See below |
 | After slow disks recover, the first gap may be 250 ms and not 200, if a seal had just been written | Yes: 200 was nobody's promise, and failed on any reshuffle | As strict as the contract |
-| The audit's possible marks are the prices of 1.1 s, not the last three | Yes: that is the new rule for marks | As strict under that rule |
+| The audit's possible marks are the prices of 1.1 s, by blocks or by keys, not the last three | Yes: that is the new rule for marks | As strict under that rule |
 | `liquidation_hands_no_profit…` has 1,000 more lots, and an outsider's 500 is shared by two | Yes: dealing in proportion | Yes. The amounts are as exact |
 | Hosts are numbered `[7, 1, … 6]` in `machines_that_get_each_others_addresses…` | Yes: `init` no longer guesses that numbering | Yes. It is the same venue, and the same verdict |
+| The upgrade tests hold no funding back in a market with no open interest | Yes: no rules freeze such a market | Yes. It is still exact |
+| The witness asks no outage of a block of older rules, and no proof of a batch from before the run | Only the new story of an upgrade has either, and it could not meet them | Every other story is judged as before |
 | `trace` may count a throttled copy twice | No | [Put back to once](bugs/operating/unknowns-shown-as-values.md) |
 | JSON's round trip expects `FullMarkets` and `FullTickers` | Yes, as for labelled orders | The reader made this change itself, so this is no independent verdict |
 
@@ -194,7 +196,7 @@ nothing else. The new wording of fairness has [its own reading](fairness-wording
 | tests | verdict |
 |---|---|
 | The live engine's tests of rules 2 | Justified. The frozen source is pinned by its hash and by recordings. What can still change is the import, which `from_rules_3` compares with the frozen engine. The search's only proof that it could fail went too, and `search::plants` replaces it. Those falsify records and not the engine, so they prove less of its scenarios |
-| The search's crashes across an upgrade, and four cases of deficits that wait across one | Their subject is gone only in part: money in distress now crosses the import from rules 3. Recorded states do, but no search draws new ones |
+| The search's crashes across an upgrade, and four cases of deficits that wait across one | Their subject is gone only in part: money in distress now crosses the import from rules 3. Recorded states do, and so do half the seeds of `money::extremes`, but not the search's gangs |
 | The guess of a hash under rules 2 | Justified, and stricter: no replica may make the block |
 | Set-backs under today's rules, and `certify_across_a_set_back` | Justified. Those that old data can hold run under rules 3, and are then imported |
 | The inferences of `enrol` and `init`; withdrawals by number; 0.1.0's protocol; Hyperliquid's paging and rounded prices | Justified. Each new test asserts the refusal or the exact answer |
