@@ -208,8 +208,8 @@ nothing else. The new wording of fairness has [its own reading](fairness-wording
 
 - After any loss of a quorum, the checker allows a reopening about 2.25 s longer than the outage. It used to allow only the gap
   between blocks. The audit allows until 1.5 s after every node is ready, and as long again. Only the simulator's witness is tighter.
-- After a cold start the checker demands 2 s from the last block before it, not from the first after it. So where the clocks show
-  a gap of 0.9 s, a reopening of 1.1 s passes. That check is new, so nothing was lost.
+- If a block is dated within two of `stalled`'s limits of the last that clients saw before a cold start, it may be from either
+  side. The checker then demands 2 s only from that last one. That check is new, so nothing was lost.
 - The search forgets at the end of each block who took more than a deficit from a ring's member, and checks that it kept none
   only if no account is negative by then. An account that has once been bankrupt counts as such a member for good.
 - The audit's `priority` excuses a stamp back to its send plus the usual delay, within the block that committed it, or without

@@ -187,7 +187,9 @@ impl Outages {
             (known_us > limit_us.max(OUTAGE_MS * 1000)).then(|| after_outage(time, known_us / 1000))
         });
         let cold = self.cold_starts.iter().filter(|last| (before..time).contains(&last.end));
-        short.chain(cold.map(|last| after_outage(last.start, 0))).max()
+        // A block between the two may be from before the start, or the first after it.
+        let cold = cold.map(|last| after_outage(if before <= last.start { time } else { last.start }, 0));
+        short.chain(cold).max()
     }
 
     /// The most.

@@ -76,6 +76,14 @@ fn a_cold_start_is_an_outage_whatever_the_clocks_say() {
     after_fault(&cold, turn_a_take_away(7 * T + 200 * MS)).breaks(Reopening);
     after_fault(&warm, |script, resting| script.take(5 * T, resting)).holds();
     after_fault(&warm, turn_a_take_away(5 * T)).breaks(Reopening);
+    // The 2 s count from the first block after it, where a gap shows which that is.
+    let with_a_gap = |ms| {
+        let mut script = after_gap(900, take_after(ms));
+        script.facts.faults.push(Fault { start_us: T, end_us: Some(2 * T), ..cold.clone() });
+        script
+    };
+    with_a_gap(1_990).breaks(Reopening);
+    with_a_gap(2_000).holds();
     let ended = after_fault(&cold, |script, resting| {
         script.operate(4 * T + 200 * MS, Operation::Control(Control::Reopen { in_ms: 0 }));
         script.take(5 * T, resting);
