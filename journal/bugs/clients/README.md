@@ -15,6 +15,7 @@
 | The documented retry with `--key` exited 1 for a message that had run | [retry-with-key-was-another-message](retry-with-key-was-another-message.md) |
 | Behind a load balancer, the SDKs stayed with a gateway that was cut off | [stayed-behind-a-balancer](stayed-behind-a-balancer.md) |
 | A cancel that had run was reported as `Unknown`, with no fault | [chain-cancel-was-unknown](chain-cancel-was-unknown.md) |
+| The JSON API called a market unknown just after it had told of its listing | [new-market-was-unknown](new-market-was-unknown.md) |
 | Both SDKs closed the second gateway while orders rested | [second-gateway-closed-while-orders-rested](second-gateway-closed-while-orders-rested.md) |
 | Small false answers of the command line, the JSON API and the SDKs | [small-things-in-the-clients](small-things-in-the-clients.md) |
 | A private subscription that was made in an outage never began | [subscription-in-an-outage](subscription-in-an-outage.md) |

@@ -165,6 +165,7 @@ async fn submit(
     let (verdict, arrived) = match request {
         Ok(request) => match session.call(request).await {
             Some(Reply::Copy { verdict, arrived, .. }) => {
+                api.directory.note(&verdict);
                 let details = match verdict {
                     client::Verdict::Outcome { outcome, .. } => session.details(key.0, outcome.effect).await,
                     _ => Vec::new(),

@@ -250,10 +250,12 @@ impl Link {
                 self.place.keep(identity.holder);
                 self.asker = Some(*public_key);
             }
-            Reply::Hello { height, .. }
-            | Reply::Pong { height, .. }
-            | Reply::Copy { arrived: height, .. } => {
-                self.height = self.height.max(*height);
+            Reply::Hello { height, .. } | Reply::Pong { height, .. } => {
+                self.height = self.height.max(*height)
+            }
+            Reply::Copy { arrived, verdict, .. } => {
+                self.height = self.height.max(*arrived);
+                self.api.directory.note(verdict);
             }
             Reply::Feed { id, height, update } => return self.pass_update(*id, *height, update).await,
             Reply::FeedEnded { id, .. } => {

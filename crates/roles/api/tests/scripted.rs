@@ -349,3 +349,22 @@ async fn a_new_session_reflects_the_outcomes_of_its_http_connection() {
         answer = client => panic!("{answer} came from no query"),
     }
 }
+
+#[tokio::test]
+async fn a_market_is_looked_for_in_the_block_that_its_listing_has_named() {
+    let mut rig = Rig::new().await;
+    let outcome = tidewater_types::Outcome {
+        height: Height(9),
+        effect: tidewater_types::Effect::Listed { market: MarketId(0) },
+    };
+    let verdict = tidewater_types::client::Verdict::Outcome { outcome, duplicate: false };
+    rig.replies.send(Reply::Copy { id: 1, arrived: Height(8), verdict }).await.unwrap();
+    assert_eq!(rig.receive().await["type"], "copy");
+    rig.watch_trades("A").await;
+    let _replies = rig.gateway.opened().await;
+    loop {
+        if let Event::CatchUp(height) = rig.gateway.event().await {
+            return assert_eq!(height, Height(9));
+        }
+    }
+}
