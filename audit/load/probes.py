@@ -77,7 +77,7 @@ def _probes(
     yield _Probe("a key from an hour ahead", early, "Refused KeyInFuture", after_login=True)
     topic = {"asker": sender, "topic": variant("Trades", 0), "from": None}
     many = [_request("Subscribe", id=number, **topic) for number in range(1025)]
-    yield _Probe("1,025 subscriptions", many, "FeedEnded Busy", after_login=True)
+    yield _Probe("1,025 subscriptions", many, "FeedEnded TooManySubscriptions", after_login=True)
 
 
 async def _hear(stream: Stream) -> str:
