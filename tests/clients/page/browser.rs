@@ -1,6 +1,7 @@
 //! Drives headless Chromium through `chromedriver`, which is in Debian's package chromium-driver.
 
 use std::io::{BufRead, BufReader};
+use std::net::{Ipv4Addr, TcpListener};
 use std::os::unix::process::CommandExt;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
@@ -57,8 +58,12 @@ impl Browser {
     pub fn start() -> Self {
         let files = tempfile::tempdir().unwrap();
         let mut command = Command::new("chromedriver");
-        let driver =
-            Server::start(command.arg("--port=0").env("TMPDIR", files.path()), "successfully on port ");
+        // Given port 0, it takes one that is free for IPv6, and fails if a venue's connection has that for IPv4. These lie
+        // below both the venues' ports and those of outgoing connections.
+        let mut ports = std::iter::repeat_with(|| rand::random_range(2_000..7_000));
+        let port: u16 = ports.find(|&port| TcpListener::bind((Ipv4Addr::LOCALHOST, port)).is_ok()).unwrap();
+        command.arg(format!("--port={port}")).env("TMPDIR", files.path());
+        let driver = Server::start(&mut command, "successfully on port ");
         let sessions = format!("http://127.0.0.1:{}/session", driver.said.trim_end_matches('.'));
         let arguments = [
             "--headless",
