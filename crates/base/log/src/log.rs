@@ -196,12 +196,17 @@ impl Log {
             (if is_first { self.group_offset + guess } else { self.group.len() as u64 }) > segment_bytes;
         let unannounced = self.trimmed_files.iter().rev().take_while(|it| it.1 > self.last_segment().0);
         // A quiet log could take days to fill a segment, and must not keep what a busy spell has left for that long.
-        let is_hoarding = is_first && unannounced.count() > MAX_TRIMMED_FILES;
+        let is_hoarding = is_first && unannounced.count() > MAX_TRIMMED_FILES && !self.awaits_a_blank_file();
         if full || is_hoarding || is_first && self.growing && self.spare_files.len() > 1 {
             self.short_files.extend((!full && self.growing).then_some(self.last_segment().1));
             self.write_group();
             self.start_segment(self.last_segment().0 + 1);
         }
+    }
+
+    /// Whether a segment begun now would cost a second sync, which one begun a little later would not.
+    fn awaits_a_blank_file(&self) -> bool {
+        self.spare_files.front().map_or(self.preparing.is_some(), |file| !self.blank_files.contains(file))
     }
 
     fn write_group(&mut self) {

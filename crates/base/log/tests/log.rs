@@ -84,6 +84,28 @@ fn a_group_is_durable_after_one_write_even_if_it_begins_a_segment() {
 }
 
 #[test]
+fn letting_go_of_a_busy_spells_files_costs_no_group_a_second_write() {
+    let disk = FakeDisk::default();
+    let (mut log, ..) = open(disk.handle());
+    let mut positions = Vec::new();
+    for number in 1..=400 {
+        positions.push(log.append(&record(number)));
+        log.sync();
+        disk.settle();
+        log.poll().unwrap();
+    }
+    for (number, &keep) in (401..).zip(positions.iter().step_by(40)) {
+        log.trim(keep);
+        let last = log.append(&record(number));
+        log.sync();
+        disk.step();
+        assert_eq!(log.poll().unwrap(), last, "record {number}");
+    }
+    let (.., found) = open(disk.copy().handle());
+    assert!(found[0].0 > 240, "the log still begins at record {}", found[0].0);
+}
+
+#[test]
 fn damage_is_never_read_as_a_record() {
     let mut noticed = 0;
     for seed in 0..100 {
