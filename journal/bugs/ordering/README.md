@@ -25,6 +25,7 @@
 | On slow disks, syncs that nobody needed still made a few gaps longer than four | [slow-disks-still-stalled](slow-disks-still-stalled.md) |
 | Links that slowed down and delivered in lumps cost the leader its term, and blocks stopped for over 5 s | [slow-links-deposed-the-leader](slow-links-deposed-the-leader.md) |
 | A gateway stayed with the workers of a region that slowed by degrees | [slow-region-kept](slow-region-kept.md) |
+| On slow disks, a segment that was begun too early made messages late | [segment-begun-before-its-file](segment-begun-before-its-file.md) |
 | After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](stale-answers-after-a-power-cut.md) |
 | After its disks had hung once, a quiet venue stayed stopped for half as long again | [stopped-after-disks-hung](stopped-after-disks-hung.md) |
 | A leader's worker that got SIGTERM stayed for 8 s, and then left under that leader | [stopping-worker-waited-for-its-leader](stopping-worker-waited-for-its-leader.md) |
