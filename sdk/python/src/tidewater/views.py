@@ -16,8 +16,8 @@ class Market(Plain):
     stale: bool
     """The oracle's price is too old, so the market takes cancels only."""
     open_interest: Decimal
-    delisted: bool = False
-    """The market is closed for good."""
+    delisted: bool | None = None
+    """The market is closed for good. An audit does not say."""
 
 
 class Level(Plain):
