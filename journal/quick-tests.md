@@ -24,3 +24,9 @@ The first run, on 18 of 32 cores that builds were also using, took 372 s for the
   the SDK against ccxt's choices.
 - **Ten venues need an idle machine.** At a load of 300, from other builds, a test that must open 8,192 connections within
   a login's timeout failed. Nothing in it asserts a time, but the product's timers run on the real clock.
+
+## Figures
+
+On 32 cores with some other load, `.ci/run` took 11.4 minutes from an empty `target/`: 1.1 for clippy, 2.9 to build, and
+6.4 for 1,548 tests. The quick tier's 1,348 tests took 58 s. Running side by side showed one race in the tests themselves:
+`chromedriver --port=0` takes a port that is free for IPv6 and may not be for IPv4. Two cores have not been tried.
