@@ -199,13 +199,15 @@ impl Conductor {
         Ok(())
     }
 
-    /// The venue has drained once nobody is left to liquidate, or it has had the time.
+    /// The venue has drained once its marks are the last prices and nobody is left to liquidate, or it has had the time.
     async fn final_audit(&self) -> Result<Audit> {
         let began = Instant::now();
         loop {
             let audit = self.audit().await?;
             let is_stale = audit.markets.iter().any(|it| it.stale && self.markets.contains(&it.id));
-            let is_settled = !is_stale && tidewater_check::insolvent(&audit).next().is_none();
+            let is_settled = !is_stale
+                && !self.oracle.is_ahead_of(&audit.markets)
+                && tidewater_check::insolvent(&audit).next().is_none();
             if is_settled || began.elapsed() > LIQUIDATING {
                 ensure!(!is_stale, "its prices stayed stale");
                 return Ok(audit);

@@ -5,8 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewater_client::Options;
-use tidewater_types::{Action, MarketId, Micros};
+use tidewater_types::query::MarketView;
+use tidewater_types::{Action, MarketId, Micros, Price};
 use tidewater_workload::{Prices, Workload};
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::clock;
@@ -19,6 +21,7 @@ const PERIOD_US: Micros = 500_000;
 /// It stops when dropped.
 pub(crate) struct Oracle {
     start_us: Arc<OnceLock<Micros>>,
+    sent: watch::Receiver<Vec<(MarketId, Price)>>,
     _task: JoinSet<()>,
 }
 
@@ -33,7 +36,7 @@ impl Oracle {
         succeeded(oracle.execute(action(&prices, &markets)).await).context("sending the opening prices")?;
 
         let (start_us, mut task) = (Arc::new(OnceLock::new()), JoinSet::new());
-        let start = start_us.clone();
+        let (start, (sending, sent)) = (start_us.clone(), watch::channel(Vec::new()));
         task.spawn(async move {
             let mut regular_us = clock::now_us() + PERIOD_US;
             loop {
@@ -45,10 +48,17 @@ impl Oracle {
                     prices.advance(elapsed_us);
                 }
                 regular_us = now_us + PERIOD_US;
+                sending.send_replace(markets.iter().copied().zip(prices.all()).collect());
                 drop(oracle.submit(action(&prices, &markets)).await);
             }
         });
-        Ok(Self { start_us, _task: task })
+        Ok(Self { start_us, sent, _task: task })
+    }
+
+    /// Whether a mark has yet to follow the last price, which after a jump takes over a second.
+    pub fn is_ahead_of(&self, markets: &[MarketView]) -> bool {
+        let sent = self.sent.borrow();
+        markets.iter().any(|it| !it.halted && sent.iter().any(|&(id, price)| id == it.id && price != it.mark))
     }
 
     /// Times the jumps.
