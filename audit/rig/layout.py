@@ -7,6 +7,7 @@ import socket
 import subprocess
 import tomllib
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -17,7 +18,7 @@ from audit.rig.relay import Relay
 
 HOST = "127.0.0.1"
 REPLICAS, SHARDS = 7, 2
-PORTS = 80
+BLOCKS = range(8_000, 32_000, 100)
 
 Table = dict[str, Any]
 
@@ -36,16 +37,18 @@ def _port(address: str) -> int:
     return int(address.rpartition(":")[2])
 
 
-def _free_ports() -> int:
-    """The first of a run of free ports, below those that the kernel gives to outgoing links."""
+def _claim_ports() -> int:
+    """The first of a run of ports that stay this process's, also while their nodes are down.
+
+    As in the cluster crate's `ports.rs`, a block is owned by whoever listens on its first port.
+    """
     while True:
-        first = random.SystemRandom().randrange(10_000, 32_000)
-        try:
-            for port in range(first, first + PORTS):
+        block = random.SystemRandom().choice(BLOCKS)
+        with suppress(OSError), socket.create_server((HOST, block)) as claim:
+            for port in range(block + 1, block + BLOCKS.step):
                 socket.create_server((HOST, port)).close()
-        except OSError:
-            continue
-        return first
+            claim.detach()
+            return block + 1
 
 
 def _host_list(pace_us: int) -> Table:
@@ -57,7 +60,7 @@ def _host_list(pace_us: int) -> Table:
         "version": 1,
         "shards": SHARDS,
         "pace_us": pace_us,
-        "first_port": _free_ports(),
+        "first_port": _claim_ports(),
         "round_trips_ms": [[0, 2, 2], [2, 0, 2], [2, 2, 0]],
         "history": {"snapshot_every_ms": 3000},
         "replica": [{"region": region, "host": HOST} for region in (0, 0, 0, 1, 1, 2, 2)],
