@@ -133,10 +133,19 @@ change of equity would have to keep it right. It was not built.
 [a hedged winner](bugs/money/hedged-backer-is-sold.md) are limits, with their bounds in `money::limits`. In each, money is missing whatever the rule, and
 the venue cannot tell who is hedged elsewhere. Only more margin makes them smaller.
 
-One hand-over is still open, as a known issue in `money::pending`. If one leg falls half a second before both crash, the hedger is bankrupt at the lagging marks, and both legs
-close there. A friend with the only ask gains 300,000, and an outsider misses 260,000. The hedger loses its 40,000, and cannot choose the moment. Two mends were weighed, and not built:
+### Bankrupt while prices are pending
 
-| option | why not |
+If one leg fell half a second before both crashed, a hedger was bankrupt at the lagging marks alone, and both legs closed there. A friend with the only ask gained 300,000,
+and an outsider missed 260,000.
+
+| option | verdict |
 |---|---|
 | The book must pay the pending price for the winning leg | The outsider misses as much. An honest ask one tick short is passed over, and the leg closes at the mark |
-| An account that is solvent at the pending prices waits | One that is bankrupt there by 1 hands over as much, and a wrong price would put off deleveraging |
+| Close at the pending prices | A price that is wrong for a moment would move money |
+| An account waits while any pending price favours one of its positions | Nothing is ever handed over. But one lot in each of many markets then puts off deleveraging for a whole crash, which keeps those markets unsettled and gives the account a free bet on a rebound |
+| An account that is solvent at the pending prices waits | Chosen. Nobody loses anything in that case. If the prices were wrong, all ends as if they had never come |
+
+The wait ends by itself: prices that act leave the account solvent, and those that are withdrawn or go stale no longer count. Its price is that the losing leg's market stays
+unsettled for that second, and that waiting accounts use turns of liquidation. It was first set aside because an account that is bankrupt at the pending prices by 1
+hands over as much as before. That is true, but it is the limit above: such a pair would keep the same leg by holding it in a second account from the start. The first three
+options are the ways to prevent it, and each costs more. `money::pending` has the bound.

@@ -145,6 +145,12 @@ impl RiskPass<'_> {
         self.accounts.without_doubt(self.markets, account, standing, |it| !self.markets[it].is_frozen())
     }
 
+    /// If so, a bankrupt account waits for those prices to act or be withdrawn. Closing it at marks that lag would give its
+    /// winning legs to the book, and deny its other legs' winners what it is about to be able to pay.
+    fn is_solvent_at_pending_prices(&mut self, account: AccountId) -> bool {
+        self.worst_standing(account).equity + self.accounts.pending_gain(self.markets, account) >= 0
+    }
+
     fn lots_in(&self, part: Part) -> u64 {
         self.accounts.positions()[part.slot].lots.unsigned_abs() - part.kept
     }
@@ -168,7 +174,7 @@ impl RiskPass<'_> {
             );
             if self.worst_standing(account).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
-            } else {
+            } else if !self.is_solvent_at_pending_prices(account) {
                 self.close_bankrupt(&mut turn, closable);
                 if self.accounts.lots_held(account) == 0 {
                     let deficit = -self.standing(account).equity;

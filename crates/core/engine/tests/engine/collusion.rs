@@ -132,6 +132,19 @@ impl Search {
         before.iter().for_each(|before| self.inspect(before, is_forced));
     }
 
+    /// A gain in a halted market counts for nothing.
+    fn pending_gain(&mut self, view: &AccountView) -> i128 {
+        let gain = |id| {
+            let market = self.market(id);
+            let pending = self.venue.risk(id).pending_price.unwrap_or(market.mark);
+            let tick = i128::from(market.spec.tick_micros) * i128::from(market.spec.lot_micros) / 1_000_000;
+            let gain =
+                i128::from(Self::held(view, id)) * (i128::from(pending.0) - i128::from(market.mark.0)) * tick;
+            if market.halted { gain.min(0) } else { gain }
+        };
+        [CALM, THIN, SIDE].map(gain).iter().sum()
+    }
+
     fn inspect(&mut self, before: &AccountView, is_forced: bool) {
         let after = self.view(before.id);
         let has_grown =
@@ -143,8 +156,9 @@ impl Search {
             self.findings.insert("leverage past the limit");
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;
+        let is_bankrupt = after.equity.0 + self.pending_gain(&after).max(0) < 0;
         let blocks = self.overdue.entry(after.id).or_default();
-        *blocks = if after.equity.0 < 0 && is_open { *blocks + 1 } else { 0 };
+        *blocks = if is_bankrupt && is_open { *blocks + 1 } else { 0 };
         if *blocks > 1 {
             let is_shielded = self.market(SIDE).halted && Self::held(&after, SIDE) != 0;
             self.findings.insert(match () {

@@ -28,6 +28,18 @@ impl Hedge {
         Self { venue, hal, friend, outsider }
     }
 
+    /// `A` falls 5%, which bankrupts Hal, half a second before the oracle first gives these prices. The friend has the only ask.
+    fn with_a_leg_down_and_pending([a, b]: [u32; 2]) -> Self {
+        let mut hedge = Self::new();
+        hedge.friend_sells(10_000);
+        hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_500))]));
+        for _ in 0..2 {
+            hedge.venue.wait(500);
+            hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(a)), (B, Price(b))]));
+        }
+        hedge
+    }
+
     fn announce(&mut self, cents: u32) {
         self.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents)), (B, Price(cents))]));
         assert_eq!(self.venue.risk(B).pending_price, Some(Price(cents)));
@@ -87,21 +99,34 @@ fn nor_by_its_own_liquidation() {
     assert_eq!(hedge.others_bear(7_000), 0);
 }
 
-/// `A` falls 5% half a second before both fall to 70. Hal is bankrupt only while the marks follow that first step.
+/// Hal is bankrupt only while the marks follow the first step.
 #[test]
-#[should_panic(expected = "known issue: others bear 260000, and the friend gains 300000")]
-fn known_issue_a_hedger_that_is_bankrupt_only_at_the_lagging_marks_hands_over_no_leg() {
-    let mut hedge = Hedge::new();
-    hedge.friend_sells(10_000);
-    hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_500))]));
-    for _ in 0..2 {
-        hedge.venue.wait(500);
-        hedge.announce(7_000);
-    }
+fn a_hedger_that_is_bankrupt_only_at_the_lagging_marks_hands_over_no_leg() {
+    let mut hedge = Hedge::with_a_leg_down_and_pending([7_000, 7_000]);
     hedge.venue.move_marks(&[(A, 7_000), (B, 7_000)]);
-    let gained = dollars(&hedge.venue, [hedge.friend])[0] - 500_000;
-    let borne = hedge.others_bear(7_000);
-    assert!(borne == 0, "known issue: others bear {borne}, and the friend gains {gained}");
+    assert_eq!(dollars(&hedge.venue, [hedge.hal, hedge.friend]), [40_000, 500_000]);
+    assert_eq!(hedge.others_bear(7_000), 0);
+}
+
+#[test]
+fn if_those_prices_were_wrong_it_ends_as_if_they_had_never_come() {
+    let mut hedge = Hedge::with_a_leg_down_and_pending([7_000, 7_000]);
+    assert_eq!(hedge.venue.lots(hedge.hal, A), i64::from(LOTS));
+    hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_500)), (B, Price(10_000))]));
+    assert_eq!([A, B].map(|market| hedge.venue.lots(hedge.hal, market)), [0, 0]);
+    assert_eq!(hedge.others_bear(9_500), 10_000);
+}
+
+/// A limit: with one leg in each of two accounts, the pair would keep the same winning leg, and lose only half the deposit.
+#[test]
+fn one_that_is_bankrupt_at_both_hands_over_the_pending_move_and_no_more() {
+    for (a, b) in [(6_599, 7_000), (5_000, 7_000), (7_000, 9_000)] {
+        let mut hedge = Hedge::with_a_leg_down_and_pending([a, b]);
+        hedge.venue.move_marks(&[(A, a), (B, b)]);
+        let won = i128::from((10_000 - b) * LOTS / 100);
+        assert_eq!(dollars(&hedge.venue, [hedge.hal, hedge.friend]), [0, 500_000 + won]);
+        assert_eq!(dollars(&hedge.venue, [hedge.outsider]), [540_000]);
+    }
 }
 
 #[test]

@@ -225,15 +225,19 @@ impl Exchange {
         self.share_of(self.firm_equity(account, |other| other != market), account, market, size)
     }
 
-    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
-        let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
-        let released = size * self.market(market).maintenance();
-        let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
+    fn pending_gain(&self, account: AccountId) -> i128 {
         let gain = |id| {
             let gain = self.size(account, id) * self.market(id).pending_move();
             if self.market(id).is_frozen { gain.min(0) } else { gain }
         };
-        let then = equity + self.market_ids().into_iter().map(gain).sum::<i128>();
+        self.market_ids().into_iter().map(gain).sum()
+    }
+
+    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
+        let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
+        let released = size * self.market(market).maintenance();
+        let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
+        let then = equity + self.pending_gain(account);
         let spare = share(then).max(then - self.maintenance(account) + released).max(0);
         let forgone = self.size(account, market).signum() * size * self.market(market).pending_move();
         Some([share(equity), spare - forgone])
@@ -334,6 +338,9 @@ impl Exchange {
         self.sweep(Removal::Liquidation, |open| open.order.account == account);
         if self.worst_equity(account) >= 0 {
             markets.into_iter().for_each(|market| self.reduce(account, market));
+            return vec![];
+        }
+        if self.worst_equity(account) + self.pending_gain(account) >= 0 {
             return vec![];
         }
         let is_back = self.has_doubt(account) && !self.cut_accounts.insert(account);
