@@ -145,7 +145,8 @@ and an outsider missed 260,000.
 | An account waits while any pending price favours one of its positions | Nothing is ever handed over. But one lot in each of many markets then puts off deleveraging for a whole crash, which keeps those markets unsettled and gives the account a free bet on a rebound |
 | An account that is solvent at the pending prices waits | Chosen. Nobody loses anything in that case. If the prices were wrong, all ends as if they had never come |
 
-The wait ends by itself: prices that act leave the account solvent, and those that are withdrawn or go stale no longer count. Its price is that the losing leg's market stays
+The wait ends by itself: prices that act leave the account solvent, and those that are withdrawn no longer count. Nor does one that is 2 s old: without that, a silent oracle held an open market
+unsettled for 30 s in 2 of 21,000 seeds of the search. Its price is that the losing leg's market stays
 unsettled for that second, and that waiting accounts use turns of liquidation. It was first set aside because an account that is bankrupt at the pending prices by 1
 hands over as much as before. That is true, but it is the limit above: such a pair would keep the same leg by holding it in a second account from the start. The first three
 options are the ways to prevent it, and each costs more. `money::pending` has the bound.

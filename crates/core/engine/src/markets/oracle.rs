@@ -119,6 +119,13 @@ impl Market {
         if self.is_frozen() { gain.min(0) } else { gain }
     }
 
+    /// The same, but no gain counts once the oracle has fallen silent, since only another price can make a pending one act.
+    pub fn imminent_gain(&self, lots: i64, now: UnixMillis) -> i128 {
+        let heard_at = self.prices.replaced.last().map_or(0, |it| it.at.ran);
+        let gain = self.pending_gain(lots);
+        if now.saturating_sub(heard_at) < 2 * FAR_PRICE_WAIT_MS { gain } else { gain.min(0) }
+    }
+
     /// Within half the maintenance rate, which an account with its initial margin survives.
     fn is_near(&self, price: Price, mark: Price) -> bool {
         u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()

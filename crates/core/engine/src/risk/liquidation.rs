@@ -148,7 +148,10 @@ impl RiskPass<'_> {
     /// If so, a bankrupt account waits for those prices to act or be withdrawn. Closing it at marks that lag would give its
     /// winning legs to the book, and deny its other legs' winners what it is about to be able to pay.
     fn is_solvent_at_pending_prices(&mut self, account: AccountId) -> bool {
-        self.worst_standing(account).equity + self.accounts.pending_gain(self.markets, account) >= 0
+        let positions = self.accounts.open_positions(account);
+        let gain: i128 =
+            positions.map(|(_, it)| self.markets[it.market].imminent_gain(it.lots, self.now)).sum();
+        self.worst_standing(account).equity + gain >= 0
     }
 
     fn lots_in(&self, part: Part) -> u64 {

@@ -117,6 +117,15 @@ fn if_those_prices_were_wrong_it_ends_as_if_they_had_never_come() {
     assert_eq!(hedge.others_bear(9_500), 10_000);
 }
 
+#[test]
+fn nor_does_it_wait_for_an_oracle_that_has_fallen_silent() {
+    let mut hedge = Hedge::with_a_leg_down_and_pending([7_000, 7_000]);
+    hedge.venue.wait(2_000);
+    hedge.venue.seal();
+    assert_eq!(hedge.venue.risk(B).pending_price, Some(Price(7_000)));
+    assert_eq!([A, B].map(|market| hedge.venue.lots(hedge.hal, market)), [0, 0]);
+}
+
 /// A limit: with one leg in each of two accounts, the pair would keep the same winning leg, and lose only half the deposit.
 #[test]
 fn one_that_is_bankrupt_at_both_hands_over_the_pending_move_and_no_more() {

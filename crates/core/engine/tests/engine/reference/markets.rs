@@ -124,6 +124,10 @@ impl Market {
         }
     }
 
+    pub fn is_silent(&self, now: u64) -> bool {
+        self.earlier.last().is_none_or(|it| now.saturating_sub(it.2) >= 2_000)
+    }
+
     /// What a long lot would gain by the pending price.
     pub fn pending_move(&self) -> i128 {
         (self.pending.unwrap_or(self.mark) - self.mark) * self.tick()

@@ -225,10 +225,10 @@ impl Exchange {
         self.share_of(self.firm_equity(account, |other| other != market), account, market, size)
     }
 
-    fn pending_gain(&self, account: AccountId) -> i128 {
+    fn pending_gain(&self, account: AccountId, is_ignored: impl Fn(&Market) -> bool) -> i128 {
         let gain = |id| {
             let gain = self.size(account, id) * self.market(id).pending_move();
-            if self.market(id).is_frozen { gain.min(0) } else { gain }
+            if is_ignored(self.market(id)) { gain.min(0) } else { gain }
         };
         self.market_ids().into_iter().map(gain).sum()
     }
@@ -237,7 +237,7 @@ impl Exchange {
         let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
         let released = size * self.market(market).maintenance();
         let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
-        let then = equity + self.pending_gain(account);
+        let then = equity + self.pending_gain(account, |it| it.is_frozen);
         let spare = share(then).max(then - self.maintenance(account) + released).max(0);
         let forgone = self.size(account, market).signum() * size * self.market(market).pending_move();
         Some([share(equity), spare - forgone])
@@ -340,7 +340,10 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        if self.worst_equity(account) + self.pending_gain(account) >= 0 {
+        if self.worst_equity(account)
+            + self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now))
+            >= 0
+        {
             return vec![];
         }
         let is_back = self.has_doubt(account) && !self.cut_accounts.insert(account);
