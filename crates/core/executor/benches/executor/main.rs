@@ -1,9 +1,10 @@
 //! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
-//! `MIMALLOC_PURGE_DELAY=-1 taskset -c 0-3 cargo bench -p tidewater-executor [-- WORKLOAD[:SECONDS]...]`.
+//! `MIMALLOC_PURGE_DELAY=-1 taskset -c 0-3 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
 //! A workload with bursts is played in real time, and any other as fast as the executor takes it.
 
 mod replica;
+mod rows;
 mod traffic;
 
 use std::hint::black_box;
@@ -19,7 +20,6 @@ use traffic::{BEAT_US, Commit};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const WORKLOADS: [&str; 3] = ["sustained", "signal-burst", "many-accounts"];
 /// A node touches memory before it needs it, which on a virtual machine is slow. So does this.
 const TOUCHED_MB: usize = 2_500;
 /// A commit with more cancels than this, and few other entries, is part of a burst.
@@ -28,17 +28,11 @@ const BURST_CANCELS: usize = 1_000;
 fn main() {
     let mut chosen: Vec<String> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
     if chosen.is_empty() {
-        chosen = WORKLOADS.map(String::from).into();
+        chosen = rows::ROWS.map(|row| row.0.to_owned()).into();
     }
     for word in chosen {
-        let (name, seconds) = word.split_once(':').map_or((&*word, None), |(name, it)| (name, Some(it)));
-        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../workloads/{name}.toml"));
-        let mut workload = Workload::load(&file).expect("the workload exists");
-        if let Some(seconds) = seconds {
-            workload.duration_us = seconds.parse::<u64>().expect("seconds are a number") * 1_000_000;
-        }
-        println!("{name}");
-        measure(workload);
+        println!("{word}");
+        measure(rows::load(&word));
     }
 }
 
@@ -52,6 +46,8 @@ struct Part {
     entries: usize,
     cpu: Duration,
     longest: Duration,
+    /// Of each commit that ends in a seal.
+    seals: Vec<Duration>,
     /// How long after it was due each commit was answered, and its entries.
     delays: Vec<(Duration, usize)>,
 }
@@ -60,6 +56,8 @@ impl Part {
     fn print(mut self, name: &str, is_paced: bool) {
         let Some(each_ns) = self.cpu.as_nanos().checked_div(self.entries as u128) else { return };
         print!("  {name}: {} entries, {each_ns} ns each, longest commit {:.1?}", self.entries, self.longest);
+        self.seals.sort_unstable();
+        self.seals.get(self.seals.len() / 2).inspect(|median| print!(", median with a seal {median:.1?}"));
         self.delays.sort_unstable();
         let mut below = 0;
         let p99 = self.delays.iter().find(|(_, entries)| {
@@ -90,9 +88,10 @@ fn measure(workload: Workload) {
     burst.print("its thread, in bursts", is_paced);
     rest.print("its thread", is_paced);
     println!(
-        "  all threads: {} ns each; {:.0} entries a second; {:.1}% rejected; state {}",
+        "  all threads: {} ns each; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; state {}",
         all_cpu.as_nanos() / entries as u128,
         entries as f64 / took.as_secs_f64(),
+        100.0 * replica.outcomes as f64 / entries as f64,
         100.0 * replica.rejections as f64 / replica.outcomes as f64,
         &replica.machine.executor.header().state.to_string()[..8],
     );
@@ -128,12 +127,15 @@ fn play(replica: &mut Replica, commits: &[Commit], is_paced: bool) -> [Part; 2] 
             thread::sleep(due.saturating_duration_since(Instant::now()));
         }
         let is_burst = commit.cancels > BURST_CANCELS.max(commit.entries * 3 / 4);
-        let (start, start_cpu) = (Instant::now(), cpu(ClockId::CLOCK_THREAD_CPUTIME_ID));
+        let (start_cpu, height) =
+            (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID), replica.machine.executor.header().height);
         replica.run(commit);
-        let part = &mut parts[usize::from(!is_burst)];
+        let (part, took) =
+            (&mut parts[usize::from(!is_burst)], cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu);
         part.entries += commit.entries;
-        part.cpu += cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu;
-        part.longest = part.longest.max(start.elapsed());
+        part.cpu += took;
+        part.longest = part.longest.max(took);
+        part.seals.extend((commit.anchor.height > height).then_some(took));
         part.delays.push((due.elapsed(), commit.entries));
     }
     parts

@@ -24,7 +24,12 @@ const ORACLE_US: Micros = 500_000;
 const SETUP_GAP_US: Micros = 5;
 const SETTLE_US: Micros = 100_000;
 /// A sender of a group this small has its cancels in the heavy lane.
-const FEW_SENDERS: u32 = 100;
+const FEW_SENDERS: u32 = 200;
+/// A leveraged account's position, and what that is worth.
+const POSITION_LOTS: Size = Size(10_000);
+const POSITION_VALUE: f64 = 1e10;
+/// The golden ratio, so that the keys of one millisecond come in no order.
+const KEY_STEP: u128 = 0x9e37_79b9_7f4a_7c15_f39d;
 
 pub fn genesis() -> Genesis {
     Genesis { operator: public_key(0), oracle: public_key(1) }
@@ -62,25 +67,31 @@ struct Traffic {
     now_us: Micros,
     keys: u128,
     senders: u32,
+    marks: Vec<Price>,
     traders: Vec<Trader>,
 }
 
-/// The commits that set the venue up, and those of the measured time. Quotes stay behind the opening price,
-/// and every mark moves by a tick twice a second.
+/// The commits that set the venue up, and those of the measured time. Every mark moves by a tick twice a second, and
+/// follows the workload's jumps. Orders follow only large jumps, since nobody here learns which quotes would cross.
 pub fn commits(workload: Workload) -> (Vec<Commit>, Vec<Commit>) {
     let population = Arc::new(Population::new(workload));
     let members: Vec<Member> = population.members().collect();
-    let schedule = Schedule::new(population.clone(), &members);
-    let mut traffic = Traffic { senders: 2, ..Traffic::default() };
+    let mut schedule = Schedule::new(population.clone(), &members);
+    let mut traffic = Traffic { senders: 2, marks: schedule.prices().all().collect(), ..Traffic::default() };
     traffic.open_venue(&population);
-    let markets = population.workload.venue.markets;
+    traffic.open_positions(&population);
     for intent in (0..members.len()).flat_map(|sender| schedule.resting(sender)) {
-        traffic.advance(traffic.now_us + SETUP_GAP_US, markets);
+        traffic.advance(traffic.now_us + SETUP_GAP_US);
         traffic.act(intent);
     }
     let start_us = traffic.now_us + SETTLE_US;
-    for intent in schedule {
-        traffic.advance(start_us + intent.due_us, markets);
+    let mut jump_us = schedule.prices().next_jump_us();
+    while let Some(intent) = schedule.next() {
+        traffic.advance(start_us + intent.due_us);
+        if jump_us != schedule.prices().next_jump_us() {
+            (jump_us, traffic.marks) = (schedule.prices().next_jump_us(), schedule.prices().all().collect());
+            traffic.send_prices();
+        }
         traffic.act(intent);
     }
     let mut setup = traffic.into_commits();
@@ -103,18 +114,23 @@ impl Traffic {
                 price: OPENING_PRICE,
             }));
         }
-        let mut grants = Vec::new();
+        let capacity = population.workload.venue.capacity;
+        capacity.inspect(|&per_second| self.operate(Operation::SetCapacity { per_second }));
+        // Their numbers follow one another, and so spread over the gateways and shards.
         for member in population.members() {
-            let (group, sender) = (population.group(member), self.onboard());
-            self.traders.push(Trader {
-                sender,
-                is_heavy: group.senders < FEW_SENDERS,
-                live: Vec::new(),
-                last_sent: Key::default(),
-            });
+            let (sender, is_heavy) = (self.onboard(), population.group(member).senders < FEW_SENDERS);
+            self.traders.push(Trader { sender, is_heavy, live: Vec::new(), last_sent: Key::default() });
+        }
+        let mut grants = Vec::new();
+        for (place, member) in population.members().enumerate() {
+            let (group, sender) = (population.group(member), self.traders[place].sender);
+            let deposit = match group.leverage {
+                leverage if leverage > 1.0 => (POSITION_VALUE * (1.0 / leverage + 0.000_3)).ceil() as i128,
+                _ => 1 << 60,
+            };
             for account in population.accounts(member).map(AccountId) {
                 let owner = if group.role == Role::Agent { self.onboard() } else { sender };
-                self.operate(Operation::OpenAccount { owner, deposit: Money(1 << 60) });
+                self.operate(Operation::OpenAccount { owner, deposit: Money(deposit) });
                 let grant = Action::Grant { account, agent: sender, markets: Vec::new(), expires: None };
                 grants.extend((owner != sender).then_some((owner, grant)));
             }
@@ -125,8 +141,38 @@ impl Traffic {
             self.send(owner, grant, false);
         }
         self.now_us += SETTLE_US;
-        self.send_prices(population.workload.venue.markets);
+        self.send_prices();
         self.now_us += SETTLE_US;
+    }
+
+    /// The leveraged accounts trade in pairs, at the opening price.
+    fn open_positions(&mut self, population: &Population) {
+        let members = population.members().enumerate().filter(|&(_, it)| population.group(it).leverage > 1.0);
+        let accounts: Vec<_> = members
+            .flat_map(|(place, member)| {
+                population.accounts(member).map(move |it| (place, member, AccountId(it)))
+            })
+            .collect();
+        for (side, time_in_force) in
+            [(Side::Buy, TimeInForce::PostOnly), (Side::Sell, TimeInForce::FillOrKill)]
+        {
+            for pair in accounts.chunks_exact(2) {
+                let (place, _, account) = pair[side as usize];
+                let order = Order {
+                    account,
+                    market: population.markets(pair[0].1)[0],
+                    side,
+                    time_in_force,
+                    reduce_only: false,
+                    self_trade: SelfTrade::default(),
+                    price: OPENING_PRICE,
+                    size: POSITION_LOTS,
+                };
+                self.advance(self.now_us + SETUP_GAP_US);
+                self.send(self.traders[place].sender, Action::Place(order), false);
+            }
+            self.advance(self.now_us + SETTLE_US);
+        }
     }
 
     fn onboard(&mut self) -> SenderId {
@@ -140,19 +186,15 @@ impl Traffic {
         self.send(SenderId::OPERATOR, Action::Operate(operation.into()), false);
     }
 
-    fn advance(&mut self, now_us: Micros, markets: u16) {
+    fn advance(&mut self, now_us: Micros) {
         if std::mem::replace(&mut self.now_us, now_us) / ORACLE_US != now_us / ORACLE_US {
-            self.send_prices(markets);
+            self.send_prices();
         }
     }
 
-    fn send_prices(&mut self, markets: u16) {
-        let price = Price(OPENING_PRICE.0 + (self.now_us / ORACLE_US % 2) as u32);
-        self.send(
-            SenderId::ORACLE,
-            Action::Prices((0..markets).map(|it| (MarketId(it), price)).collect()),
-            false,
-        );
+    fn send_prices(&mut self) {
+        let prices = self.marks.iter().map(|mark| Price(mark.0 + (self.now_us / ORACLE_US % 2) as u32));
+        self.send(SenderId::ORACLE, Action::Prices((0..).map(MarketId).zip(prices).collect()), false);
     }
 
     fn act(&mut self, intent: Intent) {
@@ -161,6 +203,8 @@ impl Traffic {
         let old = removes.then(|| live.swap_remove(intent.pick as usize % live.len()));
         let drawn = (AccountId(intent.account), intent.market, intent.side);
         let (account, market, side) = old.map_or(drawn, |(_, old)| (old.account, old.market, old.side));
+        let mark = self.marks[usize::from(market.0)];
+        let base = if mark.0.abs_diff(OPENING_PRICE.0) > OPENING_PRICE.0 / 10 { mark } else { OPENING_PRICE };
         let order = Order {
             account,
             market,
@@ -172,7 +216,7 @@ impl Traffic {
             },
             reduce_only: false,
             self_trade: SelfTrade::default(),
-            price: intent.price(side, OPENING_PRICE),
+            price: intent.price(side, base),
             size: intent.size,
         };
         let action = match (intent.kind, old) {
@@ -190,7 +234,7 @@ impl Traffic {
 
     fn send(&mut self, sender: SenderId, action: Action, is_heavy: bool) -> Key {
         let time = START_MS + self.now_us / 1_000;
-        self.keys += 1;
+        self.keys = self.keys.wrapping_add(KEY_STEP);
         let (key, replica) = (Key::new(time, self.keys), (sender.0 % REPLICAS as u32) as u8);
         let kind = match LaneKind::of(action.class()) {
             LaneKind::Cancels if is_heavy => LaneKind::Heavy,
