@@ -40,9 +40,6 @@ pub struct Logins {
     unasked: VecDeque<PublicKey>,
     /// The executor in use at the last turn. Another has not been asked about any key.
     asked: Option<NodeId>,
-    /// How far that executor has been asked whether keys that are logged in still work. The last one may
-    /// have failed before it said so.
-    rechecked: Option<PublicKey>,
     under_way: usize,
     pub logins_total: u64,
     /// Replicas take this gateway's word for traders only.
@@ -149,14 +146,12 @@ impl Logins {
         if mem::replace(&mut self.asked, executor) != executor {
             self.unasked =
                 self.waiting.iter().filter(|(_, it)| !it.is_empty()).map(|(&key, _)| key).collect();
-            self.rechecked = Some(PublicKey([0; 32]));
+            sessions.logouts.executor_changed();
         }
-        if let (Some(executor), Some(after)) = (executor, self.rechecked) {
-            let keys: Vec<_> = sessions.keys_after(after).take(KEYS_PER_TURN).collect();
-            self.rechecked = keys.last().copied().filter(|_| keys.len() == KEYS_PER_TURN);
-            if !keys.is_empty() {
-                out.send(executor, ToExecutor::Recheck(keys));
-            }
+        if let Some(executor) = executor
+            && let Some(first) = sessions.logouts.take_question()
+        {
+            out.send(executor, ToExecutor::Recheck(first));
         }
         let keys: Vec<_> = self.unasked.drain(..self.unasked.len().min(KEYS_PER_TURN)).collect();
         if let Some(executor) = executor.filter(|_| !keys.is_empty()) {

@@ -1,16 +1,19 @@
 //! Open connections, who has logged in on each, and the replies on their way out.
 
+mod logouts;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_types::admin::{AdminAnswer, Logout};
+use tidewater_types::admin::{AdminAnswer, LoggedOut, Logout};
 use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::login::Login;
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, HolderId, Micros, NodeId, PublicKey, SenderId};
 
+use self::logouts::Logouts;
 use crate::Map;
 use crate::limits::{
     IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_HOLDER,
@@ -74,6 +77,7 @@ pub struct Sessions {
     /// The checks of those on which nobody has logged in, and so the oldest first.
     strangers: BTreeSet<(Micros, ConnectionId)>,
     logged_in: BTreeSet<(PublicKey, ConnectionId)>,
+    pub logouts: Logouts,
     places: Places<ConnectionId>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
@@ -144,22 +148,26 @@ impl Sessions {
             self.strangers.remove(&(session.check_at_us, connection));
         }
         // A second login does not make the connection a newer one than its first did.
-        let disconnects = session.senders.get(&sender).unwrap_or(&login).disconnects;
-        session.senders.insert(sender, Login { disconnects, ..login });
+        let next_logout = session.senders.get(&sender).unwrap_or(&login).next_logout;
+        session.senders.insert(sender, Login { next_logout, ..login });
+        self.logouts.note_login(login.next_logout);
         if self.logged_in.insert((key, connection)) {
             session.keys.push(key);
         }
     }
 
     /// Closes whole connections, and so ends their feeds too. Their other senders log in again.
-    pub fn log_out(&mut self, logout: Logout) {
-        let (mut connections, reason): (Vec<_>, _) = match logout {
-            Logout::Key(key) => {
+    pub fn log_out(&mut self, Logout { number, whose }: Logout) {
+        if !self.logouts.hear(number) {
+            return;
+        }
+        let (mut connections, reason): (Vec<_>, _) = match whose {
+            LoggedOut::Key(key) => {
                 let its = self.logged_in.range((key, ConnectionId(0))..=(key, ConnectionId(u64::MAX)));
                 (its.map(|&(_, id)| id).collect(), "unavailable: logged out: a key was replaced or retired")
             }
-            Logout::Holder { holder, disconnects } => {
-                let is_meant = |it: &Login| it.identity.holder == holder && it.disconnects < disconnects;
+            LoggedOut::Holder(holder) => {
+                let is_meant = |it: &Login| it.identity.holder == holder && it.next_logout <= number;
                 let its = self.open.iter().filter(|(_, it)| it.senders.values().any(is_meant));
                 (
                     its.map(|(&id, _)| id).collect(),
@@ -169,11 +177,6 @@ impl Sessions {
         };
         connections.sort_unstable();
         connections.into_iter().for_each(|connection| self.dismiss(connection, reason));
-    }
-
-    /// The keys that are logged in and come after `key`, in order. One may be repeated.
-    pub fn keys_after(&self, key: PublicKey) -> impl Iterator<Item = PublicKey> {
-        self.logged_in.range((key, ConnectionId(u64::MAX))..).map(|&(key, _)| key)
     }
 
     /// Whether a queue of `total` logins, `own` of them this connection's, may take another of its. If

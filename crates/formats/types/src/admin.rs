@@ -103,11 +103,22 @@ pub struct Activity {
     pub public_key: PublicKey,
 }
 
-/// Whose connections gateways must close.
+/// Has gateways close connections. The venue numbers its logouts from 0, so a gateway can ask for just those that it missed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub enum Logout {
+pub struct Logout {
+    pub number: u32,
+    pub whose: LoggedOut,
+}
+
+impl Logout {
+    /// The most in one answer to a gateway.
+    pub const PAGE: usize = 256;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum LoggedOut {
     /// It was replaced or retired.
     Key(PublicKey),
-    /// Those that logged in before it had been disconnected so often.
-    Holder { holder: HolderId, disconnects: u32 },
+    /// Those of its senders that logged in before.
+    Holder(HolderId),
 }

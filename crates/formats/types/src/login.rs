@@ -21,14 +21,14 @@ impl Generation {
 pub struct Login {
     pub identity: Identity,
     pub generation: Generation,
-    /// How often the operator has disconnected its holder.
-    pub disconnects: u32,
+    /// The number of the first [logout](crate::admin::Logout) that may end it.
+    pub next_logout: u32,
 }
 
 impl Login {
-    /// Of a sender's first key, whose holder was never disconnected.
+    /// Of a sender's first key, before any logout.
     pub fn first(identity: Identity) -> Self {
-        Self { identity, generation: Generation(0), disconnects: 0 }
+        Self { identity, generation: Generation(0), next_logout: 0 }
     }
 }
 

@@ -3,7 +3,7 @@
 //! A key that has been registered once is never registered again, so one that stops working does so for good.
 //! Gateways may not know that yet, so each message and query says which key it came by, and is judged here.
 
-use tidewater_types::admin::Logout;
+use tidewater_types::admin::{LoggedOut, Logout};
 use tidewater_types::batch::Routed;
 use tidewater_types::login::{Generation, Login, Signatory};
 use tidewater_types::venue::Identity;
@@ -24,8 +24,8 @@ impl Access {
     /// As [`Self::identify`], with what will show that the login has ended.
     pub fn login(&self, public_key: &PublicKey) -> Option<Login> {
         let identity = self.identify(public_key)?;
-        let disconnects = self.registry.disconnects(identity.holder);
-        Some(Login { identity, generation: self.generation(identity.sender), disconnects })
+        let next_logout = self.registry.next_logout();
+        Some(Login { identity, generation: self.generation(identity.sender), next_logout })
     }
 
     /// That of the sender's newest key.
@@ -76,19 +76,13 @@ impl Access {
     }
 
     pub fn disconnect(&mut self, holder: HolderId) {
-        let disconnects = self.registry.disconnects(holder).saturating_add(1);
-        self.registry.put(Fact::Disconnects(holder, disconnects));
-        self.registry.logouts.push(Logout::Holder { holder, disconnects });
+        self.registry.log_out(LoggedOut::Holder(holder));
     }
 
-    /// Whether the key was replaced or retired.
-    pub fn is_revoked(&self, public_key: &PublicKey) -> bool {
-        self.key_owner(public_key).is_some_and(|identity| !self.is_current(identity.sender, public_key))
-    }
-
-    /// The logouts since the last call. They stay in memory until taken.
+    /// The logouts since the last call.
     pub fn take_logouts(&mut self) -> Vec<Logout> {
-        std::mem::take(&mut self.registry.logouts)
+        let taken = std::mem::replace(&mut self.registry.logouts_taken, self.registry.logouts.len());
+        self.registry.logouts[taken..].to_vec()
     }
 
     fn is_current(&self, sender: SenderId, public_key: &PublicKey) -> bool {
@@ -145,7 +139,7 @@ impl Access {
         }
         let next_from =
             if sender == SenderId::OPERATOR { Key::new(now + OPERATOR_HANDOVER_MS, 0) } else { key };
-        self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
+        self.public_key(sender).into_iter().for_each(|old| self.registry.log_out(LoggedOut::Key(old)));
         self.registry.put(Fact::Login { public_key, sender });
         self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
 
@@ -169,7 +163,7 @@ impl Access {
         if !self.registry.is_retired(agent) {
             let credential = Credential { public_key, retired: true, next_from: Key::default() };
             self.registry.put(Fact::Credential(agent, credential));
-            self.registry.logouts.push(Logout::Key(public_key));
+            self.registry.log_out(LoggedOut::Key(public_key));
             self.grants.invalidate();
         }
         Ok(())

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::admin::{Activity, Logout, Payment};
+use tidewater_types::admin::{Activity, LoggedOut, Logout, Payment};
 use tidewater_types::login::Generation;
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
@@ -34,10 +34,11 @@ pub enum Fact {
     /// By the hash of its reference.
     Payment(Digest, Payment),
     Activity(Activity),
-    /// How often the operator has disconnected a holder.
+    /// How often the operator had disconnected a holder under earlier rules. Only an import writes it.
     Disconnects(HolderId, u32),
     /// The last block of release 0.2.0, if the operator's key had been replaced by then. Only an import writes it.
     OldKeysUntil(Height),
+    Logout(Logout),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -58,6 +59,7 @@ pub enum Subject {
     Activity(Height),
     Disconnects(HolderId),
     OldKeysUntil,
+    Logout(u32),
 }
 
 impl Keyed for Fact {
@@ -73,6 +75,7 @@ impl Keyed for Fact {
             Self::Activity(activity) => Subject::Activity(activity.height),
             Self::Disconnects(holder, _) => Subject::Disconnects(holder),
             Self::OldKeysUntil(_) => Subject::OldKeysUntil,
+            Self::Logout(logout) => Subject::Logout(logout.number),
         }
     }
 }
@@ -90,16 +93,18 @@ pub struct Registry {
     rekeyed: Bits,
     pub restrictions: BTreeMap<HolderId, u32>,
     activity: BTreeMap<(UnixMillis, Height), PublicKey>,
-
-    /// Not state: what this node has yet to tell its gateways.
+    /// By number.
     pub logouts: Vec<Logout>,
+
+    /// Not state: how many of those this node has no more to tell its gateways of.
+    pub logouts_taken: usize,
 }
 
 impl Registry {
     pub fn restore(table: &Table<Fact>) -> Self {
         let mut registry = Self::default();
         table.sorted().for_each(|&fact| registry.put(fact));
-        registry
+        Self { logouts_taken: registry.logouts.len(), ..registry }
     }
 
     /// Takes the place of any fact about the same subject.
@@ -120,6 +125,7 @@ impl Registry {
             Fact::Restriction { holder, .. } => _ = self.restrictions.remove(&holder),
             Fact::Credential(sender, Credential { retired: true, .. }) => _ = self.retired.insert(sender),
             Fact::Activity(it) => _ = self.activity.insert((it.time, it.height), it.public_key),
+            Fact::Logout(logout) => self.logouts.push(logout),
             Fact::Credential(..) | Fact::Payment(..) | Fact::Disconnects(..) | Fact::OldKeysUntil(_) => {}
         }
         self.table.take(fact.id());
@@ -156,11 +162,12 @@ impl Registry {
         self.generations.get(&sender).copied().unwrap_or_default()
     }
 
-    pub fn disconnects(&self, holder: HolderId) -> u32 {
-        match self.table.by_id(Subject::Disconnects(holder)) {
-            Some(&Fact::Disconnects(_, count)) => count,
-            _ => 0,
-        }
+    pub fn next_logout(&self) -> u32 {
+        self.logouts.len() as u32
+    }
+
+    pub fn log_out(&mut self, whose: LoggedOut) {
+        self.put(Fact::Logout(Logout { number: self.next_logout(), whose }));
     }
 
     pub fn login(&self, public_key: PublicKey) -> Option<SenderId> {

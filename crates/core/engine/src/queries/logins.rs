@@ -32,12 +32,12 @@ impl Engine {
         self.access.has_ended(sender, generation)
     }
 
-    /// Whether the key was replaced or retired.
-    pub fn is_revoked(&self, public_key: &PublicKey) -> bool {
-        self.access.is_revoked(public_key)
+    /// In order, from this number on.
+    pub fn logouts_from(&self, number: u32) -> &[Logout] {
+        self.access.registry().logouts.get(number as usize..).unwrap_or_default()
     }
 
-    /// The logouts since the last call. They stay in memory until taken.
+    /// The logouts since the last call.
     pub fn take_logouts(&mut self) -> Vec<Logout> {
         self.access.take_logouts()
     }

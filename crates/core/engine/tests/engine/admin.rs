@@ -3,7 +3,7 @@
 
 use tidewater_types::Rejection::*;
 use tidewater_types::action::Operation;
-use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery, Logout};
+use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery, LoggedOut};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
@@ -57,7 +57,7 @@ fn a_replaced_key_never_works_again_and_its_sender_keeps_everything() {
     for (sender, new) in [(OPERATOR, 100), (SenderId::ORACLE, 101), (owner, 102)] {
         let (old, new) = (public_key(sender.0), public_key(new));
         venue.send(OPERATOR, admin(Admin::ReplaceKey { sender, public_key: new }));
-        assert_eq!(venue.engine.take_logouts(), [Logout::Key(old)]);
+        assert!(venue.engine.take_logouts().iter().map(|it| it.whose).eq([LoggedOut::Key(old)]));
         let onboard = |public_key| Action::Operate(Box::new(Operation::Onboard { public_key, weight: 1 }));
         for key in [old, new] {
             let mint = Action::MintAgent { public_key: key, proof: Box::new([0; 64]) };
@@ -66,7 +66,7 @@ fn a_replaced_key_never_works_again_and_its_sender_keeps_everything() {
         }
         let back = admin(Admin::ReplaceKey { sender, public_key: old });
         assert_eq!(run(&mut venue, OPERATOR, back), Effect::Rejected(AlreadyExists));
-        assert!(venue.engine.identify(&old).is_none() && venue.engine.is_revoked(&old));
+        assert!(venue.engine.identify(&old).is_none());
         assert_eq!(venue.engine.identify(&new).unwrap().sender, sender);
     }
     let AdminAnswer::Sender(view) = ask(&venue, AdminQuery::KeyOwner { public_key: public_key(owner.0) })

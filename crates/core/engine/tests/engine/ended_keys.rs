@@ -1,7 +1,7 @@
 //! A key that was replaced or retired, and a link's agent that was replaced, have no power, whatever gateways pass on.
 
 use tidewater_types::action::Operation;
-use tidewater_types::admin::{Admin, AdminQuery, Logout};
+use tidewater_types::admin::{Admin, AdminQuery, LoggedOut, Logout};
 use tidewater_types::batch::Routed;
 use tidewater_types::link::Signer;
 use tidewater_types::login::{Generation, LinkTerms, Signatory};
@@ -181,12 +181,15 @@ fn a_disconnection_stays_on_record_for_gateways_that_missed_it() {
     let mut venue = Venue::new();
     let (owner, _) = venue.open(DOLLAR);
     let holder = HolderId(owner.0);
-    for disconnects in 1..=2 {
+    for number in 0..2 {
+        let logout = Logout { number, whose: LoggedOut::Holder(holder) };
         venue.send(SenderId::OPERATOR, admin(Admin::Disconnect { holder }));
-        assert_eq!(venue.engine.take_logouts(), [Logout::Holder { holder, disconnects }]);
+        assert_eq!(venue.engine.take_logouts(), [logout]);
         venue.seal();
         venue.engine = restored(&venue.engine.snapshot());
-        assert_eq!(venue.engine.login(&public_key(owner.0)).unwrap().disconnects, disconnects);
+        assert_eq!(venue.engine.login(&public_key(owner.0)).unwrap().next_logout, number + 1);
+        assert_eq!(venue.engine.logouts_from(number), [logout]);
+        assert_eq!(venue.engine.take_logouts(), []);
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tidewater_executor::Retention;
 use tidewater_types::action::Operation;
-use tidewater_types::admin::{Admin, Logout};
+use tidewater_types::admin::{Admin, LoggedOut, Logout};
 use tidewater_types::block::Party;
 use tidewater_types::detail::Detail;
 use tidewater_types::login::Generation;
@@ -111,10 +111,11 @@ fn a_replaced_key_reads_nothing_and_a_disconnection_is_told_again() {
         query: account,
     };
     assert!(matches!(world.ask(NODE, query)[..], [ToGateway::Answer { answer: Answer::Account(_), .. }]));
-    assert_eq!(
-        world.ask(NODE, ToExecutor::Recheck(vec![ALICE_KEY, public_key])),
-        [ToGateway::LogOut(vec![Logout::Key(ALICE_KEY), Logout::Holder { holder: alices, disconnects: 1 }])]
-    );
+    let [ToGateway::LogOut(all)] = &world.ask(NODE, ToExecutor::Recheck(0))[..] else { panic!("no logouts") };
+    let logout = |number, whose| Logout { number, whose };
+    assert_eq!(all[..2], [logout(0, LoggedOut::Holder(alices)), logout(1, LoggedOut::Key(ALICE_KEY))]);
+    assert_eq!(world.ask(NODE, ToExecutor::Recheck(2)), [ToGateway::LogOut(vec![all[2]])]);
+    assert_eq!(world.ask(NODE, ToExecutor::Recheck(u32::MAX)), []);
 }
 
 #[test]

@@ -120,9 +120,11 @@ pub struct Rig {
     pub replies: Vec<(ConnectionId, Reply)>,
     linked: BTreeSet<NodeId>,
     pub identities: BTreeMap<PublicKey, Identity>,
-    /// Of every key, and of every holder.
+    /// Of every key.
     pub generation: Generation,
-    pub disconnects: u32,
+    /// No executor announces these unasked.
+    pub logouts: Vec<admin::LoggedOut>,
+    pub rechecked_from: Vec<u32>,
     out: Outbox,
     serial: u128,
 }
@@ -188,7 +190,8 @@ impl Rig {
             linked: BTreeSet::new(),
             identities: (0..REGISTERED).map(identity).collect(),
             generation: Generation(0),
-            disconnects: 0,
+            logouts: Vec::new(),
+            rechecked_from: Vec::new(),
             out: Outbox::default(),
             serial: 0,
         }
@@ -442,14 +445,14 @@ impl Rig {
                 let time = self.blocks.last().map_or(0, |block| block.header.time);
                 self.hear(node, ToGateway::Identified { time, keys });
             }
-            Message::Executor(ToExecutor::Recheck(keys)) => {
-                let logout = |key| match self.login(&key) {
-                    Some(Login { identity, disconnects, .. }) => {
-                        admin::Logout::Holder { holder: identity.holder, disconnects }
-                    }
-                    None => admin::Logout::Key(key),
-                };
-                self.hear(node, ToGateway::LogOut(keys.into_iter().map(logout).collect()));
+            Message::Executor(ToExecutor::Recheck(first)) => {
+                self.rechecked_from.push(first);
+                let all =
+                    self.logouts.iter().zip(0..).map(|(&whose, number)| admin::Logout { number, whose });
+                self.hear(
+                    node,
+                    ToGateway::LogOut(all.skip(first as usize).take(admin::Logout::PAGE).collect()),
+                );
             }
             Message::Executor(ToExecutor::LookUp(keys)) if self.repairing.contains(&node) => {
                 self.hear(node, ToGateway::FatesLacking(keys));
@@ -480,7 +483,7 @@ impl Rig {
 
     pub fn login(&self, key: &PublicKey) -> Option<Login> {
         let identity = *self.identities.get(key)?;
-        Some(Login { identity, generation: self.generation, disconnects: self.disconnects })
+        Some(Login { identity, generation: self.generation, next_logout: self.logouts.len() as u32 })
     }
 
     fn fate(&self, node: NodeId, sender: SenderId, key: Key) -> Fate {

@@ -3,6 +3,7 @@
 use ed25519_dalek::Signer;
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
+use tidewater_types::admin::{LoggedOut, Logout};
 use tidewater_types::client::*;
 use tidewater_types::login::{Generation, LinkTerms, Signatory};
 use tidewater_types::machine::{Command, Machine, Outbox};
@@ -332,7 +333,7 @@ fn strangers_give_way_and_then_the_holder_with_the_most() {
 fn a_key_that_was_revoked_while_the_executor_failed_is_logged_out_by_the_next() {
     let mut rig = Rig::new();
     rig.connect(OTHER, &[BOB]);
-    rig.identities.remove(&public(BOB));
+    rig.logouts.push(LoggedOut::Key(public(BOB)));
     rig.faults.insert(executor(0), Fault::Down);
     rig.run_ms(100);
     assert_eq!(complaint(&mut rig), (OTHER, "unavailable: logged out: a key was replaced or retired".into()));
@@ -342,13 +343,38 @@ fn a_key_that_was_revoked_while_the_executor_failed_is_logged_out_by_the_next() 
 #[test]
 fn a_disconnection_that_was_missed_closes_the_connections_from_before_it() {
     let mut rig = Rig::new();
-    rig.disconnects = 1;
+    rig.logouts.push(LoggedOut::Holder(HolderId(ALICE.0)));
     rig.connect(OTHER, &[ALICE]);
     rig.faults.insert(executor(0), Fault::Down);
     rig.run_ms(100);
     let reason = "unavailable: logged out: the operator closed this holder's connections";
     assert_eq!(complaint(&mut rig), (CLIENT, reason.into()));
     assert_eq!(rig.metric("gateway_connections"), 1.0);
+}
+
+#[test]
+fn a_new_executor_is_asked_only_for_the_logouts_that_were_missed() {
+    let (mut rig, page) = (Rig::new(), Logout::PAGE as u32);
+    rig.connect(OTHER, &[BOB]);
+    rig.logouts = vec![LoggedOut::Key(PublicKey([9; 32])); 2 * Logout::PAGE];
+    rig.logouts.push(LoggedOut::Key(public(BOB)));
+    for failing in [0, 1] {
+        rig.faults.insert(executor(failing), Fault::Down);
+        rig.run_ms(100);
+    }
+    assert_eq!(rig.rechecked_from, [0, page, 2 * page, 2 * page + 1]);
+    assert_eq!(complaint(&mut rig).0, OTHER);
+}
+
+#[test]
+fn a_key_that_a_lagging_executor_let_in_after_its_logout_is_logged_out_by_the_next() {
+    let (mut rig, whose) = (Rig::new(), LoggedOut::Key(public(BOB)));
+    rig.hear(executor(1), ToGateway::LogOut(vec![Logout { number: 0, whose }]));
+    rig.connect(OTHER, &[BOB]);
+    rig.logouts.push(whose);
+    rig.faults.insert(executor(0), Fault::Down);
+    rig.run_ms(100);
+    assert_eq!(complaint(&mut rig).0, OTHER);
 }
 
 #[test]

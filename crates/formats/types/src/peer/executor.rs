@@ -48,9 +48,8 @@ pub enum ToExecutor {
     /// exits as well. The first to arrive answers the client, so one slow executor delays none of those.
     Shadow(bool),
     Identify(Vec<PublicKey>),
-    /// Keys that are logged in. Those that no longer work, and holders that have been disconnected, are named in a
-    /// [`super::ToGateway::LogOut`].
-    Recheck(Vec<PublicKey>),
+    /// Asks for a [`super::ToGateway::LogOut`] with a page of the logouts from this number on, if there are any.
+    Recheck(u32),
     /// Answered with [`super::ToGateway::Fates`] and [`super::ToGateway::FatesLacking`].
     LookUp(Vec<(SenderId, Key)>),
     /// From a gateway whose worker is silent: has this key been committed? Answered at once, with
