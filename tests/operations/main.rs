@@ -7,6 +7,7 @@ mod deploy;
 mod deployment;
 mod faults;
 mod files;
+mod four_left;
 mod history;
 mod mock_store;
 mod power;

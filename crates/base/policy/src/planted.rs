@@ -38,6 +38,8 @@ bugs! {
     PresumeTheSeventhDead,
     /// Anchors and batches are let go once they are executed, whatever snapshots exist.
     PruneWithoutSnapshots,
+    /// Three that are caught up readmit a fourth, though nobody has been struck out.
+    ReadmitWithoutAStrike,
     /// A worker gives a receipt for a batch before its sync has completed.
     ReceiptBeforeSync,
     /// A gateway that loses touch refuses a copy that it has already passed on.

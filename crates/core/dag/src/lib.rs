@@ -7,6 +7,7 @@
 //!
 //! | module | job |
 //! |---|---|
+//! | `quorum` | whose ballots commit an anchor or elect a leader |
 //! | `cut` | who is a member, which lanes are open, and how far each goes |
 //! | `seal` | when a block ends, from the workers' watermarks |
 //! | `sequencer` | the two together: one anchor from the one before |
@@ -17,6 +18,7 @@
 mod certificate;
 mod cut;
 mod history;
+pub mod quorum;
 mod seal;
 mod sequencer;
 mod upgrade;

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::clock::ClockState;
-use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Proof, Standing, Start, WorkerTips};
+use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Proof, Replicas, Standing, Start, WorkerTips};
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{Epoch, Height, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
 
 use crate::cut::{Linked, certified, is_proved, moved};
+use crate::quorum::{Ballot, Roll, is_few};
 use crate::seal::Watermarks;
 use crate::upgrade::Upgrade;
 
@@ -24,6 +25,8 @@ pub struct Choices<'a> {
     pub time: UnixMillis,
     pub constants: Constants,
     pub successors: [ReplicaId; REPLICAS],
+    /// Whom it strikes out, besides those that are struck already.
+    pub strikes: Replicas,
     /// These three go into the seal, if there is one.
     pub capacity: Option<u32>,
     pub blocked_ms: u32,
@@ -112,7 +115,13 @@ impl Sequencer {
             proof: Proof::default(),
             ..parent.clone()
         };
+        self.strike(choices.strikes, own, &mut anchor);
         self.admit_members(own, linked, &mut anchor);
+        let strike = AnchorId {
+            term: own.term,
+            index: anchor.struck.iter().map(|it| self.changed[it]).max().unwrap_or(0),
+        };
+        anchor.is_few = is_few(&linked.map(|it| it.map(Ballot::of)), Roll::of(parent), anchor.struck, strike);
         let (rules, is_leaving) = self.upgrade.next(parent);
         anchor.rules = rules;
         if is_leaving {
@@ -195,15 +204,26 @@ impl Sequencer {
         self.ordered = self.ordered.min(anchor.time);
     }
 
-    /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.
+    /// A leader never strikes itself, nor so many that no quorum is left, nor anyone in a cold start.
+    fn strike(&mut self, strikes: Replicas, own: &Vertex, anchor: &mut Anchor) {
+        let new = strikes - anchor.struck - Replicas::of(own.author.index());
+        if self.start == Start::Warm && (anchor.struck | new).count() <= REPLICAS - QUORUM {
+            new.iter().for_each(|replica| self.changed[replica] = anchor.id.index);
+            anchor.struck = anchor.struck | new;
+        }
+    }
+
+    /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up. A struck
+    /// incarnation keeps its place among the members, which is what keeps it from being named again.
     fn admit_members(&mut self, own: &Vertex, linked: &Linked, anchor: &mut Anchor) {
         let mut active = 0;
         for vertex in linked.iter().flatten().filter(|vertex| vertex.term == own.term) {
             let (replica, is_active) = (vertex.author.index(), vertex.standing == Standing::Active);
             if anchor.members[replica] != vertex.incarnation && (!is_active || vertex.author == own.author) {
                 (anchor.members[replica], self.changed[replica]) = (vertex.incarnation, anchor.id.index);
+                anchor.struck = anchor.struck - Replicas::of(replica);
             }
-            active += usize::from(is_active && anchor.members[replica] == vertex.incarnation);
+            active += usize::from(is_active && Roll::of(anchor).counts(replica, vertex.incarnation));
         }
         if active >= QUORUM {
             self.start = Start::Warm;

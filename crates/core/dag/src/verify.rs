@@ -1,11 +1,12 @@
 //! Works stored anchors out again from their histories.
 
 use bytes::Bytes;
-use tidewater_types::dag::{Anchor, AnchorId, Proof, Standing, Start};
+use tidewater_types::dag::{Anchor, AnchorId, Proof, Start};
 use tidewater_types::seal::Seal;
-use tidewater_types::{QUORUM, REPLICAS, ReplicaId};
+use tidewater_types::{QUORUM, REPLICAS};
 
 use crate::history::{History, HistoryReader};
+use crate::quorum::{Ballot, Roll, elects_warm};
 use crate::sequencer::{Choices, Sequencer};
 
 /// Takes the histories of consecutive anchors, from the first of any block.
@@ -68,10 +69,18 @@ impl Verifier {
         }
         self.sequencer = history.sequencer.clone().or(self.sequencer.take());
         let Some(sequencer) = &mut self.sequencer else { return Ok(()) };
-        let Anchor { time, constants, successors, .. } = *anchor;
+        let Anchor { time, constants, successors, struck: strikes, .. } = *anchor;
         let Seal { capacity, blocked_ms, clock, .. } = anchor.seal;
-        let choices =
-            Choices { time, constants, successors, capacity, blocked_ms, clock, cancels: &anchor.cut };
+        let choices = Choices {
+            time,
+            constants,
+            successors,
+            strikes,
+            capacity,
+            blocked_ms,
+            clock,
+            cancels: &anchor.cut,
+        };
         let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
         self.derived += 1;
         if derived.cut != anchor.cut {
@@ -84,18 +93,17 @@ impl Verifier {
     }
 }
 
-/// A term's first anchor links to four promises, or six in a cold start, none of which states a newer vote than its parent.
+/// A term's first anchor links to the promises that elected its leader. A cold or forced start rests on more than the
+/// DAG shows, so those are only counted: six or four, none of which states a newer vote than the anchor's parent.
 fn check_promises(history: &History, parent: &Anchor, start: Start) -> Result<(), String> {
     let promises =
-        ReplicaId::all().filter_map(|replica| history.linked[replica.index()].as_ref()).filter(|it| {
-            let is_member =
-                it.standing == Standing::Active && parent.members[it.author.index()] == it.incarnation;
-            it.term == history.anchor.id.term && it.vote <= parent.id && (is_member || start != Start::Warm)
-        });
+        history.linked().map(|it| it.map(Ballot::of).filter(|it| it.term == history.anchor.id.term));
     let needed = if start == Start::Cold { REPLICAS - 1 } else { QUORUM };
-    if promises.count() >= needed {
-        Ok(())
-    } else {
-        Err(format!("it begins a term without {needed} promises"))
-    }
+    let is_elected = match start {
+        Start::Warm => elects_warm(&promises, Roll::of(parent), parent.id, true),
+        Start::Cold | Start::Forced => {
+            promises.iter().flatten().filter(|it| it.vote <= parent.id).count() >= needed
+        }
+    };
+    if is_elected { Ok(()) } else { Err(format!("it begins a term without {needed} promises")) }
 }

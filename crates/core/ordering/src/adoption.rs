@@ -24,13 +24,14 @@ pub struct Adoption {
 
 impl Adoption {
     pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
-        let (term, members) = (view.chain.term(), view.chain.accepted().members);
+        let (term, roll) = (view.chain.term(), view.roll());
         let mut promises: Vec<_> = (view.peers.active(now_us))
-            .filter(|it| it.term == term && it.incarnation == members[it.author.index()])
+            .filter(|it| it.term == term && roll.counts(it.author.index(), it.incarnation))
             .map(|it| (it.vote, it.author))
             .collect();
         promises.sort_unstable();
-        let Some(&(vote, holder)) = promises.get(QUORUM - 2) else { return };
+        let others = QUORUM - 1 - usize::from(roll.is_few);
+        let Some(&(vote, holder)) = promises.get(others - 1) else { return };
         if vote > view.chain.tip().id
             && self.asked_us.is_none_or(|at_us| now_us >= at_us + view.timers.silence_us)
         {

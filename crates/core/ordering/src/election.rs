@@ -1,4 +1,4 @@
-//! Whom to promise the next term to, and when to hand over. [`crate::quorum::elects`] decides who has won.
+//! Whom to promise the next term to, and when to hand over. [`tidewater_dag::quorum::elects`] decides who has won.
 //!
 //! A takeover has two steps, and nobody asks for either. Replicas state their suspicions. One that sees enough
 //! of them to elect a successor promises that successor's term, at once and for good.
@@ -13,9 +13,9 @@ use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
 use crate::adoption::Adoption;
 use crate::peers::Heard;
-use crate::quorum::{Ballot, Candidate, elects};
 use crate::suspicion::Suspicion;
 use crate::view::View;
+use tidewater_dag::quorum::{Ballot, Candidate, elects};
 
 /// A leader that failed lets others go first for this many silences.
 const BACK_OFF: u64 = 20;
@@ -239,14 +239,15 @@ impl Election {
                 supporters[other.author.index()] =
                     is_heard(other.author, other.incarnation).then(|| other.coming_ballot());
             }
-            let start =
-                |vote| elects(&supporters, &view.chain.accepted().members, self.candidate(vote, view));
+            let start = |vote| elects(&supporters, view.roll(), self.candidate(vote, view));
             let highest = supporters.iter().flatten().map(|it| it.vote).max()?;
             let is_behind = leader == view.me
                 && start(ballot.vote) != Some(Start::Warm)
                 && start(highest) == Some(Start::Warm);
             let start = start(if is_behind { highest } else { ballot.vote })?;
-            (start != Start::Warm || ballot.standing == Standing::Active).then(|| Successor {
+            let is_caught_up =
+                ballot.standing == Standing::Active && !view.roll().struck.contains(leader.index());
+            (start != Start::Warm || is_caught_up).then(|| Successor {
                 is_cold: start != Start::Warm,
                 is_behind,
                 is_handicapped: Micros::from(cost_us) >= HANDICAP_US,
@@ -276,7 +277,7 @@ impl Election {
         let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
         let is_confirmed = others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
         let candidate = Candidate { is_confirmed, ..self.candidate(own.vote, view) };
-        elects(&promises, &view.chain.accepted().members, candidate)
+        elects(&promises, view.roll(), candidate)
             .filter(|_| view.may_lead())
             // One that has restarted takes the venue's time from four wall clocks.
             .filter(|_| own.standing == Standing::Active || view.peers.live(now_us).count() + 1 >= QUORUM)
@@ -295,7 +296,7 @@ impl Election {
                 hears(other, view.me, view.incarnation, view).then(|| other.ballot());
         }
         let candidate = Candidate { settle_for_six: true, ..self.candidate(own.vote, view) };
-        elects(&ballots, &view.chain.accepted().members, candidate).is_none()
+        elects(&ballots, view.roll(), candidate).is_none()
     }
 
     /// For a leader: the replica that should take over, if one has been better placed for a while.

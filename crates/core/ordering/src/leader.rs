@@ -8,7 +8,7 @@ use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
 use tidewater_types::clock::ClockState;
-use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
+use tidewater_types::dag::{Anchor, Constants, Link, Proof, Replicas, Start};
 use tidewater_types::peer::Receipt;
 use tidewater_types::vertex::{Pressure, Vertex};
 use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
@@ -17,8 +17,8 @@ use crate::deadline::Deadline;
 use crate::load::spare_factor;
 use crate::outage;
 use crate::overlap::Overlap;
-use crate::quorum::may_name;
 use crate::view::View;
+use tidewater_dag::quorum::may_name;
 
 /// The most vertices of one replica that wait for an anchor.
 const MOST_WAITING: usize = 16;
@@ -188,7 +188,7 @@ impl Leader {
             self.full_until_us = now_us + FULL_US;
         }
         let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
-        let is_starting = outage::is_starting(view);
+        let is_starting = outage::is_starting(view) || outage::awaits_a_fourth(now_us, view);
         self.starting_us = if is_starting { age_us } else { self.starting_us };
         let is_held = is_starting || outage::is_seal_stuck(now_us, view);
         let added_us = if is_held { age_us } else { self.starting_us };
@@ -211,12 +211,21 @@ impl Leader {
             outage_us: view.outage_us,
         };
         let blocked_ms = outage::blocked_ms(self.outage_us, time, view);
-        let choices =
-            Choices { time, clock, blocked_ms, constants, successors: self.successors, capacity, cancels };
+        let strikes = view.losses.strikes(parent);
+        let choices = Choices {
+            time,
+            clock,
+            blocked_ms,
+            constants,
+            successors: self.successors,
+            strikes,
+            capacity,
+            cancels,
+        };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         assert!(anchor.time >= parent.time, "the clock never goes back");
-        let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);
+        let gist = |it: &Anchor| (it.height, it.members, it.struck, it.is_few, it.start, it.rules);
         // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
         let seals = anchor.start == Start::Warm && added_us == 0;
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
@@ -238,6 +247,13 @@ impl Leader {
         let proof = Proof { vertex: own.link(), history: self.writer.write(before, &history, own) };
         (self.sequencer, self.proposed_us, self.written) = (sequencer, Some(now_us), own.links);
         self.waiting.iter_mut().for_each(VecDeque::clear);
+        if anchor.struck - parent.struck != Replicas::NONE {
+            let replicas = Vec::from_iter(anchor.struck.iter());
+            tracing::warn!(
+                ?replicas,
+                "striking out the lost replicas, so that those left can readmit each other"
+            );
+        }
         self.is_first = anchor.height != parent.height;
         if self.is_first {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);

@@ -23,7 +23,15 @@
 //!   promise counts only from the incarnation that the winner's chain names.
 //! - A worker's receipts count only for the incarnation that the anchor in question names.
 //!
-//! **With fewer than four caught up**, the venue makes a cold start. Every committed anchor was on four
+//! **Once only four have been caught up for a while**, the leader strikes the others out, and three can then readmit the
+//! fourth. This is safe because:
+//!
+//! - Three suffice only once the strike has committed, so every later leader's chain has it, and at most five count.
+//! - A struck incarnation never counts again. Its replica takes a new one, which catches up only after three of the five
+//!   have committed its name.
+//! - Commits and elections still take four disks, which is what a cold start relies on.
+//!
+//! **Otherwise, with fewer than four caught up**, the venue makes a cold start. Every committed anchor was on four
 //! disks, so the newest chain among six or seven replicas holds them all.
 //!
 //! Anchors of a cold start name no batches, and need six votes until four replicas have caught up. A wiped
@@ -31,10 +39,10 @@
 //! fetch batches. An old disk cannot be told from a good one, so a cold start by six is safe with at most two
 //! bad disks of any kind. A node that waits says what for, in its status.
 //!
-//! Three that are caught up and three that have restarted wait for the seventh. It may be running and only
+//! Three that have run all along and three that have restarted wait for the seventh. It may be running and only
 //! cut off. Four would then be running, the three that restarted may all have old disks, and the seventh may
 //! hold the only copy of a commit. An operator who knows that it is down says so, by restarting one of the
-//! three that are caught up.
+//! first three. One that was struck has a new incarnation, and has still run all along.
 //!
 //! A cold or forced start counts replicas that may have forgotten a later term. Two rules keep that safe:
 //!
@@ -56,13 +64,13 @@ mod history;
 mod holdings;
 mod leader;
 mod load;
+mod losses;
 mod outage;
 mod overlap;
 mod pacer;
 mod peers;
 mod primary;
 mod pruning;
-pub mod quorum;
 mod report;
 mod salvage;
 mod speaker;

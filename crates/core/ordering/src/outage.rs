@@ -181,6 +181,11 @@ pub fn is_starting(view: &View) -> bool {
     !view.outage.has_executor || view.chain.tip().height == Height(0) && !view.outage.has_been_whole
 }
 
+/// Whether anchors commit with only three that are caught up. Those certify no batch, so makers cannot cancel.
+pub fn awaits_a_fourth(now_us: Micros, view: &View) -> bool {
+    view.chain.committed().is_few && view.caught_up(now_us) < QUORUM
+}
+
 /// Whether the last seal is stuck on its way to a block. Those behind it would trade unseen by the makers, who would not
 /// know what to cancel.
 pub fn is_seal_stuck(now_us: Micros, view: &View) -> bool {

@@ -14,7 +14,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
 
-use crate::quorum::Ballot;
+use tidewater_dag::quorum::Ballot;
 
 /// A round trip is the shortest seen in this window and the one before, so queues do not inflate it.
 const ROUND_TRIP_WINDOW_US: Micros = 200_000;
@@ -35,7 +35,7 @@ impl Deref for Heard {
 
 impl Heard {
     pub fn ballot(&self) -> Ballot {
-        Ballot { incarnation: self.incarnation, standing: self.standing, term: self.term, vote: self.vote }
+        Ballot::of(&self.vertex)
     }
 
     /// The ballot that a promise would bring, since the votes that wait for the disk are synced with it.

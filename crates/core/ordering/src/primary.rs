@@ -30,8 +30,8 @@ use crate::peers::Heard;
 use crate::pruning::Pruning;
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
-use crate::stranded;
 use crate::view::View;
+use crate::{losses, stranded};
 
 pub(crate) enum Role {
     /// A candidate follows too, until it has won.
@@ -113,6 +113,11 @@ impl Primary {
     /// workers often fail together, and a pause for a takeover costs more than that.
     pub fn certify_first(&mut self) {
         self.view.is_strict = true;
+    }
+
+    /// Strikes lost replicas out after this long, so that a simulation meets strikes among its other faults.
+    pub fn strike_after(&mut self, patience_us: Micros) {
+        self.view.losses.patience_us = patience_us;
     }
 
     /// Lets any four replicas start the venue in a new epoch, if one of them has traded. Whatever only the
@@ -281,6 +286,13 @@ impl Primary {
     /// all that was committed up to there: whatever an earlier incarnation vouched for is in that. Its
     /// executor need not have run it yet, so a cold start waits for the first to finish, not the fourth.
     fn rejoin(&mut self) -> Result<(), Halt> {
+        let (roll, me) = (self.view.roll(), self.view.me.index());
+        // It does not wait for the strike to commit, which in a cold start may take this replica's own vote.
+        if roll.members[me] == self.view.incarnation && roll.struck.contains(me) {
+            tracing::warn!("struck out while it was out of reach; rejoining");
+            self.role = Role::Following;
+            self.reincarnate(self.view.standing.after_a_strike());
+        }
         let view = &mut self.view;
         let committed = view.chain.committed();
         if committed.members[view.me.index()] != view.incarnation {
@@ -317,10 +329,15 @@ impl Primary {
         }
         view.chain.retract(index);
         view.holdings.follow(&view.chain);
+        self.reincarnate(Standing::Blank);
+    }
+
+    fn reincarnate(&mut self, standing: Standing) {
+        let view = &mut self.view;
         // The first was drawn at random, so no other run has had the next one either.
         view.incarnation = Incarnation(view.incarnation.0.wrapping_add(1).max(1));
         view.peers.reincarnate(view.incarnation);
-        (view.standing, self.joined) = (Standing::Blank, None);
+        (view.standing, self.joined) = (standing, None);
     }
 
     /// Steps down, promises, takes office or hands over.
@@ -472,6 +489,7 @@ impl Machine for Primary {
             }
             self.election.note_holdings(now_us, &self.view);
             self.watch_shards(now_us);
+            losses::watch(now_us, &mut self.view);
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }

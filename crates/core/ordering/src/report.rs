@@ -2,7 +2,7 @@
 
 use tidewater_types::dag::Standing;
 use tidewater_types::machine::Status;
-use tidewater_types::{Micros, QUORUM, REPLICAS, Shard};
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::primary::{Primary, Role};
 use crate::{outage, stranded};
@@ -26,6 +26,7 @@ impl Primary {
         for (name, value) in [
             ("leading", u64::from(matches!(self.role, Role::Leading(_)))),
             ("caught_up", u64::from(view.standing == Standing::Active)),
+            ("readmits_with_three", u64::from(chain.committed().is_few && chain.tip().is_few)),
             ("replayed", u64::from(self.has_replayed())),
             ("term", chain.term().number),
             ("committed_index", chain.committed().id.index),
@@ -47,6 +48,9 @@ impl Primary {
         let heard: Vec<_> = view.holdings.heard_since(now_us.saturating_sub(WORKER_SILENCE_US)).collect();
         for shard in (0..view.layout.shards).map(Shard) {
             status.add("worker_up", &[("shard", &shard.to_string())], heard.contains(&shard).into());
+        }
+        for replica in chain.committed().struck.iter() {
+            status.add("struck", &[("replica", &replica.to_string())], 1.0);
         }
         for (replica, height) in self.divergence.outvoted() {
             status.add("outvoted", &[("replica", &replica.to_string())], height.0 as f64);
@@ -79,21 +83,33 @@ impl Primary {
             ));
         }
         if self.election.suspects(now_us, view) {
-            let standings = others.map(|it| it.standing).chain([view.standing]);
+            let replicas = others.map(|it| (it.author, it.standing)).chain([(view.me, view.standing)]);
+            let standings = replicas.clone().map(|(_, standing)| standing);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
-            if standings.clone().count() == REPLICAS - 1 && count(Standing::Active) == QUORUM - 1 {
-                return Some(
+            let running =
+                Vec::from_iter(replicas.clone().filter(|(_, it)| it.remembers()).map(|(replica, _)| replica));
+            if standings.clone().count() == REPLICAS - 1 && running.len() == QUORUM - 1 {
+                return Some(format!(
                     "the seventh replica, which may still be running, with commits that these six lack. If it \
-                     is known to be down, restart a primary that is caught up, and six will do"
-                        .into(),
-                );
+                     is known to be down, restart {}, and six will do",
+                    NodeId::Primary(running.into_iter().min()?)
+                ));
             }
+            let roll = view.roll();
+            let left = Vec::from_iter((0..REPLICAS).filter(|&it| !roll.struck.contains(it)));
+            let few = if roll.is_few {
+                format!(" or three of replicas {left:?} and any fourth,")
+            } else {
+                String::new()
+            };
+            let is_caught_up =
+                |(replica, it): &(ReplicaId, _)| *it == Standing::Active && left.contains(&replica.index());
             return Some(format!(
                 "a leader: {} of {REPLICAS} replicas are in reach, {} of them caught up and {} with an empty or \
-                 damaged disk. It takes four that are caught up, or six with at most two such disks and two \
+                 damaged disk. It takes four that are caught up,{few} or six with at most two such disks and two \
                  caught up, or seven with at most three, or seven for a new venue",
                 standings.clone().count(),
-                count(Standing::Active),
+                replicas.filter(is_caught_up).count(),
                 count(Standing::Blank),
             ));
         }

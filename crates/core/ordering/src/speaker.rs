@@ -19,7 +19,7 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 use crate::chain::Chain;
 use crate::outage;
 use crate::primary::{Primary, Role};
-use crate::quorum::Ballot;
+use tidewater_dag::quorum::Ballot;
 
 /// Sizes are counted in steps of this many bytes.
 const SIZE_STEP: usize = 16;

@@ -1,5 +1,6 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_policy::planted::Bug;
@@ -14,11 +15,12 @@ use crate::commits::{Commits, SLACK_US, round_trip_us};
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::load::Load;
+use crate::losses::Losses;
 use crate::outage::Outage;
 use crate::peers::Peers;
-use crate::quorum::{Ballot, commits};
 use crate::stalls::Stalls;
 use crate::trail::Trail;
+use tidewater_dag::quorum::{Ballot, Roll, commits};
 
 pub struct View {
     pub me: ReplicaId,
@@ -34,6 +36,7 @@ pub struct View {
     /// A longer gap between blocks is an outage. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     pub outage: Outage,
+    pub losses: Losses,
     pub commits: Commits,
     pub stalls: Stalls,
     /// How long this replica's disks take to sync: the primary's, or the quickest worker's if that is longer.
@@ -69,6 +72,7 @@ impl View {
             timers,
             outage_us: timers.outage_us(),
             outage: Outage::default(),
+            losses: Losses::default(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
             sync_us: 0,
@@ -89,6 +93,18 @@ impl View {
         let unsynced = (self.chain.term(), self.chain.accepted().id);
         let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
+    }
+
+    /// Whose promises count, going by this replica's newest vote.
+    pub fn roll(&self) -> Roll<'_> {
+        Roll::of(self.chain.accepted())
+    }
+
+    /// How many replicas in reach are caught up and not struck, with this one.
+    pub fn caught_up(&self, now_us: Micros) -> usize {
+        let others =
+            self.peers.active(now_us).filter(|it| !self.chain.tip().struck.contains(it.author.index()));
+        others.count() + usize::from(self.standing == Standing::Active)
     }
 
     /// The open block's anchors, newest first, back to the last seal.
@@ -172,24 +188,32 @@ impl View {
         // What was committed in this term or before it is in this leader's chain.
         let claimed = self.peers.all().filter(|it| it.term <= term).map(|it| it.gossip.committed).max();
         let known = claimed.unwrap_or(0).min(matched).max(self.chain.committed().id.index);
-        // Votes are cumulative, so only the anchors that they name need testing.
-        let voted = ballots.iter().flatten().map(|ballot| ballot.vote.index.min(matched));
-        let anchors = voted.filter(|&index| index > known).filter_map(|index| self.chain.get(index));
-        let committed = anchors.filter(|anchor| commits(&ballots, &anchor.members, anchor.id, anchor.start));
-        committed.map(|anchor| anchor.id.index).max().unwrap_or(known)
+        self.committed_by(&ballots, known + 1..=matched).map(|anchor| anchor.id.index).max().unwrap_or(known)
     }
 
     /// The newest anchor of an earlier term that this replica has voted for, if votes that were on their way when it
     /// promised have committed it since. Every later leader's chain then has it.
     pub fn late_commit(&self) -> Option<u64> {
         let (ballots, committed) = (self.peers.ballots(self.ballot()), self.chain.committed().id.index);
-        let last = self.chain.accepted().id.index;
-        let voted = ballots.iter().flatten().map(|ballot| ballot.vote.index.min(last));
-        let anchors = voted.filter(|&index| index > committed).filter_map(|index| self.chain.get(index));
-        anchors
+        self.committed_by(&ballots, committed + 1..=self.chain.accepted().id.index)
             .filter(|anchor| anchor.id.term < self.chain.term() && anchor.start == Start::Warm)
-            .filter(|anchor| commits(&ballots, &anchor.members, anchor.id, anchor.start))
             .map(|anchor| anchor.id.index)
             .max()
+    }
+
+    /// Anchors among these `indexes` that `ballots` commit. Votes are cumulative, so only those that they name need
+    /// testing, and the last that three who are caught up can commit.
+    fn committed_by(
+        &self,
+        ballots: &[Option<Ballot>],
+        indexes: RangeInclusive<u64>,
+    ) -> impl Iterator<Item = &Arc<Anchor>> {
+        let follows_few = |index: u64| self.chain.get(index - 1).is_some_and(|parent| parent.is_few);
+        let last_after_few = indexes.clone().rfind(|&index| follows_few(index));
+        let last = *indexes.end();
+        let voted = ballots.iter().flatten().map(move |ballot| ballot.vote.index.min(last));
+        (voted.filter(move |index| indexes.contains(index)).chain(last_after_few))
+            .filter_map(|index| self.chain.get(index))
+            .filter(move |anchor| commits(ballots, Roll::of(anchor), anchor.id, follows_few(anchor.id.index)))
     }
 }

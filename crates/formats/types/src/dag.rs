@@ -1,5 +1,8 @@
 //! Terms, cuts and anchors: the order that the DAG of [vertices](crate::vertex) gives.
 
+use std::io;
+use std::ops::{BitOr, Sub};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
@@ -81,9 +84,55 @@ pub enum Start {
     Forced,
 }
 
+/// A set of replicas, by their indexes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Replicas(u8);
+
+impl Replicas {
+    pub const NONE: Self = Self(0);
+
+    pub fn of(index: usize) -> Self {
+        Self(1 << index)
+    }
+
+    pub fn contains(self, index: usize) -> bool {
+        self.0 >> index & 1 == 1
+    }
+
+    pub fn count(self) -> usize {
+        self.iter().count()
+    }
+
+    pub fn iter(self) -> impl Iterator<Item = usize> {
+        (0..REPLICAS).filter(move |&index| self.contains(index))
+    }
+}
+
+impl FromIterator<usize> for Replicas {
+    fn from_iter<I: IntoIterator<Item = usize>>(indexes: I) -> Self {
+        indexes.into_iter().map(Self::of).fold(Self::NONE, Self::bitor)
+    }
+}
+
+impl BitOr for Replicas {
+    type Output = Self;
+
+    fn bitor(self, other: Self) -> Self {
+        Self(self.0 | other.0)
+    }
+}
+
+impl Sub for Replicas {
+    type Output = Self;
+
+    fn sub(self, other: Self) -> Self {
+        Self(self.0 & !other.0)
+    }
+}
+
 /// One step of the order. Committing it orders every batch between the previous anchor's cut and its
 /// own. A worker's new lanes enter a cut with no batches, which ends its old lanes where they were.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Anchor {
     pub id: AnchorId,
     /// The term of the anchor before.
@@ -94,6 +143,10 @@ pub struct Anchor {
     pub height: Height,
     /// The one incarnation of each primary whose votes count.
     pub members: [Incarnation; REPLICAS],
+    /// Those of them that count for nothing, ever again. Their replicas come back as new incarnations.
+    pub struck: Replicas,
+    /// At most five are not struck, here and in each anchor back to a committed one. Three are a majority of those.
+    pub is_few: bool,
     pub start: Start,
     pub cut: Cut,
     /// The rules under which its batches run. They change only in an anchor that follows a seal.
@@ -126,6 +179,8 @@ impl Anchor {
             time: 0,
             height: Height(0),
             members: Default::default(),
+            struck: Replicas::NONE,
+            is_few: false,
             start: Start::Cold,
             cut: Cut::empty(shards),
             rules: Rules::CURRENT,
@@ -135,6 +190,53 @@ impl Anchor {
             absent: Vec::new(),
             proof: Proof::default(),
         }
+    }
+}
+
+/// Set beside `start` if the fields that rules 4 added follow the others. Anchors that have no use for them must encode as
+/// they did, since vertices name each other by their hashes.
+const EXTENDED: u8 = 128;
+
+impl BorshSerialize for Anchor {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { id, parent, time, height, members, start, cut, rules, seal, .. } = self;
+        let extension = Some((self.struck, self.is_few)).filter(|&it| it != Default::default());
+        let start = *start as u8 | extension.map_or(0, |_| EXTENDED);
+        (id, parent, time, height, members, start, cut, rules, seal).serialize(writer)?;
+        (self.successors, self.constants, &self.absent, &self.proof).serialize(writer)?;
+        extension.map_or(Ok(()), |it| it.serialize(writer))
+    }
+}
+
+impl BorshDeserialize for Anchor {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (id, parent, time, height, members) = BorshDeserialize::deserialize_reader(reader)?;
+        let flags = u8::deserialize_reader(reader)?;
+        let start = Start::try_from_slice(&[flags & !EXTENDED])?;
+        let (cut, rules, seal, successors, constants, absent, proof) =
+            BorshDeserialize::deserialize_reader(reader)?;
+        let (struck, is_few) = if flags & EXTENDED != 0 {
+            BorshDeserialize::deserialize_reader(reader)?
+        } else {
+            Default::default()
+        };
+        Ok(Self {
+            id,
+            parent,
+            time,
+            height,
+            members,
+            struck,
+            is_few,
+            start,
+            cut,
+            rules,
+            seal,
+            successors,
+            constants,
+            absent,
+            proof,
+        })
     }
 }
 
@@ -180,4 +282,18 @@ pub enum Standing {
     Recovering,
     /// It has rejoined and caught up, and has forgotten nothing since.
     Active,
+    /// It was caught up until it was struck out, and has forgotten nothing since. It must rejoin like the others.
+    Returning,
+}
+
+impl Standing {
+    /// Whether its disk is known to be good, since it has run ever since it caught up.
+    pub fn remembers(self) -> bool {
+        matches!(self, Self::Active | Self::Returning)
+    }
+
+    /// That of the incarnation which follows one that is struck.
+    pub fn after_a_strike(self) -> Self {
+        if self == Self::Active { Self::Returning } else { self }
+    }
 }

@@ -10,6 +10,8 @@ use crate::run::SECOND_US;
 
 /// Replicas that must be running for a venue that has lost its quorum to start again.
 const COLD_START: usize = 6;
+/// Once only four replicas have run for this long, the others are struck out.
+const STRUCK_US: Micros = 10 * SECOND_US;
 
 pub(crate) struct Faults<'a> {
     faults: &'a [Fault],
@@ -137,12 +139,20 @@ impl<'a> Faults<'a> {
     }
 
     /// When fewer than four replicas were both reachable and caught up. A killed primary can catch up
-    /// only from four that are, or in a cold start.
+    /// only from four that are, or in a cold start. After a strike it takes three of those that were not struck, and
+    /// a struck primary must catch up too.
     fn without_quorum(&self, edges: &BTreeSet<Micros>) -> Vec<Range<Micros>> {
         let mut spans = Vec::new();
         let mut since = None;
         let mut behind = BTreeSet::<ReplicaId>::new();
+        let mut struck = BTreeSet::<ReplicaId>::new();
+        // Who has been out since when.
+        let mut lost = (BTreeSet::<ReplicaId>::new(), 0);
         for &now in edges {
+            if lost.0.len() == REPLICAS - QUORUM && now - lost.1 >= STRUCK_US && struck.len() < 2 {
+                struck.extend(&lost.0);
+                behind.extend(&lost.0);
+            }
             let mut out = BTreeSet::<ReplicaId>::new();
             let mut workers_out = BTreeMap::<Shard, BTreeSet<ReplicaId>>::new();
             for fault in self.during(now..now + 1) {
@@ -152,10 +162,16 @@ impl<'a> Faults<'a> {
                     workers_out.entry(shard).or_default().insert(replica);
                 }
             }
-            if out.union(&behind).count() <= REPLICAS - QUORUM || out.len() <= REPLICAS - COLD_START {
+            let (in_reach, caught_up) = (REPLICAS - out.len(), REPLICAS - out.union(&behind).count());
+            let three_will_do = struck.len() >= 2 && in_reach >= QUORUM;
+            if caught_up + usize::from(three_will_do) >= QUORUM || in_reach >= COLD_START {
                 behind.retain(|replica| out.contains(replica));
+                struck.retain(|replica| out.contains(replica));
             }
             out.extend(&behind);
+            if out != lost.0 {
+                lost = (out.clone(), now);
+            }
             let most_out =
                 workers_out.values().map(|shard| shard.union(&out).count()).max().unwrap_or(out.len());
             if most_out > REPLICAS - QUORUM {

@@ -151,6 +151,9 @@ impl Node {
                 if scenario.is_strict {
                     primary.certify_first();
                 }
+                if let Some(patience_us) = scenario.strike_after_us {
+                    primary.strike_after(patience_us);
+                }
                 if self.lineage.is_born() {
                     primary.note_history(self.lineage.epoch);
                 }

@@ -52,6 +52,7 @@ impl Proofs {
         if anchor.height >= self.watched_from {
             coverage.add("batches found on four disks", self.disks.check(&parent, anchor)?);
         }
+        coverage.add("replicas struck", (anchor.struck - parent.struck).count() as u64);
         self.certificates.push(&parent, &history);
         while self.certificates.pop().is_some() {}
         Ok(())

@@ -59,6 +59,8 @@ pub struct Scenario {
     pub followers: u16,
     /// Cancels too are certified before they are proposed.
     pub is_strict: bool,
+    /// Leaders strike lost replicas out this soon, so that short faults lead to strikes.
+    pub strike_after_us: Option<Micros>,
     pub capacity: u32,
     /// The most that a message or a sync takes beyond its least.
     pub jitter_us: Micros,
@@ -90,6 +92,8 @@ impl Scenario {
             homes: [0..3, 3..5, 5..7].map(|region| ReplicaId(random.random_range(region))).into(),
             followers: pick(random, &[0, 0, 0, 1]),
             is_strict: seed % 7 == 6,
+            strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
+                .then_some(seed % 4 * 20 * MS),
             capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }

@@ -54,6 +54,8 @@ pub struct Witness {
     /// The furthest that any primary has had its workers' clocks.
     pub latest_stamp_us: Micros,
     pub has_gone_back: bool,
+    /// Some leader has struck replicas out.
+    pub has_struck: bool,
     /// It holds a rival history of the venue's epoch, so what it says is not judged.
     pub stray: Option<ReplicaId>,
     events: Recorder,
@@ -79,6 +81,7 @@ impl Witness {
             time: Time::default(),
             latest_stamp_us: 0,
             has_gone_back: false,
+            has_struck: false,
             stray: None,
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
@@ -193,6 +196,7 @@ impl Witness {
         self.check_standing(replica, &vertex);
         if let Some(anchor) = &vertex.anchor {
             self.time.proposed(anchor);
+            self.has_struck |= anchor.struck.count() > 0;
             (self.proposing, self.proposal) = (self.proposing.max(vertex.term), Some(anchor.clone().into()));
         }
         self.vertices.insert(replica, vertex);

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | `VoteBeforeSync`, `VoteBeforeCatchUp`, `ElectAStaleChain` | A fork |
 //! | `ColdStartWithFour`, `ColdStartWithFive`, `PresumeTheSeventhDead` | A fork |
-//! | `NameLaterIncarnations`, `StartOnOldPromises` | A fork |
+//! | `NameLaterIncarnations`, `StartOnOldPromises`, `ReadmitWithoutAStrike` | A fork |
 //! | `ElectWithThree`, `IgnoreAnEdge` | An anchor that does not follow from its history |
 //! | `CertifyWithThree`, `CommitWithThree`, `ReceiptBeforeSync`, `SecondWithOne`, `VoteWithoutBatches` | `uncertified` |
 //! | `KeepStrandedVotes`, `PruneWithoutSnapshots` | No progress after healing |
@@ -51,7 +51,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::SecondWithOne | Bug::VoteWithoutBatches => (Ambush::StrandACancel, "uncertified"),
         Bug::StartOnOldPromises => (Ambush::LeaveACandidateBehind, "forked"),
         Bug::TrustTheClocksInReach => (Ambush::MisleadTheClock, "clock"),
-        Bug::VoteBeforeCatchUp => (Ambush::ForgetTheOverlap, "forked"),
+        Bug::ReadmitWithoutAStrike | Bug::VoteBeforeCatchUp => (Ambush::ForgetTheOverlap, "forked"),
         Bug::VoteBeforeSync => (Ambush::CutPowerToSlowDisks, "forked"),
     }
 }

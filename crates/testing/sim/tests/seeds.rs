@@ -27,6 +27,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "one-way cuts",
         "power cuts",
         "replicas destroyed",
+        "replicas struck",
         "sieges",
         "slow venues",
         "snapshots lent",
@@ -141,6 +142,11 @@ fn three_that_were_left_behind_undo_nothing_with_three_that_forgot() {
 #[test]
 fn a_cold_start_ends_though_an_uncommitted_anchors_batches_were_only_on_two_damaged_disks() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::StrandACancelOnDamagedDisks, seed));
+}
+
+#[test]
+fn the_four_that_are_left_restart_one_at_a_time_with_any_disk() {
+    assert_all_pass(0..16, |seed| run_ambush(Ambush::RestartAmongFour, seed));
 }
 
 #[test]

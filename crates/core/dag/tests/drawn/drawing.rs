@@ -16,6 +16,7 @@
 //! | `behind`, `current` | It stops voting, or votes for each parent again |
 //! | `strict`, `cold`, `new-term` | In `a`'s row: no overlap; a term that was won by a cold start, or by a takeover |
 //! | `overloaded` | In `a`'s row: this anchor's seal may pass the heavy lanes |
+//! | `strikes3` | In `a`'s row: it would strike out the last three replicas |
 //! | `old-rules` | In `a`'s row, as a term begins: its leader has rules 3 |
 
 use std::sync::Arc;
@@ -139,6 +140,7 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
         let mut cancels = parent.cut.clone();
         cancels.0[B].tips = pens[0].wants;
         let choices = Choices {
+            strikes: (REPLICAS - std::mem::take(&mut pens[0].strikes)..REPLICAS).collect(),
             time,
             constants,
             successors: parent.successors,
@@ -174,6 +176,8 @@ fn describe(parent: &Anchor, anchor: &Anchor) -> String {
             (parent.members[place] != anchor.members[place]).then(|| format!("admits-{}", name(place))),
         );
     }
+    words.extend((anchor.struck - parent.struck).iter().map(|place| format!("strikes-{}", name(place))));
+    words.extend(anchor.is_few.then(|| "few".into()));
     words.extend((parent.start != anchor.start).then(|| format!("{:?}", anchor.start).to_lowercase()));
     if parent.height != anchor.height {
         words.push(format!("seals{} to{}", anchor.height.0, anchor.seal.complete));
@@ -194,6 +198,7 @@ struct Pen {
     wants: [Tip; 3],
     is_behind: bool,
     is_strict: bool,
+    strikes: usize,
 }
 
 impl Pen {
@@ -209,6 +214,7 @@ impl Pen {
             wants: Default::default(),
             is_behind: false,
             is_strict: false,
+            strikes: 0,
         }
     }
 
@@ -252,6 +258,7 @@ impl Pen {
             "low" => vertex.disk_low = true,
             "behind" | "current" => self.is_behind = name == "behind",
             "overloaded" | "old-rules" => {}
+            "strikes" => self.strikes = number as usize,
             "strict" => self.is_strict = true,
             "cold" | "new-term" => {}
             _ => panic!("no such word: {word}"),

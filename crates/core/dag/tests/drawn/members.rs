@@ -157,3 +157,37 @@ fn a_primary_that_is_no_member_opens_no_lane() {
         ",
     );
 }
+
+#[test]
+fn anchors_are_few_from_when_four_have_voted_for_a_strike_until_a_sixth_is_named() {
+    check(
+        "
+        ms | 1 | 2                             | 3      | 4       | 5          | 6               | 7
+        a  |   | strikes3                      |        |         |            |                 |
+        b  |   |                               |        |         |            |                 |
+        c  |   |                               |        |         |            |                 |
+        d  |   |                               | behind | current | -          | -               | -
+        e  |   |                               |        | -       | recovering | run2            |
+        f  |   |                               |        | -       |            |                 | run2 recovering
+        g  |   |                               |        | -       |            |                 |
+        => |   | strikes-e strikes-f strikes-g |        | few     | few        | admits-e few    | admits-f
+        ",
+    );
+}
+
+#[test]
+fn three_of_the_few_and_a_fourth_begin_a_term_and_no_strike_leaves_only_three() {
+    check(
+        "
+        ms | 1                             | 2   | 3               | 4
+        a  | strikes3                      |     | new-term        | strikes4
+        b  |                               |     |                 |
+        c  |                               |     |                 |
+        d  |                               |     | run2 recovering |
+        e  | -                             | -   | -               | -
+        f  | -                             | -   | -               | -
+        g  | -                             | -   | -               | -
+        => | strikes-e strikes-f strikes-g | few | admits-d few    | few
+        ",
+    );
+}

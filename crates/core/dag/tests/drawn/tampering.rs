@@ -73,6 +73,8 @@ fn a_seal() {
     refuses(2, "seal", |it| anchor(it).absent.push(1));
     refuses(2, "seal", |it| forge(it, B, |vertex| vertex.watermarks[0].height = Some(Height(8))));
     refuses(2, "members", |it| anchor(it).members[3] = Incarnation(2));
+    refuses(2, "members", |it| anchor(it).is_few = true);
+    refuses(2, "members", |it| (anchor(it).struck, anchor(it).is_few) = ((4..7).collect(), true));
 }
 
 #[test]

@@ -106,6 +106,7 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
         let linked = std::array::from_fn(|at| Some(if at == 0 { &own } else { &*others[at - 1] }));
         let Anchor { constants, successors, ref cut, .. } = *parent;
         let choices = Choices {
+            strikes: Default::default(),
             time: world.time(),
             constants,
             successors,

@@ -14,6 +14,8 @@
 //! | A restarted replica trusts no disk; a replaced incarnation counts for nothing | A fork |
 //! | A cold start needs more than a majority, current standings, and an absent replica that could not make a quorum | A fork |
 //! | The promises of a cold start held at one moment; its leader, or a forced start's, names only its electors | A fork |
+//! | Three that are caught up suffice only after a committed strike, among five, and with a fourth of the same moment | A fork |
+//! | A struck incarnation is never named again, and its replica still counts as running | A fork |
 //! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
@@ -21,10 +23,11 @@
 
 mod batches;
 mod protocol;
+mod strikes;
 mod walks;
 
 use batches::{Kind, orders_the_batch};
-use protocol::{Disk, Flaw, Office, Venue};
+use protocol::{Disk, Flaw, Office, Proposal, Venue};
 use stateright::{Checker, Model, Property};
 use tidewater_types::dag::{Standing, Start};
 
@@ -39,12 +42,16 @@ struct Search<const N: usize> {
     nominators: &'static [usize],
     /// The one batch that a leader may propose.
     batch: Option<Kind>,
+    /// Whom a leader may strike out.
+    strikes: &'static [usize],
     /// Who restarts, in turn, and with which disks.
     restarts: &'static [(usize, &'static [Disk])],
     /// The most anchors that the opening's leader adds. Later ones add one.
     anchors: usize,
     /// Who never hears of a new term.
     deaf: &'static [usize],
+    /// Who takes no step at all.
+    frozen: &'static [usize],
     flaw: Option<Flaw>,
 }
 
@@ -62,11 +69,12 @@ enum Step {
     Nominate(usize, usize),
     Promise(usize, usize),
     Win(usize, Start),
-    Propose(usize, bool, Option<Kind>),
+    Propose(usize, Proposal),
     Vote(usize),
     Adopt(usize, usize),
     Fetch(usize),
     CatchUp(usize),
+    ComeBack(usize),
     Store(usize),
     CatchWorkerUp(usize),
     Restart(usize, Disk),
@@ -90,8 +98,10 @@ impl<const N: usize> Model for Search<N> {
             let allowed = disks.iter().filter(|&&disk| state.venue.may_restart(at, disk));
             steps.extend(allowed.map(|&disk| Step::Restart(at, disk)));
         }
-        for (at, replica) in state.venue.replicas.iter().enumerate() {
-            steps.extend([Step::Vote(at), Step::Fetch(at)]);
+        for (at, replica) in
+            state.venue.replicas.iter().enumerate().filter(|(at, _)| !self.frozen.contains(at))
+        {
+            steps.extend([Step::Vote(at), Step::Fetch(at), Step::ComeBack(at)]);
             if replica.standing != Standing::Active {
                 steps.push(Step::CatchUp(at));
             }
@@ -118,7 +128,12 @@ impl<const N: usize> Model for Search<N> {
                             < if place < state.opened { self.anchors } else { 1 }
                         {
                             for adds in self.batch.map(Some).into_iter().chain([None]) {
-                                steps.extend([Step::Propose(at, false, adds), Step::Propose(at, true, adds)]);
+                                let proposal = |listens| Proposal { listens, adds, ..Proposal::USUAL };
+                                steps.extend([false, true].map(|it| Step::Propose(at, proposal(it))));
+                            }
+                            if !self.strikes.is_empty() {
+                                let strikes = self.strikes.iter().copied().collect();
+                                steps.push(Step::Propose(at, Proposal { strikes, ..Proposal::USUAL }));
                             }
                         }
                     }
@@ -134,7 +149,8 @@ impl<const N: usize> Model for Search<N> {
             Step::Nominate(at, successor) => venue.nominate(at, successor),
             Step::Promise(at, place) => venue.promise(at, venue.terms[place].0),
             Step::Win(at, start) => venue.win(at, start, self.flaw),
-            Step::Propose(at, listens, adds) => venue.propose(at, listens, adds, self.flaw),
+            Step::Propose(at, proposal) => venue.propose(at, proposal, self.flaw),
+            Step::ComeBack(at) => venue.come_back(at),
             Step::Store(at) => venue.store(at),
             Step::CatchWorkerUp(at) => venue.catch_worker_up(at, self.flaw),
             Step::Vote(at) => venue.vote(at, self.flaw),
@@ -175,8 +191,8 @@ fn harm(flaw: Flaw) -> &'static str {
     }
 }
 
-/// Once faults stop and all can talk, one more election makes every replica active on the same chain. The batch
-/// can then be had only from a worker that holds it.
+/// Once faults stop and all can talk, one more election makes every replica active on the same chain. It takes a second
+/// if the first tells a replica that it was struck. The batch can be had only from a worker that holds it.
 fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
     let is_held = venue.workers.iter().any(|worker| worker.holds);
     for at in 0..N {
@@ -195,9 +211,15 @@ fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
     let term = venue.replicas[leader].term;
     (0..N).for_each(|at| venue.promise(at, term));
     [Start::Warm, Start::Cold].into_iter().for_each(|start| venue.win(leader, start, None));
-    venue.propose(leader, true, None, None);
+    venue.propose(leader, Proposal::USUAL, None);
     let length = venue.replicas[leader].chain.len() + 1;
     (0..N * length).for_each(|turn| venue.vote(turn % N, None));
+    let runs = |venue: &Venue<N>| venue.replicas.each_ref().map(|it| it.incarnation);
+    let before = runs(&venue);
+    (0..N).for_each(|at| venue.come_back(at));
+    if runs(&venue) != before {
+        return heals(venue, flaw);
+    }
     (0..N).for_each(|at| venue.catch_up(at, None));
     let whole = venue.replicas.iter().all(|replica| replica.standing == Standing::Active);
     let has_batches = is_held || !orders_the_batch(&venue.committed);
@@ -210,9 +232,11 @@ impl<const N: usize> Search<N> {
         candidates: &[],
         nominators: &[],
         batch: None,
+        strikes: &[],
         restarts: &[],
         anchors: 1,
         deaf: &[],
+        frozen: &[],
         flaw: None,
     };
 
@@ -290,7 +314,7 @@ fn a_cold_leader_is_left_behind_and_a_disk_is_then_lost() {
             venue.nominate(0, 0);
             (0..3).for_each(|at| venue.promise(at, venue.replicas[0].term));
             venue.win(0, Start::Cold, None);
-            venue.propose(0, true, None, None);
+            venue.propose(0, Proposal::USUAL, None);
             (0..3).for_each(|at| venue.vote(at, None));
         },
         candidates: &[&[1]],

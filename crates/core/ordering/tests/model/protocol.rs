@@ -5,8 +5,8 @@
 //! replica may promise any successor's term unasked, or stop waiting for a last replica, at any moment. So every
 //! ballot may carry a suspicion, and one that binds nobody needs no state.
 
-use tidewater_ordering::quorum::{Ballot, Candidate, commits, elects, may_name};
-use tidewater_types::dag::{AnchorId, Standing, Start, Term};
+use tidewater_dag::quorum::{Ballot, Candidate, Roll, commits, elects, is_few, may_name, most_few};
+use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, ReplicaId};
 
 use crate::batches::{Kind, Worker, orders_the_batch};
@@ -42,6 +42,24 @@ pub enum Flaw {
     LeadsAnOldTerm,
     /// A candidate takes over another's chain, whether or not that has the higher vote.
     AdoptsAnyChain,
+    /// One fewer than a majority need be caught up, though nobody is struck.
+    NeedsNoStrike,
+    /// The anchor that strikes is few itself.
+    FewAtOnce,
+    /// An anchor stays few, however many it names again.
+    FewStays,
+    /// Three that are caught up elect, with no fourth.
+    NoFourthPromise,
+    /// The fourth promise may have been forgotten before the others were made.
+    CountsAnOldFourth,
+    /// Three that are caught up commit, with no fourth.
+    NoFourthVote,
+    /// A struck incarnation is named again.
+    ReturnsCaughtUp,
+    /// A strike clears the name, so a struck leader names itself again.
+    ClearsTheName,
+    /// A cold start takes a replica that was struck for one that has restarted.
+    ReturnsAsRestarted,
     /// A replica votes for a cancel that it lacks, and has seen no certificate of.
     VotesWithoutTheBatch,
     /// One receipt fewer makes a certificate.
@@ -71,10 +89,44 @@ pub enum Disk {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Anchor<const N: usize> {
     pub term: Term,
-    members: [Incarnation; N],
+    pub members: [Incarnation; N],
+    pub struck: Replicas,
+    pub is_few: bool,
     start: Start,
     pub workers: [Incarnation; N],
     pub adds: Option<Kind>,
+}
+
+impl<const N: usize> Anchor<N> {
+    fn genesis() -> Self {
+        let (term, members) = (Term::default(), [Incarnation(0); N]);
+        Self {
+            term,
+            members,
+            struck: Replicas::NONE,
+            is_few: false,
+            start: Start::Cold,
+            workers: members,
+            adds: None,
+        }
+    }
+
+    fn roll(&self) -> Roll<'_> {
+        Roll { members: &self.members, struck: self.struck, is_few: self.is_few, start: self.start }
+    }
+}
+
+/// What a leader chooses for an anchor.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Proposal {
+    /// It goes by the newest ballots, and not by the promises that elected it.
+    pub listens: bool,
+    pub strikes: Replicas,
+    pub adds: Option<Kind>,
+}
+
+impl Proposal {
+    pub const USUAL: Self = Self { listens: true, strikes: Replicas::NONE, adds: None };
 }
 
 type Chain<const N: usize> = Vec<Anchor<N>>;
@@ -118,11 +170,26 @@ fn tip<const N: usize>(chain: &Chain<N>) -> AnchorId {
     }
 }
 
+fn newest<const N: usize>(chain: &[Anchor<N>]) -> Anchor<N> {
+    chain.last().cloned().unwrap_or_else(Anchor::genesis)
+}
+
+/// Puts a ballot like `model`, but from a replica that is not caught up, wherever there is none.
+fn make_up<const N: usize>(
+    ballots: &[Option<Ballot>; N],
+    members: [Incarnation; N],
+    model: Ballot,
+) -> [Option<Ballot>; N] {
+    std::array::from_fn(|at| {
+        ballots[at].or(Some(Ballot { incarnation: members[at], standing: Standing::Blank, ..model }))
+    })
+}
+
 impl<const N: usize> Replica<N> {
     fn first() -> Self {
         let term = Term { number: 1, leader: ReplicaId(0), incarnation: Incarnation(1) };
         let members = [Incarnation(1); N];
-        let chain = vec![Anchor { term, members, start: Start::Warm, workers: members, adds: None }];
+        let chain = vec![Anchor { term, members, start: Start::Warm, workers: members, ..Anchor::genesis() }];
         let mut first = Self {
             incarnation: Incarnation(1),
             standing: Standing::Active,
@@ -245,7 +312,7 @@ impl<const N: usize> Venue<N> {
         };
         let replica = &self.replicas[at];
         let bad = (0..N).filter(|&at| self.is_bad(at)).count();
-        let running = self.replicas.iter().filter(|replica| replica.standing == Standing::Active).count();
+        let running = self.replicas.iter().filter(|replica| replica.standing.remembers()).count();
         let candidate = Candidate {
             vote: match flaw {
                 Some(Flaw::ElectsAnyChain) => AnchorId { term: replica.term, index: 0 },
@@ -257,7 +324,8 @@ impl<const N: usize> Venue<N> {
             is_confirmed: false,
             forced: self.is_forced || flaw == Some(Flaw::ColdMajority),
         };
-        let members = replica.chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
+        let mut parent = newest(&replica.chain);
+        parent.is_few |= flaw == Some(Flaw::NeedsNoStrike);
         let mut electors = [None; N];
         let won = self.any_count(
             (replica.term, AnchorId::default()),
@@ -265,7 +333,7 @@ impl<const N: usize> Venue<N> {
             |promises| {
                 let promised =
                     promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
-                let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
+                let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { parent.members };
                 let current = promises.iter().zip(&self.replicas).all(|(ballot, replica)| {
                     ballot.is_none_or(|it| {
                         (it.incarnation, it.standing, it.term)
@@ -274,20 +342,26 @@ impl<const N: usize> Venue<N> {
                 });
                 let is_all = promises.iter().all(Option::is_some);
                 let is_confirmed = current
+                    || start == Start::Warm && flaw == Some(Flaw::CountsAnOldFourth)
                     || flaw
                         == Some(if is_all { Flaw::CountsOldPromises } else { Flaw::BelievesOldStandings });
                 electors = promises.map(|it| it.filter(|_| start != Start::Warm).map(|it| it.incarnation));
-                let promises = promises.map(|ballot| match ballot {
-                    Some(it)
-                        if flaw == Some(Flaw::PresumesDeath)
-                            && start == Start::Cold
-                            && it.standing == Standing::Active =>
-                    {
+                let is_mistaken = |standing| match flaw {
+                    Some(Flaw::PresumesDeath) => start == Start::Cold && standing == Standing::Active,
+                    Some(Flaw::ReturnsAsRestarted) => standing == Standing::Returning,
+                    _ => false,
+                };
+                let mut promises = promises.map(|ballot| match ballot {
+                    Some(it) if is_mistaken(it.standing) => {
                         Some(Ballot { standing: Standing::Recovering, ..it })
                     }
                     ballot => ballot,
                 });
-                elects(&promises, &members, Candidate { is_confirmed, ..candidate }) == Some(start)
+                if start == Start::Warm && flaw == Some(Flaw::NoFourthPromise) {
+                    promises = make_up(&promises, members, replica.ballot());
+                }
+                let roll = Roll { members: &members, ..parent.roll() };
+                elects(&promises, roll, Candidate { is_confirmed, ..candidate }) == Some(start)
             },
         );
         if won {
@@ -296,42 +370,71 @@ impl<const N: usize> Venue<N> {
         }
     }
 
-    /// The leader writes an anchor. If it `listens`, the anchor takes in the newest incarnations. If not, it goes
-    /// by the promises that elected it.
-    pub fn propose(&mut self, at: usize, listens: bool, adds: Option<Kind>, flaw: Option<Flaw>) {
+    /// The leader writes an anchor.
+    pub fn propose(&mut self, at: usize, Proposal { listens, strikes, adds }: Proposal, flaw: Option<Flaw>) {
         let Some(place) = self.own_term(at, flaw) else { return };
-        let Some(Office { chain, start, .. }) = &self.terms[place].1 else { return };
-        let mut workers = chain.last().map_or([Incarnation(0); N], |anchor| anchor.workers);
-        let is_ready = *start == Start::Warm && !orders_the_batch(chain);
-        if adds.is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&workers, flaw)) {
+        let (term, Some(mut office)) = self.terms[place].clone() else { return };
+        let mut anchor = Anchor { term, adds, ..newest(&office.chain) };
+        let is_ready = office.start == Start::Warm && !orders_the_batch(&office.chain);
+        if adds
+            .is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&anchor.workers, flaw))
+        {
             return;
         }
         if listens {
-            workers = self.workers.each_ref().map(|worker| worker.incarnation);
+            anchor.workers = self.workers.each_ref().map(|worker| worker.incarnation);
         }
-        let (term, Some(Office { chain, start, electors })) = &mut self.terms[place] else { return };
-        let mut members = chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
-        members[at] = self.replicas[at].incarnation;
-        let names_anyone =
-            flaw == Some(if *start == Start::Cold { Flaw::ColdNamesAnyone } else { Flaw::ForcedNamesAnyone });
-        let mut active = 0;
-        for ((replica, member), elector) in self.replicas.iter().zip(&mut members).zip(*electors) {
-            let mut said = replica.sent.iter().filter(|it| it.term == *term);
-            let heard =
-                if listens { said.next_back() } else { said.find(|it| elector == Some(it.incarnation)) };
-            let Some(ballot) = heard.filter(|_| !listens || replica.term == *term) else { continue };
-            match ballot.standing {
-                Standing::Active => active += usize::from(*member == ballot.incarnation),
-                _ if may_name(ballot.incarnation, elector, *start) || names_anyone => {
-                    *member = ballot.incarnation
-                }
-                _ => {}
+        let struck = anchor.struck | (strikes - Replicas::of(at));
+        if office.start == Start::Warm && struck.count() <= N / 2 {
+            anchor.struck = struck;
+        }
+        for cleared in anchor.struck.iter().filter(|_| flaw == Some(Flaw::ClearsTheName)) {
+            anchor.members[cleared] = Incarnation(0);
+        }
+        let names_anyone = flaw
+            == Some(if office.start == Start::Cold {
+                Flaw::ColdNamesAnyone
+            } else {
+                Flaw::ForcedNamesAnyone
+            });
+        let ballots: [_; N] = std::array::from_fn(|other| {
+            let replica = &self.replicas[other];
+            let is_promise = |it: &Ballot| it.term == term && office.electors[other] == Some(it.incarnation);
+            match listens || other == at {
+                true => Some(replica.ballot()).filter(|it| it.term == term),
+                false => replica.sent.iter().copied().find(is_promise),
             }
+        });
+        let mut active = 0;
+        for (other, ballot) in (0..N).filter_map(|other| Some((other, ballots[other]?))) {
+            let is_active = ballot.standing == Standing::Active;
+            let is_welcome =
+                may_name(ballot.incarnation, office.electors[other], office.start) || names_anyone;
+            let is_named = match anchor.members[other] == ballot.incarnation {
+                true => flaw == Some(Flaw::ReturnsCaughtUp) && !strikes.contains(other),
+                false => other == at || !is_active && is_welcome,
+            };
+            if is_named {
+                (anchor.members[other], anchor.struck) =
+                    (ballot.incarnation, anchor.struck - Replicas::of(other));
+            }
+            active += usize::from(is_active && anchor.roll().counts(other, ballot.incarnation));
         }
         if active > N / 2 {
-            (*start, *electors) = (Start::Warm, [None; N]);
+            (office.start, office.electors) = (Start::Warm, [None; N]);
         }
-        chain.push(Anchor { term: *term, members, start: *start, workers, adds });
+        (anchor.start, anchor.is_few) = (office.start, Self::is_few(&office.chain, &anchor, &ballots, flaw));
+        office.chain.push(anchor);
+        self.terms[place].1 = Some(office);
+    }
+
+    fn is_few(chain: &Chain<N>, anchor: &Anchor<N>, ballots: &[Option<Ballot>], flaw: Option<Flaw>) -> bool {
+        let is_before_a_strike = |it: &Anchor<N>| anchor.struck - it.struck != Replicas::NONE;
+        let index = chain.iter().rposition(is_before_a_strike).map_or(0, |before| before as u64 + 2);
+        let parent = newest(chain);
+        is_few(ballots, parent.roll(), anchor.struck, AnchorId { term: anchor.term, index })
+            || flaw == Some(Flaw::FewAtOnce) && N - anchor.struck.count() <= most_few(N)
+            || flaw == Some(Flaw::FewStays) && parent.is_few
     }
 
     /// The replica votes for the next anchor of its leader's chain, giving up any that conflict.
@@ -377,6 +480,20 @@ impl<const N: usize> Venue<N> {
         }
     }
 
+    /// A replica whose own chain strikes it takes a new incarnation.
+    pub fn come_back(&mut self, at: usize) {
+        let replica = &mut self.replicas[at];
+        if replica
+            .chain
+            .last()
+            .is_some_and(|it| it.members[at] == replica.incarnation && it.struck.contains(at))
+        {
+            (replica.incarnation.0, replica.standing) =
+                (replica.incarnation.0 + 1, replica.standing.after_a_strike());
+            replica.speak();
+        }
+    }
+
     pub fn catch_up(&mut self, at: usize, flaw: Option<Flaw>) {
         let replica = &mut self.replicas[at];
         let mut held = self.committed.iter().zip(&replica.chain).take_while(|(a, b)| a == b);
@@ -389,13 +506,18 @@ impl<const N: usize> Venue<N> {
 
     /// Commits whatever the replica's newest ballot lets any observer commit.
     fn commit(&mut self, at: usize, flaw: Option<Flaw>) {
-        let (chain, flaw) = (&self.replicas[at].chain, flaw.filter(|&flaw| flaw == Flaw::CountsLateVotes));
+        let (chain, miscount) =
+            (&self.replicas[at].chain, flaw.filter(|&flaw| flaw == Flaw::CountsLateVotes));
         let known = self.committed.iter().zip(chain).take_while(|(a, b)| a == b).count();
         let decided = (known + 1..=chain.len()).rev().find(|&length| {
             let anchor = &chain[length - 1];
             let id = AnchorId { term: anchor.term, index: length as u64 };
-            self.any_count((anchor.term, id), flaw, |ballots| {
-                commits(ballots, &anchor.members, id, anchor.start)
+            let follows_few = newest(&chain[..length - 1]).is_few || flaw == Some(Flaw::NeedsNoStrike);
+            self.any_count((anchor.term, id), miscount, |&(mut ballots)| {
+                if anchor.start == Start::Warm && flaw == Some(Flaw::NoFourthVote) {
+                    ballots = make_up(&ballots, anchor.members, self.replicas[at].ballot());
+                }
+                commits(&ballots, anchor.roll(), id, follows_few)
             })
         });
         let decided = &chain[..decided.unwrap_or(0)];

@@ -9,10 +9,10 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rayon::prelude::*;
-use tidewater_types::dag::{Standing, Start};
+use tidewater_types::dag::{Replicas, Standing, Start};
 
 use crate::heals;
-use crate::protocol::{Disk, Flaw, Venue};
+use crate::protocol::{Disk, Flaw, Proposal, Venue};
 
 const SCENES: usize = 12;
 /// Each flaw must show within so many walks, and no fork in as many.
@@ -25,13 +25,16 @@ struct Walk<const N: usize> {
     /// Who has last restarted. Histories are richest if those change sides.
     restarted: Vec<usize>,
     side: Vec<usize>,
+    /// Leaders strike out those on the other side.
+    has_strikes: bool,
 }
 
 impl<const N: usize> Walk<N> {
     /// The venue after the history of `seed`.
-    fn take(seed: u32, flaw: Option<Flaw>) -> Venue<N> {
+    fn take(seed: u32, flaw: Option<Flaw>, has_strikes: bool) -> Venue<N> {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed.into());
-        let mut walk = Self { venue: Venue::new(), random, flaw, restarted: Vec::new(), side: Vec::new() };
+        let mut walk =
+            Self { venue: Venue::new(), random, flaw, restarted: Vec::new(), side: Vec::new(), has_strikes };
         // A start is forced only here, where it loses nothing.
         if !seed.is_multiple_of(3) {
             (0..N).for_each(|at| walk.venue.restart(at, Disk::Kept, flaw));
@@ -71,10 +74,20 @@ impl<const N: usize> Walk<N> {
                 .into_iter()
                 .for_each(|it| self.venue.win(leader, it, flaw));
         }
-        for _ in 0..*[0, 1, 1, 1, 2].choose(&mut self.random).unwrap() {
-            self.venue.propose(leader, self.random.random_bool(0.8), None, flaw);
+        let strikes = self.draw_strikes();
+        for _ in
+            0..*[0, 1, 1, 1, 2].choose(&mut self.random).unwrap() + usize::from(strikes != Replicas::NONE)
+        {
+            self.venue.propose(
+                leader,
+                Proposal { listens: self.random.random_bool(0.8), strikes, adds: None },
+                flaw,
+            );
             let length = self.venue.replicas.iter().map(|it| it.chain.len()).max().unwrap() + 1;
             self.for_most(|venue, at| (0..length).for_each(|_| venue.vote(at, flaw)));
+            if self.has_strikes && self.random.random() {
+                self.for_most(Venue::come_back);
+            }
             if self.random.random_bool(0.7) {
                 self.for_most(|venue, at| venue.catch_up(at, flaw));
             }
@@ -87,9 +100,17 @@ impl<const N: usize> Walk<N> {
         }
     }
 
+    fn draw_strikes(&mut self) -> Replicas {
+        let strikes = self.has_strikes && self.random.random();
+        (0..N)
+            .filter(|at| strikes && self.random.random_bool(if self.side.contains(at) { 0.03 } else { 0.95 }))
+            .collect()
+    }
+
     fn restart_some(&mut self) {
         self.restarted.clear();
         let count = *[0, 0, 0, 1, N / 2, N / 2, N / 2 + 1].choose(&mut self.random).unwrap();
+        let count = if self.has_strikes && self.random.random() { count.min(1) } else { count };
         self.side.shuffle(&mut self.random);
         for &at in self.side.iter().take(count) {
             let length = self.random.random_range(0..=self.venue.replicas[at].chain.len());
@@ -106,6 +127,9 @@ impl<const N: usize> Walk<N> {
         if self.random.random_bool(0.7) {
             order.sort_by_key(|at| self.side.contains(at) && !self.restarted.contains(at));
         }
+        if self.has_strikes && self.random.random_bool(0.3) {
+            order.sort_by_key(|at| !self.side.contains(at));
+        }
         order.truncate(*[N / 2 + 1, N / 2 + 1, N / 2 + 1, N - 1, N - 1, N].choose(&mut self.random).unwrap());
         order.shuffle(&mut self.random);
         self.side = order;
@@ -120,9 +144,16 @@ impl<const N: usize> Walk<N> {
 }
 
 /// The first of `walks` seeds whose venue is `wrong`.
-fn find<const N: usize>(walks: u32, flaw: Option<Flaw>, wrong: fn(Venue<N>) -> bool) -> Option<u32> {
-    let found =
-        (0..walks).into_par_iter().by_exponential_blocks().find_first(|&seed| wrong(Walk::take(seed, flaw)));
+fn find<const N: usize>(
+    walks: u32,
+    flaw: Option<Flaw>,
+    has_strikes: bool,
+    wrong: fn(Venue<N>) -> bool,
+) -> Option<u32> {
+    let found = (0..walks)
+        .into_par_iter()
+        .by_exponential_blocks()
+        .find_first(|&seed| wrong(Walk::take(seed, flaw, has_strikes)));
     println!("{N} replicas, flaw {flaw:?}: walk {found:?} of {walks}");
     found
 }
@@ -130,8 +161,10 @@ fn find<const N: usize>(walks: u32, flaw: Option<Flaw>, wrong: fn(Venue<N>) -> b
 #[test]
 fn no_walk_forks_or_fails_to_heal() {
     let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
-    assert_eq!(find::<5>(walks, None, |venue| venue.forked || !heals(venue, None)), None);
-    assert_eq!(find::<7>(walks, None, |venue| venue.forked || !heals(venue, None)), None);
+    for has_strikes in [false, true] {
+        assert_eq!(find::<5>(walks, None, has_strikes, |venue| venue.forked || !heals(venue, None)), None);
+        assert_eq!(find::<7>(walks, None, has_strikes, |venue| venue.forked || !heals(venue, None)), None);
+    }
 }
 
 #[test]
@@ -145,6 +178,21 @@ fn walks_fork_without_each_rule_of_a_start() {
         Flaw::PresumesDeath,
         Flaw::TrustsDisk,
     ] {
-        assert!(find::<5>(WALKS, Some(flaw), |venue| venue.forked).is_some(), "{flaw:?}");
+        assert!(find::<5>(WALKS, Some(flaw), false, |venue| venue.forked).is_some(), "{flaw:?}");
+    }
+}
+
+/// The other rules of a strike are too fine for chance, and are left to `strikes`.
+#[test]
+fn walks_fork_without_the_rules_of_a_strike() {
+    for flaw in [
+        Flaw::FewAtOnce,
+        Flaw::FewStays,
+        Flaw::NeedsNoStrike,
+        Flaw::NoFourthVote,
+        Flaw::ReturnsAsRestarted,
+        Flaw::ReturnsCaughtUp,
+    ] {
+        assert!(find::<5>(WALKS, Some(flaw), true, |venue| venue.forked).is_some(), "{flaw:?}");
     }
 }

@@ -3,4 +3,5 @@
 mod forks;
 mod limps;
 mod outages;
+mod strikes;
 mod venue;

@@ -117,7 +117,7 @@ impl Venue {
                 Disk::Kept => self.replicas[at].disk.copy(),
                 Disk::Empty => FakeDisk::default(),
             };
-            self.replicas[at] = Replica::open(at, Incarnation(self.starts), disk, self.now());
+            self.replicas[at] = Replica::open(at, Incarnation(self.starts << 32), disk, self.now());
             for (from, to) in pairs(&[at], ALL).chain(pairs(ALL, &[at])) {
                 self.paths[from][to].packets = VecDeque::from([(self.starts, None)]);
             }

@@ -94,6 +94,8 @@ oldest_anchor                The index of the oldest anchor in the log
 open_interest                The value of all long positions at their mark prices, in the quote currency
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
+readmits_with_three          1 while so many are struck that three replicas can readmit a fourth
+struck                       1 for a lost replica whose votes no longer count, until it has rejoined
 worker_up                    1 if the primary has heard its worker of that shard in the last second
 peers_with_other_settings    Linked peers whose cluster file has other settings
 process_cpu_seconds          CPU time that the process has used

@@ -159,6 +159,20 @@ fn a_killed_replica_restores_the_quorum_only_in_a_cold_start_of_six() {
 }
 
 #[test]
+fn once_only_four_have_run_for_ten_seconds_a_restart_restores_the_quorum() {
+    let after_restart_of = |restarted: &[u8], start_us| {
+        let mut script = Script::new();
+        script.facts.end_us = 20 * T;
+        script.facts.faults.push(Fault { start_us: T, end_us: None, ..fault(&[0, 1, 2]) });
+        script.facts.faults.push(Fault { killed: true, start_us, end_us: Some(12 * T), ..fault(restarted) });
+        script.refuse(14 * T, QUIET, UNAVAILABLE);
+        script.report().examples.contains_key(&WronglyThrottled)
+    };
+    assert!(after_restart_of(&[3], 11 * T));
+    assert!(!after_restart_of(&[3], 11 * T - 1) && !after_restart_of(&[3, 4], 11 * T));
+}
+
+#[test]
 fn the_fourth_block_is_late_unless_the_sender_was_over_its_share() {
     let waiting = |blocks: u64, ahead: u64| {
         let mut script = Script::new();

@@ -36,6 +36,7 @@ pub enum Ambush {
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
     OutlastEveryTimer,
+    RestartAmongFour,
     RestartEverything,
     SetFourClocksBack,
     SlowTheDisks,
@@ -78,6 +79,7 @@ impl Ambush {
         Self::LoseWhatNoSnapshotCovers,
         Self::MisleadTheClock,
         Self::OutlastEveryTimer,
+        Self::RestartAmongFour,
         Self::SplitOffTheLeader,
         Self::StartSixWithLateWorkers,
         Self::StrandAnAnchor,
@@ -125,6 +127,7 @@ impl Nemesis {
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
             Ambush::OutlastEveryTimer => self.outlast_every_timer(world)?,
+            Ambush::RestartAmongFour => self.restart_among_four(world, &order)?,
             Ambush::RestartEverything => return Ok(vec![self.restart_everything(world)?]),
             Ambush::SetFourClocksBack => {
                 order[..QUORUM].iter().for_each(|&site| set_clocks(world, site, -3_600_000));

@@ -4,6 +4,7 @@
 mod ambush;
 mod clocks;
 mod cold_start;
+mod four_left;
 mod holes;
 mod hub;
 mod left_behind;
@@ -21,7 +22,6 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use tidewater_check::history::Fault;
 use tidewater_store::FakeDisk;
-use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 pub use self::ambush::Ambush;
@@ -137,19 +137,18 @@ impl Nemesis {
         node.replica().is_some_and(|replica| self.destroyed.contains(&replica))
     }
 
-    /// Three that are caught up and three that have restarted cannot tell a destroyed replica from one
+    /// Three that have run all along and three that have restarted cannot tell a destroyed replica from one
     /// that is cut off. The operator can, and does what their status says.
     pub fn vouch_for_the_destroyed(&mut self, world: &mut World) {
         if self.destroyed.is_empty() {
             return;
         }
         let now_us = world.now_us();
-        let asks = |status: Status| {
-            status.waiting_for.is_some_and(|what| what.starts_with("the seventh replica"))
-                && status.metrics.iter().any(|metric| metric.name == "caught_up" && metric.value == 1.0)
+        let asks = |node: &mut Node| {
+            let what = node.status(now_us).and_then(|status| status.waiting_for).unwrap_or_default();
+            what.starts_with("the seventh replica") && what.contains(&format!("restart {}", node.id))
         };
-        let mut primaries = world.nodes.iter_mut().take(REPLICAS);
-        if let Some(index) = primaries.position(|node| node.status(now_us).is_some_and(asks)) {
+        if let Some(index) = world.nodes.iter_mut().take(REPLICAS).position(asks) {
             world.coverage.count("starts vouched for");
             let primary = Target::processes(world, &[world.nodes[index].id]);
             self.kill(world, &primary, Disk::Kept, false, 0);
@@ -204,7 +203,10 @@ impl Nemesis {
         spoiled.extend(hit.iter().filter(|_| disk != Disk::Kept));
         destroyed.extend(hit.iter().filter(|_| disk == Disk::Destroyed));
         let survivable = running >= QUORUM || (spoiled.len() < REPLICAS - QUORUM && destroyed.len() <= 1);
-        let allowed = survivable && (self.founded || disk == Disk::Kept);
+        // Replicas that look caught up may have been struck, and it then takes six to replace two of the others.
+        let may_be_struck = world.scenario.strike_after_us.is_some() || world.witness.has_struck;
+        let allowed =
+            survivable && (!may_be_struck || destroyed.len() <= 1) && (self.founded || disk == Disk::Kept);
         if allowed {
             (self.spoiled, self.destroyed) = (spoiled, destroyed);
         }

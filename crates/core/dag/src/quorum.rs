@@ -1,0 +1,173 @@
+//! The rules that safety rests on: who elects a leader, whom its anchors may name, and who commits one.
+//!
+//! They take one ballot and one member for each replica, however many there are, so that the model
+//! checker can run them at a small size. The comments speak of seven.
+//!
+//! Every commit and every election takes four disks. Usually all four must be caught up. Once all but a *few* have been
+//! struck out, three will do, since any two threes among five meet. The fourth is there for a cold start to find.
+
+use tidewater_policy::planted::Bug;
+use tidewater_types::Incarnation;
+use tidewater_types::dag::{Anchor, AnchorId, Replicas, Standing, Start, Term};
+use tidewater_types::vertex::Vertex;
+
+/// The part of a vertex that is counted. All of it was on the author's disk before it was sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Ballot {
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub term: Term,
+    pub vote: AnchorId,
+}
+
+impl Ballot {
+    pub fn of(vertex: &Vertex) -> Self {
+        let Vertex { incarnation, standing, term, vote, .. } = *vertex;
+        Self { incarnation, standing, term, vote }
+    }
+}
+
+/// What an anchor says of whose ballots count.
+#[derive(Clone, Copy, Debug)]
+pub struct Roll<'a> {
+    pub members: &'a [Incarnation],
+    pub struck: Replicas,
+    pub is_few: bool,
+    pub start: Start,
+}
+
+impl<'a> Roll<'a> {
+    pub fn of(anchor: &'a Anchor) -> Self {
+        Self { members: &anchor.members, struck: anchor.struck, is_few: anchor.is_few, start: anchor.start }
+    }
+
+    /// Whether it names this incarnation of the replica at `index`, and does not strike it.
+    pub fn counts(self, index: usize, incarnation: Incarnation) -> bool {
+        self.members[index] == incarnation && !self.struck.contains(index)
+    }
+
+    fn counted(self, ballots: &'a [Option<Ballot>]) -> impl Iterator<Item = &'a Ballot> + Clone {
+        let by_index = ballots.iter().enumerate();
+        by_index.filter_map(move |(index, ballot)| {
+            ballot.as_ref().filter(|it| self.counts(index, it.incarnation))
+        })
+    }
+}
+
+/// Whether `ballots` commit `anchor`, which has this `roll`. `follows_few` says that its parent is few.
+pub fn commits(ballots: &[Option<Ballot>], roll: Roll, anchor: AnchorId, follows_few: bool) -> bool {
+    // A vote cast in a later term does not count: a leader elected in between may lack the anchor.
+    let voters = (roll.counted(ballots))
+        .filter(|ballot| ballot.term == anchor.term && ballot.vote.term == anchor.term)
+        .filter(|ballot| ballot.vote.index >= anchor.index);
+    let (any, majority) = (voters.clone().count(), ballots.len() / 2 + 1);
+    let active = count(voters, Standing::Active);
+    active + usize::from(Bug::CommitWithThree.is_planted()) >= majority
+        || (follows_few || Bug::ReadmitWithoutAStrike.is_planted())
+            && active + 1 >= majority
+            && any >= majority
+        || match roll.start {
+            Start::Warm => false,
+            Start::Cold => any + most_absent() >= ballots.len(),
+            Start::Forced => any >= majority,
+        }
+}
+
+/// The most replicas of which one less than a quorum is a majority.
+pub fn most_few(replicas: usize) -> usize {
+    replicas - 2
+}
+
+/// Whether the anchor after `parent` is few, if it has these `struck`. None of them was struck later than `strike`, which
+/// is of the leader's term.
+///
+/// The strike must have committed first. Until then, four that know nothing of it can drop it.
+pub fn is_few(ballots: &[Option<Ballot>], parent: Roll, struck: Replicas, strike: AnchorId) -> bool {
+    ballots.len() - struck.count() <= most_few(ballots.len())
+        && struck - parent.struck == Replicas::NONE
+        && (parent.is_few || commits(ballots, Roll { start: Start::Warm, ..parent }, strike, false))
+}
+
+/// What a candidate knows of its own chain, and how few replicas it may settle for.
+#[derive(Clone, Copy, Debug)]
+pub struct Candidate {
+    pub vote: AnchorId,
+    /// Its chain has never had four replicas caught up, so the venue has never traded.
+    pub unborn: bool,
+    /// The promises, with the standings that they show, all held at one moment.
+    pub is_confirmed: bool,
+    /// It has waited long enough for a seventh replica.
+    pub settle_for_six: bool,
+    pub forced: bool,
+}
+
+/// Whether `promises` from those that are caught up show that the chain which ends with `vote` holds every committed
+/// anchor. `roll` is that of its newest anchor. See [`Candidate::is_confirmed`].
+pub fn elects_warm(promises: &[Option<Ballot>], roll: Roll, vote: AnchorId, is_confirmed: bool) -> bool {
+    let (active, majority) = (caught_up_behind(promises, roll, vote), promises.len() / 2 + 1);
+    // With the term on only three disks, two could forget it, and six make a cold start in a lower one.
+    let has_a_fourth = is_confirmed && promises.iter().flatten().count() >= majority;
+    active + usize::from((roll.is_few || Bug::ReadmitWithoutAStrike.is_planted()) && has_a_fourth) >= majority
+}
+
+/// The promise of an incarnation that has been replaced does not count: its successor may have voted since, knowing
+/// nothing of it.
+fn caught_up_behind(promises: &[Option<Ballot>], roll: Roll, vote: AnchorId) -> usize {
+    count(roll.counted(promises).filter(|it| is_behind(it, vote)), Standing::Active)
+}
+
+fn is_behind(promise: &Ballot, vote: AnchorId) -> bool {
+    promise.vote <= vote || Bug::ElectAStaleChain.is_planted()
+}
+
+/// Under which rule `promises` elect the candidate, if any.
+pub fn elects(promises: &[Option<Ballot>], roll: Roll, candidate: Candidate) -> Option<Start> {
+    let majority = promises.len() / 2 + 1;
+    if elects_warm(promises, roll, candidate.vote, candidate.is_confirmed)
+        || Bug::ElectWithThree.is_planted()
+            && caught_up_behind(promises, roll, candidate.vote) + 1 >= majority
+    {
+        return Some(Start::Warm);
+    }
+    // The rest count replicas that may have forgotten. Promises that were gathered over time could come from four that
+    // have traded since, each before it did or after it lost its disk.
+    if !candidate.is_confirmed && !Bug::StartOnOldPromises.is_planted() {
+        return None;
+    }
+    let supporters = promises.iter().flatten().filter(|it| is_behind(it, candidate.vote));
+    let any = supporters.clone().count();
+    let absent = promises.len() - any;
+    // Four disks held each committed anchor. One of them must be here, and not known to be bad.
+    let covered = absent + count(supporters.clone(), Standing::Blank) < majority;
+    // While four run, three disks may be old without knowing it, and a seventh that is only cut off may hold the one good
+    // copy. So six will do only if the seventh could not make four that are running, or fewer than three have restarted.
+    let running = supporters.filter(|ballot| ballot.standing.remembers()).count();
+    let few_are_old =
+        absent + running.min(any - running) < majority || Bug::PresumeTheSeventhDead.is_planted();
+    let is_safe = covered && few_are_old || Bug::ColdStartWithFour.is_planted();
+    let six_will_do = (1..=most_absent()).contains(&absent) && is_safe && candidate.settle_for_six;
+    if six_will_do || (absent == 0 && (covered || candidate.unborn)) {
+        return Some(Start::Cold);
+    }
+    // The operator can vouch for replicas that are gone, but the best chain in reach must still win.
+    (candidate.forced && any >= majority && any == promises.iter().flatten().count()).then_some(Start::Forced)
+}
+
+/// Whether a leader may name this incarnation of a replica, in an anchor under `start`. `elector` is the one whose
+/// promise it held when it won.
+///
+/// A cold or forced start counts the votes of replicas that are not caught up. Any other incarnation may have promised
+/// a later term, helped it to commit and forgotten both, so it waits until four are caught up.
+pub fn may_name(incarnation: Incarnation, elector: Option<Incarnation>, start: Start) -> bool {
+    start == Start::Warm || elector == Some(incarnation) || Bug::NameLaterIncarnations.is_planted()
+}
+
+/// How many replicas a cold start may do without.
+fn most_absent() -> usize {
+    1 + usize::from(Bug::ColdStartWithFive.is_planted())
+        + 2 * usize::from(Bug::ColdStartWithFour.is_planted())
+}
+
+fn count<'a>(ballots: impl Iterator<Item = &'a Ballot>, standing: Standing) -> usize {
+    ballots.filter(|ballot| ballot.standing == standing).count()
+}

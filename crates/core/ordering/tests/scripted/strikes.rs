@@ -1,0 +1,87 @@
+//! A region is lost, and the leader strikes it out.
+
+use tidewater_types::dag::{Replicas, Standing};
+
+use crate::venue::{ALL, Disk, Venue};
+
+const REGION: &[usize] = &[0, 1, 2];
+const FOUR: &[usize] = &[3, 4, 5, 6];
+const PROMISED_MS: u64 = 10_000;
+
+fn without_the_region() -> Venue {
+    let mut venue = Venue::running();
+    venue.pause(REGION, true);
+    venue.run(PROMISED_MS);
+    venue
+}
+
+fn commits_nothing(venue: &mut Venue) {
+    venue.run(10);
+    let before = venue.proposed.id;
+    venue.run(3_000);
+    assert!(!venue.has_committed_since(before));
+}
+
+#[test]
+fn each_of_the_four_restarts_in_turn_and_then_the_region_rejoins() {
+    let mut venue = without_the_region();
+    for &at in FOUR.iter().chain(FOUR.iter().rev()) {
+        venue.restart(&[at], if at % 2 == 0 { Disk::Kept } else { Disk::Empty });
+        venue.run_until(|venue| venue.are_caught_up(FOUR));
+    }
+    let struck = venue.proposed.members;
+    venue.pause(REGION, false);
+    venue.run_until(|venue| venue.proposed.struck == Replicas::NONE && venue.are_caught_up(ALL));
+    assert!(REGION.iter().all(|&at| venue.proposed.members[at] != struck[at]) && !venue.proposed.is_few);
+    venue.pause(&FOUR[1..], true);
+    venue.await_a_commit();
+}
+
+#[test]
+fn nobody_is_struck_while_five_run_or_as_soon_as_an_outage_ends() {
+    let mut venue = Venue::running();
+    venue.pause(&[0, 1], true);
+    venue.run(2 * PROMISED_MS);
+    venue.pause(&[2, 3], true);
+    venue.run(PROMISED_MS);
+    venue.pause(&[3], false);
+    venue.await_a_commit();
+    venue.run(PROMISED_MS / 2);
+    assert_eq!(venue.proposed.struck, Replicas::NONE);
+    venue.run_until(|venue| venue.proposed.is_few);
+}
+
+#[test]
+fn two_restarts_at_once_or_one_before_the_strike_wait_for_six() {
+    let mut early = Venue::running();
+    early.pause(REGION, true);
+    early.run(PROMISED_MS / 2);
+    for (mut venue, restarted) in [(without_the_region(), &FOUR[..2]), (early, &FOUR[..1])] {
+        venue.restart(restarted, Disk::Kept);
+        commits_nothing(&mut venue);
+        venue.pause(&[0, 1], false);
+        venue.await_a_commit();
+        venue.run_until(|venue| venue.are_caught_up(ALL));
+    }
+}
+
+#[test]
+fn the_struck_region_and_two_of_the_four_wait_for_a_third() {
+    let mut venue = without_the_region();
+    venue.pause(&[3, 4], true);
+    venue.pause(REGION, false);
+    commits_nothing(&mut venue);
+    assert!(REGION.iter().all(|&at| venue.replicas[at].said.standing == Standing::Returning));
+    venue.pause(&[4], false);
+    venue.pause(&[1, 2], true);
+    venue.run_until(|venue| venue.are_caught_up(&[0]));
+}
+
+#[test]
+fn the_struck_region_joins_a_cold_start() {
+    let mut venue = without_the_region();
+    venue.restart(FOUR, Disk::Kept);
+    venue.pause(REGION, false);
+    venue.await_a_commit();
+    venue.run_until(|venue| venue.proposed.struck == Replicas::NONE && venue.are_caught_up(ALL));
+}

@@ -1,0 +1,58 @@
+# A restart while only four are left
+
+Every start is a recovery, and four others must commit the new incarnation. With the largest region lost there are only
+three others. So one crash, or one patched kernel, stopped the venue until six replicas ran or a person forced a start.
+
+| option | verdict |
+|---|---|
+| Trust a log that matches `marks/` | Forks. A machine that is rolled back whole matches its marks. 0 to 3 commit, 3 is rolled back, and 3 to 6 go on |
+| Standby machines that take the lost replicas' places | Not built. Only they outlive a further death. But the replaced three are old disks for ever, so generations would have to move into the anchors, and it takes three more machines |
+| Four regions, as 2-2-2-1 | Needs no code, and leaves five. Not every operator has four sites |
+| Strike the lost three out in an anchor | Chosen. No new message, disk or machine, and two bytes in an anchor |
+
+The price is in [the manual](../docs/ordering.md#with-four-left). No safe design keeps {0, 1, 2, 3} trading: 3 may have an old
+disk, and {3, 4, 5, 6} have gone on.
+
+## The rules, and the fork without each
+
+The model check runs the real counting rules. `ordering/tests/model/strikes.rs` has each history.
+
+| easier rule | fork |
+|---|---|
+| Three who are caught up always suffice | 0 to 3 commit, 3 forgets, and 3 to 6 go on |
+| They suffice from the striking anchor on | 0 to 3 drop that anchor, 3 forgets, and 3 to 6 go on from it |
+| They still suffice after the region is named again | Two threes among seven do not meet |
+| No fourth vote | Two of the three forget, and six start cold without the commit |
+| No fourth promise | Two of the three forget, and six start cold in a lower term |
+| A struck incarnation is named again | The region and the leader commit its return, the leader forgets, and 3 to 6 drop that |
+| A strike clears the name | Each of the three is elected in turn, and names itself |
+
+Two more were missing from the first design, and its own model had passed without them.
+
+- **The four promises must have held at one moment.** 3 promises a term to 6, who has not heard of it, forgets that, and is
+  readmitted. Its disk is then good again, and its promise still in flight. With that one as the fourth, the term is on three
+  disks. The first model let nobody promise before the candidate stood, and its four promises were never so far apart. The
+  election now repeats its promises, as a cold start does, which costs a round trip only when just three are caught up.
+- **A struck replica that returns is still running.** It was to rejoin "as after a restart". But the fault model allows three
+  old disks while four processes run. The region returns, 3 to 5 come back on old disks, and the six see nobody caught up, so
+  they start cold without 6's commits. The first model counted a return as a restart, which put this outside the fault model.
+  So there is a standing for it, `Returning`, and six wait if exactly three of them have restarted. With four or more that have
+  run all along, at most two disks are old, and six may start. Without that second half, {0, 1, 2, 4, 5, 6} would wait after a
+  restart of 4.
+
+## Smaller choices
+
+- **A replica gives up its incarnation when it votes for its own strike,** not when that commits. After a power cut at the
+  four, a cold start needs six votes, and the struck ones count for nothing until they have new names.
+- **No block is sealed while only three are caught up.** Anchors then commit, but receipts count only from those that are caught
+  up, so no cancel is certified. Blocks would have hidden an outage from the reopening.
+- **8 s, not 10.** The promise is that a restart after 10 s needs no person, and the strike must have committed by then.
+- **Only time with exactly four counts.** Going by when each was last heard, the first four to meet after a long partition
+  would strike the rest at once.
+- **`verify` works out when anchors are few** from the votes in their histories, with the same functions as the primary. For
+  that `quorum.rs` moved to the `dag` crate. Certificates did not change: they name four replicas that hold the batch.
+
+## What was checked
+
+No fork in 150,000 random histories with strikes at five replicas, nor in as many at seven, nor in searches of every order around a
+strike (760,000 states) and a return (500,000). Chance finds six of the nine forks above, and only the scripts find the rest.
