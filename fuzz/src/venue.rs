@@ -91,6 +91,7 @@ pub fn messages(round: u64) -> Vec<Routed> {
         stamp: Default::default(),
         gateway: GatewayId(0),
         entry: Entry { sender, key: key(serial), action },
+        attempt: None,
         signatory: None,
     };
     actions.into_iter().zip(0..).map(route).collect()

@@ -66,6 +66,7 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
     let copy = |(ticket, entry)| Submission {
         ticket,
         holder: HolderId(2),
+        serial: 0,
         insist: true,
         is_repeat: false,
         age_us: 0,

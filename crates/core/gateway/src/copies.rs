@@ -30,7 +30,7 @@ use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixM
 
 use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
-use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::pending::{Copy, Pending, Spare, Stage, Ticket};
 use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
@@ -82,10 +82,10 @@ fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) 
 }
 
 impl Copies {
-    pub fn new(shards: u8, pending: Pending) -> Self {
+    pub fn new(shards: u8, pending: Pending, first_serial: u32) -> Self {
         Self {
             pending,
-            queues: (0..shards).map(|_| Dispatch::new()).collect(),
+            queues: (0..shards).map(|_| Dispatch::new(first_serial)).collect(),
             checks: VecDeque::new(),
             lookups: VecDeque::new(),
             lookups_at_us: 0,
@@ -135,8 +135,8 @@ impl Copies {
             out_of_time: false,
             answered: false,
             holder,
+            serial: 0,
             spare: None,
-            hedged: false,
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
             entry,
@@ -208,7 +208,7 @@ impl Copies {
         for trials in &mut cx.routes.workers_of(copy.holder).trials {
             trials.declined((copy.entry.sender, copy.entry.key));
         }
-        copy.spare.take_if(|spare| *spare == worker);
+        copy.spare.take_if(|spare| spare.worker == worker);
         if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
             return;
         }
@@ -244,9 +244,9 @@ impl Copies {
 
     /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
     fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
-        let Some(spare) = copy.spare.take() else { return false };
-        (copy.stage, copy.since_us) = (Stage::Sent(spare), cx.now.mono_us);
-        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, spare, ticket);
+        let Some(Spare { worker, serial, .. }) = copy.spare.take() else { return false };
+        (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(worker), cx.now.mono_us, serial);
+        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, worker, ticket);
         true
     }
 
@@ -412,7 +412,7 @@ impl Copies {
             // If a slow worker's batch has reached the next worker, it will most likely be committed.
             (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
             // A spare may have been cut off with the worker, and nothing should wait for it in turn.
-            copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(*spare));
+            copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(spare.worker));
             if !Self::leave_to_spare(ticket, copy, cx) {
                 self.tally.resent += 1;
                 self.hold(ticket, cx);

@@ -8,7 +8,7 @@ use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Class, Height, Micros, NodeId};
 
-use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::pending::{Copy, Pending, Spare, Stage, Ticket};
 use crate::routes::Workers;
 
 const COPIES_PER_TURN: usize = 4096;
@@ -23,14 +23,17 @@ pub struct Dispatch {
     marked: Vec<(NodeId, Option<Height>)>,
     /// This turn's copies for workers other than the one in use.
     aside: Vec<(NodeId, Submission)>,
+    /// Of the last attempt. It begins at random, so that no refusal of an earlier run's attempt is taken for this run's.
+    serial: u32,
     hedges: CopyBudget,
     pub hedged_total: u64,
     tell_time_at_us: Micros,
 }
 
-fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
+fn submission(now_us: Micros, ticket: Ticket, serial: u32, copy: &mut Copy) -> Submission {
     Submission {
         ticket: ticket.0,
+        serial,
         holder: copy.holder,
         insist: mem::take(&mut copy.insist),
         is_repeat: copy.in_doubt || copy.spare.is_some(),
@@ -46,13 +49,14 @@ fn nothing(now_us: Micros) -> ToWorker {
 }
 
 impl Dispatch {
-    pub fn new() -> Self {
+    pub fn new(serial: u32) -> Self {
         let (held, shed, marked, aside) = Default::default();
         Self {
             held,
             shed,
             marked,
             aside,
+            serial,
             hedges: CopyBudget::new(SAVED_HEDGES, SAVED_HEDGES),
             hedged_total: 0,
             tell_time_at_us: 0,
@@ -61,6 +65,12 @@ impl Dispatch {
 
     pub fn push(&mut self, ticket: Ticket) {
         self.held.push_back(ticket);
+    }
+
+    #[inline]
+    fn next_serial(&mut self) -> u32 {
+        self.serial = self.serial.wrapping_add(1);
+        self.serial
     }
 
     pub fn report(&mut self, shed: Shed) {
@@ -141,17 +151,14 @@ impl Dispatch {
     ) -> Vec<Submission> {
         let (count, current) = (self.held.len().min(COPIES_PER_TURN), workers.peers.node(rank));
         let mut copies = Vec::with_capacity(count);
-        for ticket in self.held.drain(..count) {
+        for _ in 0..count {
+            let ticket = self.held.pop_front().expect("they were counted");
             let Some(copy) = pending.get(ticket).filter(|copy| copy.stage == Stage::Held) else { continue };
-            (copy.stage, copy.since_us) = (Stage::Sent(current), now_us);
-            copies.push(submission(now_us, ticket, copy));
-            match workers.send(now_us, rank, ticket, copy) {
-                None => {}
-                // Traffic has just moved to the worker on trial. A decline would not say which copy it meant.
-                Some(tried) if tried == current => copy.spare = None,
-                Some(tried) => {
-                    self.aside.push((tried, Submission { insist: true, ..submission(now_us, ticket, copy) }));
-                }
+            (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(current), now_us, self.next_serial());
+            copies.push(submission(now_us, ticket, copy.serial, copy));
+            // Traffic may just have moved to the worker on trial. A decline would not say which attempt it meant.
+            if let Some(tried) = workers.send(now_us, rank, ticket, copy).filter(|&tried| tried != current) {
+                self.send_spare(now_us, ticket, copy, tried, false);
             }
         }
         self.hedges.earn(count as u32);
@@ -166,10 +173,16 @@ impl Dispatch {
             };
             let cancels = matches!(copy.entry.action.class(), Some(Class::Cancel | Class::Exit));
             if cancels && copy.spare.is_none() && self.hedges.take() {
-                (copy.spare, copy.hedged) = (Some(spare), true);
                 self.hedged_total += 1;
-                self.aside.push((spare, submission(now_us, ticket, copy)));
+                self.send_spare(now_us, ticket, copy, spare, true);
             }
         }
+    }
+
+    /// A worker on trial must batch the copy even if it knows the first worker's batch, or its pace would not show.
+    fn send_spare(&mut self, now_us: Micros, ticket: Ticket, copy: &mut Copy, worker: NodeId, is_hedge: bool) {
+        let serial = self.next_serial();
+        (copy.spare, copy.insist) = (Some(Spare { worker, serial, is_hedge }), !is_hedge);
+        self.aside.push((worker, submission(now_us, ticket, serial, copy)));
     }
 }

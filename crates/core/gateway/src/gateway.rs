@@ -81,7 +81,7 @@ impl Gateway {
             sessions: Sessions::default(),
             signatures: Signatures::default(),
             logins: Logins::default(),
-            copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed)),
+            copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed), ticket_seed as u32),
             watermarks: Watermarks::new(layout.pace_us),
             queries: Queries::new(query_seed),
             feeds: Feeds::default(),

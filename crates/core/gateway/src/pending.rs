@@ -39,6 +39,15 @@ pub enum Stage {
     Overdue,
 }
 
+/// A second attempt, made while the first is with its worker.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    pub worker: NodeId,
+    pub serial: u32,
+    /// The first worker was silent. Otherwise this one is on trial.
+    pub is_hedge: bool,
+}
+
 pub struct Copy {
     pub connection: ConnectionId,
     pub id: u32,
@@ -59,10 +68,10 @@ pub struct Copy {
     pub stage: Stage,
     /// When it entered its stage.
     pub since_us: Micros,
-    /// A second worker that it was sent to, and that has not declined it.
-    pub spare: Option<NodeId>,
-    /// It went there because its own worker was silent.
-    pub hedged: bool,
+    /// Of the attempt that is [`Stage::Sent`].
+    pub serial: u32,
+    /// Until it is declined or refused.
+    pub spare: Option<Spare>,
     /// Its wait is one of those by which its worker is judged. Until it is sent: it may become one.
     pub timed: bool,
     /// Its wait may set the usual one. Others may be among many that a busy sender has waiting.

@@ -4,19 +4,30 @@
 //! the last word on duplicates.
 
 use std::collections::VecDeque;
+use std::hash::BuildHasher;
 
+use foldhash::quality::FixedState;
 use hashbrown::HashTable;
+use tidewater_types::batch::Routed;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
-use tidewater_types::{Key, UnixMillis};
+use tidewater_types::{Key, SenderId, UnixMillis};
 
 /// Keys are grouped by creation time, so the table in use stays in the cache and old ones go whole.
 const BUCKET_MS: u64 = 4;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
 /// The most that one look-up has to index, however many keys claim the same moment.
 const MAX_UNINDEXED: usize = 8_192;
+/// The low bits of a print, which come from the content. The others name the sender and the key.
+const CONTENT_BITS: u32 = 24;
+
+/// The bits of a print that name its key, at both ends, since a table uses the lowest and the highest.
+#[inline]
+fn name(print: u64) -> u64 {
+    print >> CONTENT_BITS ^ print >> CONTENT_BITS << CONTENT_BITS
+}
 
 /// Most entries come from other replicas, after the last fresh key of their moment has been looked up.
-/// So they are only listed, and indexed if a retry comes.
+/// So they are only listed, and indexed if a retry comes. A key has one print, that of its first content.
 #[derive(Default)]
 struct Bucket {
     indexed: HashTable<u64>,
@@ -25,9 +36,10 @@ struct Bucket {
 
 impl Bucket {
     fn index(&mut self) {
-        self.indexed.reserve(self.listed.len(), |&held| held);
+        self.indexed.reserve(self.listed.len(), |&held| name(held));
         for print in self.listed.drain(..) {
-            self.indexed.entry(print, |&held| held == print, |&held| held).or_insert(print);
+            let is_same_key = |&held: &u64| name(held) == name(print);
+            self.indexed.entry(name(print), is_same_key, |&held| name(held)).or_insert(print);
         }
     }
 }
@@ -44,10 +56,16 @@ impl DuplicateFilter {
         Self { seed, first: 0, buckets: VecDeque::new() }
     }
 
-    /// Names an entry by all of its bytes: a key reused for other content must reach the engine.
+    /// Names an encoded [`Routed`] by its content too: a key reused for other content must reach the engine.
     #[inline]
-    pub fn print(&self, encoded_entry: &[u8]) -> u64 {
-        xxhash_rust::xxh3::xxh3_64_with_seed(encoded_entry, self.seed)
+    pub fn print(&self, key: Key, routed: &[u8]) -> u64 {
+        let (sender, content) = Routed::content(routed);
+        self.print_of_key(sender, key) | xxhash_rust::xxh3::xxh3_64(content) >> (64 - CONTENT_BITS)
+    }
+
+    #[inline]
+    fn print_of_key(&self, sender: SenderId, key: Key) -> u64 {
+        FixedState::with_seed(self.seed).hash_one((sender, key.as_u128())) << CONTENT_BITS
     }
 
     /// Forgets the keys whose deadline has passed.
@@ -61,7 +79,7 @@ impl DuplicateFilter {
     pub fn contains(&mut self, key: Key, print: u64) -> bool {
         self.bucket(key).is_some_and(|bucket| {
             bucket.index();
-            bucket.indexed.find(print, |&held| held == print).is_some()
+            bucket.indexed.find(name(print), |&held| held == print).is_some()
         })
     }
 
@@ -75,10 +93,11 @@ impl DuplicateFilter {
         }
     }
 
-    pub fn remove(&mut self, key: Key, print: u64) {
+    pub fn remove(&mut self, sender: SenderId, key: Key) {
+        let wanted = name(self.print_of_key(sender, key));
         let Some(bucket) = self.bucket(key) else { return };
         bucket.index();
-        if let Ok(entry) = bucket.indexed.find_entry(print, |&held| held == print) {
+        if let Ok(entry) = bucket.indexed.find_entry(wanted, |&held| name(held) == wanted) {
             entry.remove();
         }
     }

@@ -1,10 +1,10 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
 use tidewater_admission::{Admission, Admitted, Offer};
+use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
 use tidewater_types::peer::{Decline, Submission};
-use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, Shard};
 
@@ -12,9 +12,6 @@ use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
 use crate::filter::DuplicateFilter;
 use crate::watermark::Arrivals;
-
-/// An encoded [`Routed`] starts with its gateway and its stamp, which are no part of the message.
-const ARRIVAL_BYTES: usize = size_of::<GatewayId>() + size_of::<Stamp>();
 
 pub struct Intake {
     pub admission: Admission,
@@ -52,9 +49,11 @@ impl Intake {
         let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
         let stamp = self.arrivals.stamp(now_us.saturating_sub(copy.age_us.into()));
-        Routed::write((gateway, stamp), entry, copy.signatory.as_deref(), &mut self.scratch)
+        let waited_ms = (copy.unread_us / 1_000).try_into().unwrap_or(u16::MAX);
+        let attempt = Attempt { serial: copy.serial, waited_ms, is_repeat: copy.is_repeat, is_heavy: false };
+        Routed::write((gateway, stamp, Some(attempt)), entry, copy.signatory.as_deref(), &mut self.scratch)
             .expect("writing to memory cannot fail");
-        let print = self.filter.print(&self.scratch[ARRIVAL_BYTES..]);
+        let print = self.filter.print(entry.key, &self.scratch);
         if !copy.insist && self.filter.contains(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
@@ -70,7 +69,10 @@ impl Intake {
                 Offer { waited_us, is_repeat: copy.is_repeat, ..Offer::of(copy.holder, entry, class) };
             match self.admission.admit(now_us, offer) {
                 Ok(Admitted::Light) => {}
-                Ok(Admitted::Heavy) => kind = LaneKind::Heavy,
+                Ok(Admitted::Heavy) => {
+                    kind = LaneKind::Heavy;
+                    Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });
+                }
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),
             }
         }
@@ -82,7 +84,7 @@ impl Intake {
     /// Learns the entries of another replica's batch.
     pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
         for (key, entry) in entries(batch) {
-            let print = self.filter.print(entry);
+            let print = self.filter.print(key, entry);
             self.filter.insert(key, print);
             self.delayed_retries.observe(now_us, print);
         }
@@ -90,7 +92,7 @@ impl Intake {
 
     /// The batch will never be committed, so a retry of one of its entries is no duplicate.
     pub fn forget(&mut self, batch: &Batch) {
-        entries(batch).for_each(|(key, entry)| self.filter.remove(key, self.filter.print(entry)));
+        entries(batch).for_each(|(key, entry)| self.filter.remove(Routed::content(entry).0, key));
     }
 }
 
@@ -98,5 +100,4 @@ impl Intake {
 fn entries(batch: &Batch) -> impl Iterator<Item = (Key, &[u8])> {
     let mut rest = &batch.body[..];
     std::iter::from_fn(move || Routed::split_off(&mut rest))
-        .map(|(key, routed)| (key, &routed[ARRIVAL_BYTES..]))
 }

@@ -65,7 +65,7 @@ fn first_committed(has_ended: bool) -> Progress {
 /// The peer's next batch, whose one entry has its number.
 fn receive(worker: &mut Worker, parent: Tip) -> Tip {
     let mut body = Vec::new();
-    Routed::write((GatewayId(0), Stamp(0)), &cancel(parent.seq + 1), None, &mut body).unwrap();
+    Routed::write((GatewayId(0), Stamp(0), None), &cancel(parent.seq + 1), None, &mut body).unwrap();
     let batch = Batch::new(lane(PEER, LaneKind::Cancels), 0, parent, None, body.into());
     give(worker, NodeId::Worker(PEER, Shard(0)), ToWorker::Batch { batch: batch.clone() });
     batch.tip
@@ -74,6 +74,7 @@ fn receive(worker: &mut Worker, parent: Tip) -> Tip {
 fn submit(worker: &mut Worker, entry: Entry) -> Option<Decline> {
     let copy = Submission {
         ticket: 0,
+        serial: 0,
         holder: HolderId(2),
         insist: false,
         is_repeat: false,

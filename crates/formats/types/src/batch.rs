@@ -6,6 +6,7 @@ use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::attempt::Attempt;
 use crate::login::Signatory;
 use crate::stamp::Stamp;
 use crate::{Action, Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
@@ -58,12 +59,14 @@ pub struct Tip {
 
 /// An entry, with where and when it arrived. That gateway waits for its outcome.
 ///
-/// Its encoding is the gateway, the stamp, the sender, the key and the action. A signatory comes just before the
-/// action, after a byte with which no action begins.
+/// Its encoding is the gateway, the stamp, the sender, the key, the attempt and the action. A signatory comes just
+/// before the action, after a byte with which no action begins.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Routed {
     pub gateway: GatewayId,
     pub stamp: Stamp,
+    /// `None` in the batches of releases up to 0.3.0. Such an entry is never refused.
+    pub attempt: Option<Attempt>,
     pub entry: Entry,
     pub signatory: Option<Box<Signatory>>,
 }
@@ -74,18 +77,21 @@ impl Routed {
     /// One that its sender's first key signed.
     #[inline(always)]
     pub fn new(gateway: GatewayId, stamp: Stamp, entry: Entry) -> Self {
-        Self { gateway, stamp, entry, signatory: None }
+        Self { gateway, stamp, attempt: None, entry, signatory: None }
     }
 
     /// Writes the encoding of one that has these parts.
     #[inline]
     pub fn write(
-        (gateway, stamp): (GatewayId, Stamp),
+        (gateway, stamp, attempt): (GatewayId, Stamp, Option<Attempt>),
         entry: &Entry,
         signatory: Option<&Signatory>,
         writer: &mut impl io::Write,
     ) -> io::Result<()> {
         (gateway, stamp, entry.sender, entry.key).serialize(writer)?;
+        if let Some(attempt) = attempt {
+            writer.write_all(&attempt.to_bytes())?;
+        }
         if let Some(signatory) = signatory {
             (SIGNATORY_TAG, signatory).serialize(writer)?;
         }
@@ -95,18 +101,24 @@ impl Routed {
 
 impl BorshSerialize for Routed {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        Self::write((self.gateway, self.stamp), &self.entry, self.signatory.as_deref(), writer)
+        Self::write((self.gateway, self.stamp, self.attempt), &self.entry, self.signatory.as_deref(), writer)
     }
 }
 
 impl BorshDeserialize for Routed {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (gateway, stamp, sender, key) = BorshDeserialize::deserialize_reader(reader)?;
-        let (signatory, action) = match u8::deserialize_reader(reader)? {
+        let (mut attempt, mut tag) = (None, u8::deserialize_reader(reader)?);
+        if Attempt::begins_with(tag) {
+            let mut bytes = [tag; Attempt::BYTES];
+            reader.read_exact(&mut bytes[1..])?;
+            (attempt, tag) = (Some(Attempt::from_bytes(bytes)), u8::deserialize_reader(reader)?);
+        }
+        let (signatory, action) = match tag {
             SIGNATORY_TAG => (Some(Box::deserialize_reader(reader)?), Action::deserialize_reader(reader)?),
             tag => (None, Action::deserialize_variant(reader, tag)?),
         };
-        Ok(Self { gateway, stamp, entry: Entry { sender, key, action }, signatory })
+        Ok(Self { gateway, stamp, attempt, entry: Entry { sender, key, action }, signatory })
     }
 }
 

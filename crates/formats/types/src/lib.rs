@@ -5,6 +5,7 @@
 
 pub mod action;
 pub mod admin;
+pub mod attempt;
 pub mod balance;
 pub mod batch;
 pub mod block;

@@ -9,6 +9,7 @@ use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::action::{Fingerprint, SelfTrade};
+use crate::attempt::Attempt;
 use crate::balance::{BalanceChange, Cause};
 use crate::batch::{Routed, SIGNATORY_TAG};
 use crate::block::{Fill, OrderRef, Party, Removal};
@@ -42,7 +43,9 @@ impl Routed {
     /// actions, whose sizes are fixed.
     #[inline]
     pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
-        let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
+        let (key, rest) = bytes.get(KEY_AT..)?.split_first_chunk()?;
+        let attempt_bytes = if Attempt::begins_with(*rest.first()?) { Attempt::BYTES } else { 0 };
+        let action = rest.get(attempt_bytes..)?;
         let action_bytes = match *action.first()? {
             PLACE_TAG => PLACE_BYTES,
             CANCEL_TAG => CANCEL_BYTES,
@@ -52,7 +55,22 @@ impl Routed {
             }
             _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
         };
-        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
+        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + attempt_bytes + action_bytes)?))
+    }
+
+    /// The sender of an entry that [`Self::split_off`] gave, and its signatory and action, which all copies share.
+    #[inline]
+    pub fn content(encoded: &[u8]) -> (SenderId, &[u8]) {
+        let sender = encoded[..KEY_AT].last_chunk().expect("the sender comes before the key");
+        let rest = &encoded[KEY_AT + size_of::<Key>()..];
+        let attempt_bytes = if Attempt::begins_with(rest[0]) { Attempt::BYTES } else { 0 };
+        (SenderId(u32::from_le_bytes(*sender)), &rest[attempt_bytes..])
+    }
+
+    /// Replaces the attempt of an encoded entry that has one.
+    #[inline]
+    pub fn rewrite(encoded: &mut [u8], attempt: Attempt) {
+        encoded[KEY_AT + size_of::<Key>()..][..Attempt::BYTES].copy_from_slice(&attempt.to_bytes());
     }
 
     /// Appends the entries of a batch's body, up to the first that is malformed.
@@ -73,7 +91,11 @@ impl Routed {
         let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
         let stamp = Stamp(u16::from_le_bytes(take(rest)?));
         let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
-        let mut push = |action| entries.push(Self::new(gateway, stamp, Entry { sender, key, action }));
+        let attempt =
+            if Attempt::begins_with(*rest.first()?) { Some(Attempt::from_bytes(take(rest)?)) } else { None };
+        let mut push = |action| {
+            entries.push(Self { gateway, stamp, attempt, entry: Entry { sender, key, action }, signatory: None })
+        };
         match take(rest)? {
             [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
             [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),

@@ -1,3 +1,4 @@
+use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Record;
 use tidewater_types::login::{Generation, LinkTerms, Signatory};
@@ -44,6 +45,34 @@ fn a_signatory_takes_room_only_where_there_is_one() {
             assert_eq!(Routed::split_off(&mut &body[..]), Some((routed.entry.key, &one[..])));
         }
     }
+}
+
+#[test]
+fn an_attempt_takes_six_bytes_and_is_no_part_of_the_content() {
+    let signatory = Signatory { generation: Generation(3), link: LinkTerms::default() }.unless_default();
+    for (plain, flags) in encodings().iter().flat_map(|plain| (0..8).map(move |flags| (plain, flags))) {
+        let signatory = signatory.clone().filter(|_| flags & 4 > 0);
+        let old = Routed { signatory, ..borsh::from_slice(plain).unwrap() };
+        let (is_repeat, is_heavy) = (flags & 1 > 0, flags & 2 > 0);
+        let attempt = Some(Attempt { serial: u32::MAX - 1, waited_ms: 5_000, is_repeat, is_heavy });
+        let routed = [Routed { attempt, ..old.clone() }, old];
+        let ([new, old], mut decoded) = (routed.each_ref().map(codec::encode), Vec::new());
+        assert_eq!(new.len(), old.len() + 6);
+        assert_eq!(Routed::content(&new), (SenderId(7), &old[24..]));
+        assert_eq!(Routed::content(&old), Routed::content(&new));
+        let body = [&new[..], &old].concat();
+        Routed::decode_all(&body, &mut decoded).unwrap();
+        assert_eq!(decoded, routed);
+        assert_eq!(Vec::from_iter(codec::sequence::<Routed>(&body).flatten()), routed);
+        assert_eq!(Routed::split_off(&mut &body[..]), Some((Key::new(8, 9), &new[..])));
+    }
+}
+
+#[test]
+fn a_wait_is_rounded_down_and_capped() {
+    let stored_ms = |waited_ms| Attempt::from_bytes(Attempt { waited_ms, ..Attempt::default() }.to_bytes());
+    let expected = [0, 5, 5_115].map(|waited_ms| Attempt { waited_ms, ..Attempt::default() });
+    assert_eq!([4, 9, u16::MAX].map(stored_ms), expected);
 }
 
 #[test]

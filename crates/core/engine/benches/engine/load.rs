@@ -139,6 +139,7 @@ impl Load {
             gateway: GatewayId((sender.0 % 6) as u16),
             stamp: Stamp::at(self.now - u64::from(sender.0 % 3) * 4),
             entry: Entry { sender, key, action },
+            attempt: None,
             signatory: None,
         });
         key

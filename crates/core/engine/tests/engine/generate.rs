@@ -125,6 +125,7 @@ impl Traffic {
                 gateway: GatewayId(self.rng.random_range(0..3)),
                 stamp: Stamp::at(self.now + 4 - self.pick(&[0, 4, 4, 4, 6, 8, 30, 300])),
                 entry,
+                attempt: None,
                 signatory: None,
             });
         }

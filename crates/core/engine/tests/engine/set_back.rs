@@ -59,6 +59,7 @@ impl Old {
             gateway: GatewayId(0),
             stamp: Stamp::at(self.now),
             entry: entry.clone(),
+            attempt: None,
             signatory: None,
         };
         self.engine.advance(self.now);

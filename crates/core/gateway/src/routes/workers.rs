@@ -115,8 +115,8 @@ impl Workers {
             self.has_cancels_until_us = now_us + CANCELS_GAP_US;
         }
         let tried = self.trials_by(copy)?.sample(now_us, &copy.entry)?;
-        (copy.spare, copy.timed) = (Some(self.peers.node(tried)), false);
-        copy.spare
+        copy.timed = false;
+        Some(self.peers.node(tried))
     }
 
     pub fn lacks_cancels(&self, now_us: Micros) -> bool {
@@ -151,7 +151,7 @@ impl Workers {
         let Some(rank) = self.peers.rank(worker) else { return };
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
-        if let Some(spare) = copy.spare.filter(|_| copy.hedged).and_then(|spare| self.peers.rank(spare)) {
+        if let Some(spare) = copy.spare.filter(|it| it.is_hedge).and_then(|it| self.peers.rank(it.worker)) {
             let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
             account.overtaking =
                 Some(Overtaking { spare, sent_us: copy.since_us, sent_time: copy.stage_time(), reported_us });

@@ -20,6 +20,7 @@ fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, ag
     let copy = Submission {
         ticket: now_ms,
         holder: HolderId(sender.0),
+        serial: 0,
         insist: false,
         is_repeat: false,
         age_us: 0,

@@ -53,6 +53,8 @@ pub const SETTINGS_HOLD_US: Micros = 100_000;
 pub struct Submission {
     /// The gateway's name for this copy.
     pub ticket: u64,
+    /// Its name for this [attempt](crate::attempt::Attempt::serial).
+    pub serial: u32,
     pub holder: HolderId,
     /// Skip the duplicate filter: the copy that the worker saw before has not been committed in time.
     pub insist: bool,
