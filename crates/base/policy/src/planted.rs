@@ -4,6 +4,8 @@
 
 use std::cell::Cell;
 
+use tidewater_types::{Class, Key};
+
 macro_rules! bugs {
     ($($(#[$doc:meta])* $name:ident,)*) => {
         #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,6 +32,8 @@ bugs! {
     ElectWithThree,
     /// The log returns records without checking them.
     IgnoreChecksums,
+    /// A worker's duplicate filter keeps the keys of attempts that the engine refused.
+    KeepRefusedKeys,
     /// A primary keeps its votes for anchors whose batches are gone for good.
     KeepStrandedVotes,
     /// The leader of a cold start names replicas that have restarted since they elected it.
@@ -42,10 +46,14 @@ bugs! {
     ReadmitWithoutAStrike,
     /// A worker gives a receipt for a batch before its sync has completed.
     ReceiptBeforeSync,
+    /// A gateway takes the engine's refusal of one attempt for a refusal of every attempt at that key.
+    RefuseByKey,
     /// A gateway that loses touch refuses a copy that it has already passed on.
     RefuseWhatIsInDoubt,
     /// A restarted replica counts as caught up once it has the anchors, before it has their batches or state.
     RejoinWithoutBatches,
+    /// The engine runs an entry that it has refused.
+    RunWhatWasRefused,
     /// The leader seals blocks without waiting for the gateways' watermarks.
     SealWithoutWatermarks,
     /// A primary votes without an anchor's batches once one other has voted for it.
@@ -79,4 +87,20 @@ impl Bug {
     pub fn is_planted(self) -> bool {
         cfg!(debug_assertions) && PLANTED.get() == Some(self)
     }
+}
+
+thread_local!(static REFUSE_ONE_IN: Cell<u64> = const { Cell::new(0) });
+
+/// Makes every engine on this thread refuse one attempt in so many, whatever its holder's share. 0 ends that. It is no
+/// bug: nothing but `wrongly_throttled` may break. Such a refusal names a rate of 0.
+pub fn refuse_at_random(one_in: u64) {
+    REFUSE_ONE_IN.set(one_in);
+}
+
+/// It depends on nothing else, so all replicas and replays agree.
+#[inline(always)]
+pub fn refuses_at_random(key: Key, serial: u32, class: Class) -> bool {
+    let mix = |bits: u64| (bits ^ bits >> 29).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let draw = || mix(mix(key.as_u128() as u64) ^ u64::from(serial) << 2 ^ class as u64) >> 32;
+    cfg!(debug_assertions) && REFUSE_ONE_IN.get() > 0 && draw() % REFUSE_ONE_IN.get() == 0
 }

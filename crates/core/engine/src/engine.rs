@@ -3,7 +3,7 @@
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::epoch::EpochTag;
-use tidewater_types::peer::Bill;
+use tidewater_types::peer::{Bill, Refused};
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{Fate, GatewayId, Height, Key, SenderId};
 
@@ -39,6 +39,8 @@ pub struct Engine {
     pub(crate) books: Books,
     pub(crate) risk: Risk,
     pub(crate) queues: SealQueues,
+    /// Not state.
+    pub(crate) refusals: Vec<Refused>,
 }
 
 impl Engine {
@@ -69,6 +71,7 @@ impl Engine {
             books: Books::default(),
             risk: Risk::default(),
             queues: SealQueues::default(),
+            refusals: Vec::new(),
         }
     }
 

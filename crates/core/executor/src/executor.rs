@@ -28,7 +28,7 @@ use crate::load::Load;
 use crate::replica::ReplicaFeed;
 use crate::reruns::Reruns;
 use crate::schedule::Schedule;
-use crate::serve::{Heartbeats, Notices, Reader, Recent, Requests, Streams};
+use crate::serve::{Heartbeats, Notices, Reader, Recent, Refusals, Requests, Streams};
 use crate::surge::Surge;
 
 /// The longest time between two polls, and so the grain of the feeds' timeouts.
@@ -70,6 +70,7 @@ pub struct Executor {
     surge: Surge,
     load: Load,
     notices: Notices,
+    refusals: Refusals,
     requests: Requests,
     blocks: Recent<Block>,
     replays: Recent<Arc<Replay>>,
@@ -125,6 +126,7 @@ impl Executor {
         let mut blocks = Recent::default();
         blocks.expect_readers();
         let executor = Self {
+            refusals: Refusals::new(layout.shards),
             layout,
             queue,
             report: Report::default(),
@@ -188,6 +190,9 @@ impl Executor {
                 None => self.feed.next_job(),
             };
             let progress = self.runner.step(next_job, &mut notify);
+            if let Some(engine) = self.runner.engine.live_mut() {
+                self.refusals.extend(self.runner.anchor.time, engine.take_refusals());
+            }
             match progress.map_err(|error| Halt::Unsafe(format!("the next block cannot be run: {error}")))? {
                 Progress::Idle => break false,
                 Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
@@ -211,6 +216,7 @@ impl Executor {
         if let Some(engine) = self.runner.engine.live_mut() {
             self.notices.explain(engine.take_details(), out);
         }
+        self.refusals.flush(self.runner.anchor.time, self.replica.filter(|_| self.feed.is_caught_up()), out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
         if let Some(engine) = self.runner.engine.live_mut() {
             crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);

@@ -4,7 +4,7 @@
 //!            ┌── worker failed ──┐
 //!            ▼                   │          committed           ran
 //! submit ─▶ Held ─────────────▶ Sent ─────────────────▶ Acked ───────▶ outcome
-//!    │       ▲                   │ ╲ throttled
+//!    │       ▲                   │ ╲ throttled by the worker or the engine
 //!    │       └─ unseen ─ Parked ◀┘  ╲─────────▶ refusal
 //!    │          too long     duplicate
 //!    ├─ past its deadline ─▶ Overdue
@@ -14,6 +14,7 @@
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
 mod checks;
+mod refusals;
 
 use std::collections::VecDeque;
 use std::mem;
@@ -24,13 +25,13 @@ use tidewater_policy::planted::Bug;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
-use tidewater_types::peer::{Decline, Notice, Throttle};
+use tidewater_types::peer::{Notice, Throttle};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
-use crate::pending::{Copy, Pending, Spare, Stage, Ticket};
+use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
@@ -201,53 +202,6 @@ impl Copies {
         }
         session.pending += 1;
         Ok((login, session.pending == 1))
-    }
-
-    pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
-        let Some(copy) = self.pending.get(ticket) else { return };
-        for trials in &mut cx.routes.workers_of(copy.holder).trials {
-            trials.declined((copy.entry.sender, copy.entry.key));
-        }
-        copy.spare.take_if(|spare| spare.worker == worker);
-        if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
-            return;
-        }
-        if let Decline::Throttled(class, throttle) = decline {
-            self.shedder.throttled(
-                cx.now.mono_us,
-                Offer::of(copy.holder, &copy.entry, class),
-                copy.entry.key,
-                throttle,
-            );
-            if copy.entry.action.keep_only_cancels() {
-                return self.hold(ticket, cx);
-            }
-        }
-        match decline {
-            Decline::Unavailable => self.hold(ticket, cx),
-            Decline::Throttled(class, throttle) if !copy.in_doubt => {
-                self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
-            }
-            // A throttled copy that an earlier worker may have batched waits like any other duplicate.
-            Decline::Throttled(..) | Decline::Duplicate => {
-                if copy.retry.is_none() && !copy.in_doubt {
-                    if !self.retries.enter(copy.holder, Retry::Batched) {
-                        return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
-                    }
-                    copy.retry = Some(Retry::Batched);
-                }
-                (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
-                self.look_up(ticket);
-            }
-        }
-    }
-
-    /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
-    fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
-        let Some(Spare { worker, serial, .. }) = copy.spare.take() else { return false };
-        (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(worker), cx.now.mono_us, serial);
-        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, worker, ticket);
-        true
     }
 
     /// The executor of rank `witness` has answered a probe, as of the anchor of `time`.

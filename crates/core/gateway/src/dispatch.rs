@@ -180,7 +180,14 @@ impl Dispatch {
     }
 
     /// A worker on trial must batch the copy even if it knows the first worker's batch, or its pace would not show.
-    fn send_spare(&mut self, now_us: Micros, ticket: Ticket, copy: &mut Copy, worker: NodeId, is_hedge: bool) {
+    fn send_spare(
+        &mut self,
+        now_us: Micros,
+        ticket: Ticket,
+        copy: &mut Copy,
+        worker: NodeId,
+        is_hedge: bool,
+    ) {
         let serial = self.next_serial();
         (copy.spare, copy.insist) = (Some(Spare { worker, serial, is_hedge }), !is_hedge);
         self.aside.push((worker, submission(now_us, ticket, serial, copy)));

@@ -17,8 +17,21 @@ const BUCKET_MS: u64 = 4;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
 /// The most that one look-up has to index, however many keys claim the same moment.
 const MAX_UNINDEXED: usize = 8_192;
-/// The low bits of a print, which come from the content. The others name the sender and the key.
+/// The low bits of a print, which come from the content but for its marks. The others name the sender and the key.
 const CONTENT_BITS: u32 = 24;
+/// The marks: see [`Removed`].
+const OWN: u64 = 1;
+const TURNED_AWAY: u64 = 2;
+const MARKS: u64 = OWN | TURNED_AWAY;
+
+/// What was known of a key.
+#[derive(Default)]
+pub struct Removed {
+    /// It was this worker that first took it.
+    pub is_own: bool,
+    /// A copy was called a duplicate for it.
+    pub has_turned_away: bool,
+}
 
 /// The bits of a print that name its key, at both ends, since a table uses the lowest and the highest.
 #[inline]
@@ -60,7 +73,7 @@ impl DuplicateFilter {
     #[inline]
     pub fn print(&self, key: Key, routed: &[u8]) -> u64 {
         let (sender, content) = Routed::content(routed);
-        self.print_of_key(sender, key) | xxhash_rust::xxh3::xxh3_64(content) >> (64 - CONTENT_BITS)
+        self.print_of_key(sender, key) | xxhash_rust::xxh3::xxh3_64(content) >> (64 - CONTENT_BITS) & !MARKS
     }
 
     #[inline]
@@ -76,30 +89,31 @@ impl DuplicateFilter {
         self.first = first;
     }
 
-    pub fn contains(&mut self, key: Key, print: u64) -> bool {
+    pub fn turns_away(&mut self, key: Key, print: u64) -> bool {
         self.bucket(key).is_some_and(|bucket| {
             bucket.index();
-            bucket.indexed.find(name(print), |&held| held == print).is_some()
+            let held = bucket.indexed.find_mut(name(print), |&held| held & !MARKS == print);
+            held.map(|held| *held |= TURNED_AWAY).is_some()
         })
     }
 
     #[inline]
-    pub fn insert(&mut self, key: Key, print: u64) {
+    pub fn insert(&mut self, key: Key, print: u64, is_own: bool) {
         if let Some(bucket) = self.bucket(key) {
-            bucket.listed.push(print);
+            bucket.listed.push(print | if is_own { OWN } else { 0 });
             if bucket.listed.len() == MAX_UNINDEXED {
                 bucket.index();
             }
         }
     }
 
-    pub fn remove(&mut self, sender: SenderId, key: Key) {
+    pub fn remove(&mut self, sender: SenderId, key: Key) -> Removed {
         let wanted = name(self.print_of_key(sender, key));
-        let Some(bucket) = self.bucket(key) else { return };
+        let Some(bucket) = self.bucket(key) else { return Removed::default() };
         bucket.index();
-        if let Ok(entry) = bucket.indexed.find_entry(wanted, |&held| name(held) == wanted) {
-            entry.remove();
-        }
+        let held =
+            bucket.indexed.find_entry(wanted, |&held| name(held) == wanted).map_or(0, |it| it.remove().0);
+        Removed { is_own: held & OWN != 0, has_turned_away: held & TURNED_AWAY != 0 }
     }
 
     #[inline]

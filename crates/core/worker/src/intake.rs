@@ -1,12 +1,13 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
 use tidewater_admission::{Admission, Admitted, Offer};
+use tidewater_policy::planted::Bug;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
-use tidewater_types::peer::{Decline, Submission};
+use tidewater_types::peer::{Decline, Refused, Submission};
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, Shard};
+use tidewater_types::{GatewayId, Incarnation, Key, Micros, ReplicaId, SenderId, Shard};
 
 use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
@@ -19,6 +20,8 @@ pub struct Intake {
     pub arrivals: Arrivals,
     pub filter: DuplicateFilter,
     pub duplicates: u64,
+    /// Copies that this worker passed on, and the engine refused.
+    pub refused: u64,
     pub delayed_retries: DelayedRetries,
     scratch: Vec<u8>,
 }
@@ -32,6 +35,7 @@ impl Intake {
             arrivals: Arrivals::default(),
             filter: DuplicateFilter::new(incarnation.0),
             duplicates: 0,
+            refused: 0,
             delayed_retries: DelayedRetries::new(layout, replica),
             scratch: Vec::new(),
         }
@@ -54,7 +58,7 @@ impl Intake {
         Routed::write((gateway, stamp, Some(attempt)), entry, copy.signatory.as_deref(), &mut self.scratch)
             .expect("writing to memory cannot fail");
         let print = self.filter.print(entry.key, &self.scratch);
-        if !copy.insist && self.filter.contains(entry.key, print) {
+        if !copy.insist && self.filter.turns_away(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
         }
@@ -76,7 +80,7 @@ impl Intake {
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),
             }
         }
-        self.filter.insert(entry.key, print);
+        self.filter.insert(entry.key, print, !copy.is_repeat);
         self.authors[kind as usize].push(&self.scratch);
         Ok(())
     }
@@ -85,14 +89,24 @@ impl Intake {
     pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
         for (key, entry) in entries(batch) {
             let print = self.filter.print(key, entry);
-            self.filter.insert(key, print);
+            self.filter.insert(key, print, false);
             self.delayed_retries.observe(now_us, print);
         }
     }
 
+    /// Frees the key of an attempt that the engine refused. Returns it if a copy may be waiting for that attempt.
+    pub fn note_refused(&mut self, refused: &Refused) -> Option<(SenderId, Key)> {
+        if Bug::KeepRefusedKeys.is_planted() {
+            return None;
+        }
+        let removed = self.filter.remove(refused.sender, refused.key);
+        self.refused += u64::from(removed.is_own);
+        removed.has_turned_away.then_some((refused.sender, refused.key))
+    }
+
     /// The batch will never be committed, so a retry of one of its entries is no duplicate.
     pub fn forget(&mut self, batch: &Batch) {
-        entries(batch).for_each(|(key, entry)| self.filter.remove(Routed::content(entry).0, key));
+        entries(batch).for_each(|(key, entry)| _ = self.filter.remove(Routed::content(entry).0, key));
     }
 }
 

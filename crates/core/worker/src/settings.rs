@@ -6,7 +6,7 @@ use tidewater_admission::Admission;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{SETTINGS_HOLD_US, ToWorker};
 use tidewater_types::venue::Policy;
-use tidewater_types::{HolderId, Micros, NodeId, UnixMillis};
+use tidewater_types::{HolderId, Micros, NodeId, REPLICAS, ReplicaId, UnixMillis};
 
 const ASK_US: Micros = 100_000;
 /// An executor is not relied on once it has been silent for this long, or is this far behind.
@@ -26,6 +26,8 @@ pub struct Settings {
     pub committed_time: UnixMillis,
     ask_due_us: Micros,
     asks: usize,
+    /// By replica: until when its worker counts as having no executor, since it has asked.
+    askers_until_us: [Micros; REPLICAS],
 }
 
 impl Settings {
@@ -84,11 +86,20 @@ impl Settings {
     }
 
     /// What a worker has at second hand may be old, so it does not pass that on.
-    pub fn answer(&self, now_us: Micros, asker: NodeId, out: &mut Outbox) {
+    pub fn answer(&mut self, now_us: Micros, asker: NodeId, out: &mut Outbox) {
+        if let NodeId::Worker(replica, _) = asker {
+            // It asks each peer in turn, and three of those may be down.
+            self.askers_until_us[replica.index()] = now_us + 5 * ASK_US;
+        }
         if let Some(limits) = self.restrictions.as_ref().filter(|_| self.is_first_hand(now_us)) {
             out.send(asker, ToWorker::Policy(self.policy.clone()));
             out.send(asker, ToWorker::Restrictions(limits.clone()));
         }
+    }
+
+    /// The replicas whose workers hear of the engine's refusals only from their peers.
+    pub fn askers(&self, now_us: Micros) -> impl Iterator<Item = ReplicaId> {
+        ReplicaId::all().filter(move |replica| now_us < self.askers_until_us[replica.index()])
     }
 
     /// Asks every peer until one has answered, and then one at a time, since a policy may be large.

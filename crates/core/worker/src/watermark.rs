@@ -93,6 +93,11 @@ impl Arrivals {
         self.tracker.lowest(now_us, timers.gateway_patience_us, Rules::CURRENT)
     }
 
+    /// The gateways that use this worker.
+    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
+        self.heard_us.keys().copied().map(NodeId::Gateway)
+    }
+
     /// How many gateways are no longer waited for.
     pub fn late(&self) -> usize {
         self.tracker.late()

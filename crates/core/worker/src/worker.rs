@@ -10,7 +10,8 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
-    Decline, LaneProgress, Message, Progress, Receipt, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
+    Decline, LaneProgress, Message, Progress, Receipt, Refused, Submission, ToExecutor, ToGateway, ToPrimary,
+    ToWorker,
 };
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
@@ -203,6 +204,9 @@ impl Worker {
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Policy(policy)) => {
                 self.settings.set_policy(now_us, from, policy, &mut self.intake.admission)
             }
+            (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Refused(refusals)) => {
+                self.free_keys(now_us, from, refusals, out)
+            }
             (NodeId::Worker(..), ToWorker::AskSettings) => self.settings.answer(now_us, from, out),
             (NodeId::Executor(_), ToWorker::SettingsHold(time)) => {
                 self.settings.confirm(now_us, time, &mut self.intake.admission)
@@ -259,6 +263,16 @@ impl Worker {
         let declined: Vec<_> = copies.iter().filter_map(|copy| Some((copy.ticket, decline(copy)?))).collect();
         if !declined.is_empty() {
             out.send(NodeId::Gateway(gateway), ToGateway::Declined(declined));
+        }
+    }
+
+    fn free_keys(&mut self, now_us: Micros, from: NodeId, refusals: Vec<Refused>, out: &mut Outbox) {
+        let freed: Vec<_> = refusals.iter().filter_map(|refused| self.intake.note_refused(refused)).collect();
+        if !freed.is_empty() {
+            out.multicast(self.intake.arrivals.gateways(), ToGateway::Freed(freed));
+        }
+        for asker in self.settings.askers(now_us).filter(|_| matches!(from, NodeId::Executor(_))) {
+            out.send(NodeId::Worker(asker, self.shard), ToWorker::Refused(refusals.clone()));
         }
     }
 
@@ -589,6 +603,7 @@ impl Machine for Worker {
         status.add("missing_batches", &[], missing as f64);
         status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
+        status.add("refused_by_engine_total", &[], self.intake.refused as f64);
         let has_caught_up = self.since.is_some() && self.owed.is_empty();
         status.add("log_whole", &[], (self.batch_store.opened_whole() || has_caught_up).into());
         status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);

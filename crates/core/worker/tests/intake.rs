@@ -3,7 +3,7 @@
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed, Tip};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
-use tidewater_types::peer::{Decline, LaneProgress, Message, Progress, Submission, ToGateway, ToWorker};
+use tidewater_types::peer::{Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::*;
@@ -245,4 +245,49 @@ fn a_worker_waits_for_a_trailing_gateway_nearly_as_long_as_the_leader_waits_for_
         let late = status.metrics.iter().find(|it| it.name == "late_gateways").unwrap();
         assert_eq!(late.value, given_up);
     }
+}
+
+fn refusal_of(number: u64) -> ToWorker {
+    let (Entry { sender, key, .. }, gateway, holder) = (cancel(number), GatewayId(0), HolderId(2));
+    let (class, [serial, cost, rate_per_s, retry_after_ms]) = (Class::Cancel, [1; 4]);
+    ToWorker::Refused(vec![Refused {
+        gateway,
+        serial,
+        sender,
+        key,
+        holder,
+        class,
+        cost,
+        rate_per_s,
+        retry_after_ms,
+    }])
+}
+
+#[test]
+fn a_refused_attempt_turns_no_retry_away_and_frees_those_that_it_did() {
+    let worker = &mut restarted_worker();
+    tell(worker, NodeId::Executor(ME), false);
+    let first = receive(worker, Tip::default());
+    receive(worker, first);
+    assert_eq!([2, 3].map(|number| is_duplicate(worker, number)), [true, false]);
+    let in_use = ToWorker::Submit { copies: Vec::new(), watermark: Some(Height(1)), sent_us: 0 };
+    give(worker, NodeId::Gateway(GatewayId(0)), in_use);
+    for number in [1, 2, 3] {
+        let freed = match &give(worker, NodeId::Executor(ME), refusal_of(number)).0[..] {
+            [Command::Multicast(_, Message::Gateway(ToGateway::Freed(keys)))] => keys.clone(),
+            _ => Vec::new(),
+        };
+        assert_eq!(freed, Vec::from_iter((number == 2).then(|| (SenderId(2), cancel(2).key))));
+        assert_eq!([(); 2].map(|()| is_duplicate(worker, number)), [false, true]);
+    }
+}
+
+#[test]
+fn a_worker_passes_refusals_on_to_a_peer_that_has_no_executor() {
+    let worker = &mut restarted_worker();
+    assert!(give(worker, NodeId::Executor(ME), refusal_of(1)).0.is_empty());
+    give(worker, PEERS_WORKER, ToWorker::AskSettings);
+    let out = give(worker, NodeId::Executor(ME), refusal_of(1));
+    assert!(matches!(&out.0[..], [Command::Send(PEERS_WORKER, Message::Worker(it))] if *it == refusal_of(1)));
+    assert!(give(worker, PEERS_WORKER, refusal_of(1)).0.is_empty());
 }

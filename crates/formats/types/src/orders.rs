@@ -217,6 +217,12 @@ impl Action {
         is_making
     }
 
+    /// Whether [`Self::keep_only_cancels`] would change it.
+    #[inline]
+    pub fn has_pull(&self) -> bool {
+        matches!(self, Self::Quote(_)) && self.class() == Some(Class::Make)
+    }
+
     /// Whether [`Self::keep_only_cancels`] has changed it.
     #[inline]
     pub fn is_pull(&self) -> bool {

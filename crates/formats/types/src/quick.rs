@@ -94,7 +94,13 @@ impl Routed {
         let attempt =
             if Attempt::begins_with(*rest.first()?) { Some(Attempt::from_bytes(take(rest)?)) } else { None };
         let mut push = |action| {
-            entries.push(Self { gateway, stamp, attempt, entry: Entry { sender, key, action }, signatory: None })
+            entries.push(Self {
+                gateway,
+                stamp,
+                attempt,
+                entry: Entry { sender, key, action },
+                signatory: None,
+            })
         };
         match take(rest)? {
             [PLACE_TAG] => push(Action::Place(take_order(rest)?)),

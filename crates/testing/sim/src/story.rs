@@ -23,6 +23,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
 use tidewater_config::Topology;
+use tidewater_policy::planted::refuse_at_random;
 use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::risk::Control;
@@ -39,6 +40,8 @@ use crate::{MS, Random};
 
 /// A healed venue gets this many beats for each thing that is demanded of it.
 const PATIENCE_BEATS: u64 = 40;
+/// In a third of the seeds the engine refuses one attempt in so many, whoever sent it.
+const REFUSE_ONE_IN: u64 = 4;
 
 struct Story<'a> {
     world: World<'a>,
@@ -49,7 +52,12 @@ struct Story<'a> {
 
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Outcome {
-    tell(seed, Profile::of(seed), None)
+    let profile = Profile::of(seed);
+    // An overload has refusals of its own, and these would make it unfair.
+    refuse_at_random(if seed % 3 == 1 && profile != Profile::Overload { REFUSE_ONE_IN } else { 0 });
+    let outcome = tell(seed, profile, None);
+    refuse_at_random(0);
+    outcome
 }
 
 /// What a seed draws, in one line, without running it.
@@ -349,6 +357,7 @@ impl<'a> Story<'a> {
             .filter(|_| last_block.height.epoch().0 == 0);
         let failure = failure.or(verdict);
         coverage.add("blocks", last_block.height.number());
+        coverage.add("random refusals", clients.refused_at_random);
         coverage.add("keys", clients.intents.len() as u64);
         coverage.add("simulated milliseconds", now_us / MS);
         Outcome {

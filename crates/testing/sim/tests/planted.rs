@@ -18,13 +18,13 @@
 //! | `RejoinWithoutBatches` | A false claim to have caught up |
 //! | `IgnoreChecksums` | A node that cannot start |
 //! | `TrustTheClocksInReach` | The venue's clock runs ahead |
-//! | `SealWithoutWatermarks` | `late` |
-//! | `RefuseWhatIsInDoubt` | `refused_but_executed` |
+//! | `KeepRefusedKeys`, `SealWithoutWatermarks` | `late` |
+//! | `RefuseByKey`, `RefuseWhatIsInDoubt`, `RunWhatWasRefused` | `refused_but_executed` |
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use tidewater_policy::planted::Bug;
+use tidewater_policy::planted::{Bug, refuse_at_random};
 use tidewater_sim::{Ambush, run_ambush};
 
 /// Each ambush catches its bug in a good part of its seeds, so no reshuffling of them hides one.
@@ -40,11 +40,13 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::ElectWithThree => (Ambush::LeaveOneWitness, "promises"),
         Bug::IgnoreAnEdge => (Ambush::HuntLeaders, "from its history"),
         Bug::IgnoreChecksums => (Ambush::DamageThreeDisks, "cannot start"),
+        Bug::KeepRefusedKeys => (Ambush::LagAHome, "late"),
         Bug::KeepStrandedVotes => (Ambush::StrandACancel, "no progress"),
         Bug::NameLaterIncarnations => (Ambush::FreezeAfterAColdStart, "forked"),
         Bug::PresumeTheSeventhDead => (Ambush::HideTheOnlyGoodDisk, "forked"),
         Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
+        Bug::RefuseByKey | Bug::RunWhatWasRefused => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RefuseWhatIsInDoubt => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
         Bug::SealWithoutWatermarks => (Ambush::LagAHome, "late"),
@@ -57,22 +59,26 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
 }
 
 /// A bug is planted for one thread, so each run gets its own.
-fn failure(ambush: Ambush, seed: u64, bug: Option<Bug>) -> Option<String> {
+fn failure(bug: Bug, seed: u64, is_planted: bool) -> Option<String> {
     let run = thread::spawn(move || {
-        bug.inspect(|bug| bug.plant());
-        run_ambush(ambush, seed).failure
+        if is_planted {
+            bug.plant();
+        }
+        if matches!(bug, Bug::KeepRefusedKeys | Bug::RefuseByKey | Bug::RunWhatWasRefused) {
+            refuse_at_random(2);
+        }
+        run_ambush(trap(bug).0, seed).failure
     });
     run.join().unwrap_or_else(|_| Some("panicked".into()))
 }
 
 fn fails_as_it_should(bug: Bug, seed: u64) -> bool {
-    let (ambush, words) = trap(bug);
-    failure(ambush, seed, Some(bug)).is_some_and(|failure| failure.contains(words))
+    failure(bug, seed, true).is_some_and(|failure| failure.contains(trap(bug).1))
 }
 
 /// Whether a seed that passes without `bug` fails with it.
 fn is_caught(bug: Bug) -> bool {
-    (0..SEEDS).any(|seed| fails_as_it_should(bug, seed) && failure(trap(bug).0, seed, None).is_none())
+    (0..SEEDS).any(|seed| fails_as_it_should(bug, seed) && failure(bug, seed, false).is_none())
 }
 
 /// Runs `test` on each bug, on all cores.

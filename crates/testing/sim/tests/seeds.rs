@@ -26,6 +26,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "limps",
         "one-way cuts",
         "power cuts",
+        "random refusals",
         "replicas destroyed",
         "replicas struck",
         "sieges",

@@ -3,6 +3,7 @@
 //! [`Engine::execute`] leads to the file for each kind of message. Those files only put the owners' steps in order.
 
 mod admin;
+mod admit;
 mod cancels;
 mod claim;
 mod grants;
@@ -67,6 +68,9 @@ impl Engine {
         let Routed { gateway, stamp, ref entry, .. } = *routed;
         if self.clock.is_spent(entry.key) {
             return tell(self.skip(routed, content));
+        }
+        if let Err(refused) = self.admit(routed) {
+            return self.refuse(routed, refused, content, &mut tell);
         }
         let void = self.access.why_void(routed, self.clock.now());
         self.fire_overdue_before(entry);

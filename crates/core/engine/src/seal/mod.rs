@@ -21,6 +21,7 @@ const CHANGES_PER_COMMIT: usize = sized(256, 1);
 impl Engine {
     /// Moves the venue's clock on.
     pub fn advance(&mut self, time: UnixMillis) {
+        self.refusals.clear();
         self.clock.advance(time);
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());

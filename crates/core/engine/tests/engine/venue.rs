@@ -171,7 +171,10 @@ impl Venue {
         let signatory =
             Signatory { generation: self.engine.generation(entry.sender), ..Signatory::default() }
                 .unless_default();
-        self.engine.apply(&[Routed { gateway, stamp: Stamp::at(arrived), attempt: None, entry, signatory }], &mut |_, _| {});
+        self.engine.apply(
+            &[Routed { gateway, stamp: Stamp::at(arrived), attempt: None, entry, signatory }],
+            &mut |_, _| {},
+        );
         key
     }
 

@@ -26,6 +26,7 @@ impl Machine for Executor {
             ToExecutor::Attach(attached) => {
                 if let NodeId::Gateway(gateway) = from {
                     self.notices.attach(gateway, attached);
+                    self.refusals.attach(gateway, attached, out);
                     if attached {
                         self.notices.explain_again(gateway, |_| true, out);
                     }
@@ -47,6 +48,7 @@ impl Machine for Executor {
             ToExecutor::Probe { sender, key } => {
                 if let NodeId::Gateway(gateway) = from {
                     self.notices.explain_again(gateway, |it| (it.sender, it.key) == (sender, key), out);
+                    self.refusals.tell_again(gateway, sender, key, out);
                 }
                 out.send(from, self.runner.probe(sender, key));
             }
@@ -125,6 +127,7 @@ impl Machine for Executor {
             if let NodeId::Gateway(gateway) = peer {
                 self.notices.attach(gateway, false);
                 self.notices.shadow(gateway, false);
+                self.refusals.attach(gateway, false, out);
             }
         }
         self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });

@@ -15,6 +15,7 @@ mod heartbeats;
 mod notices;
 mod queries;
 mod recent;
+mod refusals;
 mod requests;
 mod streams;
 
@@ -22,5 +23,6 @@ pub use self::answer::Reader;
 pub use self::heartbeats::Heartbeats;
 pub use self::notices::Notices;
 pub use self::recent::Recent;
+pub use self::refusals::Refusals;
 pub use self::requests::Requests;
 pub use self::streams::Streams;

@@ -150,6 +150,14 @@ impl Machine for Gateway {
                     copies.declined(from, Ticket(ticket), decline, &mut cx);
                 }
             }
+            ToGateway::Refused(refusals) => {
+                let (copies, mut cx) = self.copies(now);
+                refusals.into_iter().for_each(|refused| copies.refused(refused, &mut cx));
+            }
+            ToGateway::Freed(keys) => {
+                let (copies, mut cx) = self.copies(now);
+                keys.into_iter().for_each(|(sender, key)| copies.freed(sender, key, &mut cx));
+            }
             ToGateway::Heartbeat { serving, height, time, clock } => {
                 self.venue.hear_clock_state(now, height, clock);
                 self.progressed(now, from, Some(height), time);

@@ -168,6 +168,13 @@ impl Workers {
         }
     }
 
+    /// An attempt through `worker` was committed, though the engine refused it.
+    pub fn note_commit(&mut self, now_us: Micros, worker: NodeId) {
+        if let Some(rank) = self.peers.rank(worker) {
+            self.accounts[rank].delivered_us = now_us;
+        }
+    }
+
     /// The executor of rank `witness` had not seen the key of this copy by the anchor of `time`.
     pub fn unseen(&mut self, ticket: Ticket, copy: &Copy, time: UnixMillis, witness: usize) {
         let Stage::Sent(worker) = copy.stage else { return };

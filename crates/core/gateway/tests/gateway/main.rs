@@ -10,6 +10,7 @@ mod protocol;
 mod public;
 mod queries;
 mod quotas;
+mod refusals;
 mod rig;
 mod sessions;
 mod sick_replicas;

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::Refused;
 use crate::admin::Logout;
 use crate::block::{Block, BlockHeader, OrderRef};
 use crate::clock::{ClockState, Reading};
@@ -15,6 +16,10 @@ use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 pub enum ToGateway {
     /// From a worker: copies that entered no batch.
     Declined(Vec<(u64, Decline)>),
+    /// From an executor: attempts that were committed and did not run. One may come more than once.
+    Refused(Vec<Refused>),
+    /// From a worker: keys that it called duplicates, for an attempt that the engine has since refused.
+    Freed(Vec<(SenderId, Key)>),
     Rations(Vec<Ration>),
     /// From a worker, when the link comes up and on a change: whether it takes messages.
     Health {

@@ -3,6 +3,7 @@
 mod executor;
 mod gateway;
 mod primary;
+mod refused;
 mod worker;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -10,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use self::executor::*;
 pub use self::gateway::*;
 pub use self::primary::*;
+pub use self::refused::Refused;
 pub use self::worker::*;
 use crate::batch::LaneKind;
 pub use crate::replay::{Replay, Step};

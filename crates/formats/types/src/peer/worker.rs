@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use super::Refused;
 use crate::batch::{Batch, LaneId, Tip};
 use crate::clock::Reading;
 use crate::login::Signatory;
@@ -36,6 +37,8 @@ pub enum ToWorker {
     Restrictions(Vec<(HolderId, u32)>),
     /// From its executor: what this shard's holders were charged beyond list prices.
     Bills(Vec<Bill>),
+    /// From its executor, or from a worker that it has sent `AskSettings`: this shard's attempts that did not run.
+    Refused(Vec<Refused>),
     /// From its primary, every few milliseconds.
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].

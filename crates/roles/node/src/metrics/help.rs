@@ -102,6 +102,7 @@ process_cpu_seconds          CPU time that the process has used
 process_resident_memory_bytes  The process's resident memory
 queries                      Queries answered
 ready                        1 if the node is caught up and serving
+refused_by_engine            Copies that this worker passed on, and the engine then throttled
 refused_links                Greetings refused from replaced, removed or duplicate nodes
 replayed                     1 once this replica has run again all that was committed before it started
 resting_orders               Orders on the books

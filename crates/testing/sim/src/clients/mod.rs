@@ -11,7 +11,8 @@ use tidewater_gateway::ConnectionId;
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
-    Action, Effect, Entry, Epoch, Fate, GatewayId, Height, Key, Micros, PublicKey, SenderId, UnixMillis,
+    Action, Effect, Entry, Epoch, Fate, GatewayId, Height, Key, Micros, PublicKey, Refusal, SenderId,
+    UnixMillis,
 };
 
 pub use traders::{Kind, Traders};
@@ -72,6 +73,7 @@ pub struct Clients {
     pub answer: Option<Answer>,
     /// The venue's clock runs slow, so the block that came soonest no longer tells it best.
     pub is_easing: bool,
+    pub refused_at_random: u64,
     random: Random,
     desks: Vec<Desk>,
     registered: u32,
@@ -99,6 +101,7 @@ impl Clients {
             told: None,
             answer: None,
             is_easing: false,
+            refused_at_random: 0,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
             registered: SenderId::ORACLE.0 + 1,
@@ -294,7 +297,24 @@ impl Clients {
             self.intents[ticket].answered_us.get_or_insert(at_us);
             self.highest = self.highest.max(outcome.height);
         }
+        // The checker holds a random refusal to every promise but `wrongly_throttled`.
+        let verdict = match verdict {
+            Verdict::Refused(Refusal::Throttled { rate_per_s: 0, .. }) => {
+                self.refused_at_random += 1;
+                self.retry_soon(at_us, ticket);
+                Verdict::Refused(Refusal::Invalid(String::new()))
+            }
+            other => other,
+        };
         self.history.record(&Event::Replied { copy, at_us, arrived, verdict });
+    }
+
+    /// Half of the retries come at once, when not every worker has heard of the refusal.
+    fn retry_soon(&mut self, now_us: Micros, ticket: Option<Ticket>) {
+        if let Some(ticket) = ticket.filter(|&it| self.intents[it].retries > 0 && self.random.random()) {
+            self.retries.retain(|&(_, other)| other != ticket);
+            self.retries.insert((now_us, ticket));
+        }
     }
 
     fn answered(&mut self, at_us: Micros, gateway: GatewayId, id: u32, answer: Answer) {

@@ -1,0 +1,91 @@
+//! Attempts that come to nothing: a worker declines one, or the engine refuses it.
+//!
+//! A copy is refused only once that has happened to each of its attempts, since any other may still run.
+
+use tidewater_admission::Offer;
+use tidewater_policy::planted::Bug;
+use tidewater_types::client::Verdict;
+use tidewater_types::peer::{Decline, Refused, Throttle};
+use tidewater_types::{Key, NodeId, Refusal, SenderId};
+
+use super::{Context, Copies, refusal};
+use crate::pending::{Copy, Spare, Stage, Ticket};
+use crate::retries::Retry;
+
+impl Copies {
+    /// It may come from any executor, more than once, and after later attempts at the same key.
+    pub fn refused(&mut self, refused: Refused, cx: &mut Context) {
+        let Refused { serial, sender, key, holder, class, rate_per_s, retry_after_ms, .. } = refused;
+        let decline = Decline::Throttled(class, Throttle { rate_per_s, retry_after_ms, ration_per_s: 0 });
+        let mut tickets = std::mem::take(&mut self.same_key);
+        tickets.extend(self.pending.of_key(sender, key));
+        for ticket in tickets.drain(..) {
+            let copy = self.pending.get(ticket).expect("just found");
+            let worker = match (copy.stage, copy.spare) {
+                (Stage::Sent(worker), _) if copy.serial == serial || Bug::RefuseByKey.is_planted() => worker,
+                (_, Some(spare)) if spare.serial == serial => spare.worker,
+                _ => continue,
+            };
+            cx.routes.workers_of(holder).note_commit(cx.now.mono_us, worker);
+            self.declined(worker, ticket, decline, cx);
+        }
+        self.same_key = tickets;
+    }
+
+    /// A worker turned copies of this key away for an attempt that the engine has since refused.
+    pub fn freed(&mut self, sender: SenderId, key: Key, cx: &mut Context) {
+        for ticket in self.pending.of_key(sender, key).collect::<Vec<_>>() {
+            if let Some(copy) = self.pending.get(ticket).filter(|copy| copy.stage == Stage::Parked) {
+                copy.duplicate = false;
+                self.hold(ticket, cx);
+            }
+        }
+    }
+
+    pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
+        let Some(copy) = self.pending.get(ticket) else { return };
+        for trials in &mut cx.routes.workers_of(copy.holder).trials {
+            trials.declined((copy.entry.sender, copy.entry.key));
+        }
+        copy.spare.take_if(|spare| spare.worker == worker);
+        if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
+            return;
+        }
+        if let Decline::Throttled(class, throttle) = decline {
+            self.shedder.throttled(
+                cx.now.mono_us,
+                Offer::of(copy.holder, &copy.entry, class),
+                copy.entry.key,
+                throttle,
+            );
+            if copy.entry.action.keep_only_cancels() {
+                return self.hold(ticket, cx);
+            }
+        }
+        match decline {
+            Decline::Unavailable => self.hold(ticket, cx),
+            Decline::Throttled(class, throttle) if !copy.in_doubt => {
+                self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
+            }
+            // A throttled copy that an earlier worker may have batched waits like any other duplicate.
+            Decline::Throttled(..) | Decline::Duplicate => {
+                if copy.retry.is_none() && !copy.in_doubt {
+                    if !self.retries.enter(copy.holder, Retry::Batched) {
+                        return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
+                    }
+                    copy.retry = Some(Retry::Batched);
+                }
+                (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
+                self.look_up(ticket);
+            }
+        }
+    }
+
+    /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
+    pub(super) fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
+        let Some(Spare { worker, serial, .. }) = copy.spare.take() else { return false };
+        (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(worker), cx.now.mono_us, serial);
+        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, worker, ticket);
+        true
+    }
+}

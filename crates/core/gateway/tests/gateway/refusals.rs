@@ -1,0 +1,81 @@
+//! The engine's refusal of one attempt.
+
+use tidewater_types::client::Verdict;
+use tidewater_types::peer::{Decline, Refused, Submission, ToGateway};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const REFUSAL: Verdict =
+    Verdict::Refused(Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 });
+
+fn refuse(rig: &mut Rig, (_, attempt): &(NodeId, Submission)) {
+    let refused = Refused {
+        gateway: GatewayId(0),
+        serial: attempt.serial,
+        sender: attempt.entry.sender,
+        key: attempt.entry.key,
+        holder: attempt.holder,
+        class: Class::Cancel,
+        cost: 1,
+        rate_per_s: 9,
+        retry_after_ms: 5,
+    };
+    rig.hear(executor(1), ToGateway::Refused(vec![refused]));
+    rig.settle();
+}
+
+#[test]
+fn a_refusal_that_comes_again_does_not_refuse_the_retry() {
+    let rig = &mut Rig::new();
+    let entry = rig.submit_cancel(1);
+    let first = rig.submission();
+    refuse(rig, &first);
+    rig.submit(2, &entry);
+    refuse(rig, &first);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, REFUSAL), (2, outcome(false))]);
+}
+
+#[test]
+fn a_hedged_copy_is_refused_only_once_both_attempts_are() {
+    for order in [[0, 1], [1, 0]] {
+        let rig = &mut Rig::new();
+        rig.submit_cancel(1);
+        while rig.submissions.len() < 2 {
+            rig.run_ms(1);
+        }
+        let attempts = std::mem::take(&mut rig.submissions);
+        for (which, verdicts) in order.into_iter().zip([vec![], vec![(1, REFUSAL)]]) {
+            refuse(rig, &attempts[which]);
+            refuse(rig, &attempts[which]);
+            assert_eq!(rig.verdicts(), verdicts);
+        }
+    }
+}
+
+#[test]
+fn a_copy_whose_first_worker_died_is_not_refused_for_its_second_attempt() {
+    let rig = &mut Rig::new();
+    let entry = rig.submit_order(1);
+    rig.submission();
+    rig.faults.insert(worker(0), Fault::Down);
+    rig.run_ms(10);
+    let again = rig.submission();
+    refuse(rig, &again);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_duplicate_is_sent_again_as_soon_as_its_original_is_refused() {
+    let rig = &mut Rig::new();
+    let entry = rig.submit_cancel(1);
+    let first = rig.submission();
+    rig.decline(&first, Decline::Duplicate);
+    rig.hear(worker(0), ToGateway::Freed(vec![(entry.sender, entry.key)]));
+    rig.settle();
+    assert_eq!(rig.submission().1.entry, entry);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
