@@ -69,6 +69,7 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
         serial: 0,
         insist: true,
         is_repeat: false,
+        is_trial: false,
         age_us: 0,
         unread_us: 0,
         entry,

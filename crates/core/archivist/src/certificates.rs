@@ -71,8 +71,10 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
 
 /// The first copy of a message, and the place of its batch. Another message that reused its key is no copy.
 fn find_copy(steps: &[Step], sender: SenderId, key: Key, content: Fingerprint) -> Option<(usize, Routed)> {
-    let is_copy = |Routed { entry, .. }: &Routed| {
-        (entry.sender, entry.key) == (sender, key) && entry.action.fingerprint() == content
+    let is_copy = |Routed { entry, attempt, .. }: &Routed| {
+        attempt.is_none_or(|it| !it.is_trial)
+            && (entry.sender, entry.key) == (sender, key)
+            && entry.action.fingerprint() == content
     };
     let bodies = steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
     bodies.enumerate().find_map(|(place, body)| {

@@ -126,7 +126,7 @@ impl Executor {
         let mut blocks = Recent::default();
         blocks.expect_readers();
         let executor = Self {
-            refusals: Refusals::new(layout.shards),
+            refusals: Refusals::default(),
             layout,
             queue,
             report: Report::default(),
@@ -216,7 +216,8 @@ impl Executor {
         if let Some(engine) = self.runner.engine.live_mut() {
             self.notices.explain(engine.take_details(), out);
         }
-        self.refusals.flush(self.runner.anchor.time, self.replica.filter(|_| self.feed.is_caught_up()), out);
+        let replica = self.replica.filter(|_| self.feed.is_caught_up());
+        self.refusals.flush(self.runner.anchor.time, replica, self.layout.shards, out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
         if let Some(engine) = self.runner.engine.live_mut() {
             crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);

@@ -31,7 +31,7 @@ use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixM
 
 use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
-use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::pending::{Attempt, Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
@@ -138,6 +138,7 @@ impl Copies {
             holder,
             serial: 0,
             spare: None,
+            abandoned: None,
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
             entry,
@@ -363,10 +364,13 @@ impl Copies {
         self.pending.select(is_parked).into_iter().for_each(|ticket| self.hold(ticket, cx));
         for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
             let copy = self.pending.get(ticket).expect("just selected");
+            // A spare may have been cut off with the worker, and nothing should wait for it in turn.
+            let spare =
+                copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(spare.worker));
+            let is_alone = spare.is_none() && !copy.in_doubt;
+            copy.abandoned = is_alone.then_some(Attempt { worker, serial: copy.serial });
             // If a slow worker's batch has reached the next worker, it will most likely be committed.
             (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
-            // A spare may have been cut off with the worker, and nothing should wait for it in turn.
-            copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(spare.worker));
             if !Self::leave_to_spare(ticket, copy, cx) {
                 self.tally.resent += 1;
                 self.hold(ticket, cx);

@@ -8,7 +8,7 @@ use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Class, Height, Micros, NodeId};
 
-use crate::pending::{Copy, Pending, Spare, Stage, Ticket};
+use crate::pending::{Attempt, Copy, Pending, Stage, Ticket};
 use crate::routes::Workers;
 
 const COPIES_PER_TURN: usize = 4096;
@@ -37,6 +37,7 @@ fn submission(now_us: Micros, ticket: Ticket, serial: u32, copy: &mut Copy) -> S
         holder: copy.holder,
         insist: mem::take(&mut copy.insist),
         is_repeat: copy.in_doubt || copy.spare.is_some(),
+        is_trial: false,
         age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
         unread_us: copy.unread_us,
         entry: copy.entry.clone(),
@@ -156,9 +157,10 @@ impl Dispatch {
             let Some(copy) = pending.get(ticket).filter(|copy| copy.stage == Stage::Held) else { continue };
             (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(current), now_us, self.next_serial());
             copies.push(submission(now_us, ticket, copy.serial, copy));
-            // Traffic may just have moved to the worker on trial. A decline would not say which attempt it meant.
             if let Some(tried) = workers.send(now_us, rank, ticket, copy).filter(|&tried| tried != current) {
-                self.send_spare(now_us, ticket, copy, tried, false);
+                let trial =
+                    Submission { is_trial: true, ..submission(now_us, ticket, self.next_serial(), copy) };
+                self.aside.push((tried, trial));
             }
         }
         self.hedges.earn(count as u32);
@@ -174,22 +176,10 @@ impl Dispatch {
             let cancels = matches!(copy.entry.action.class(), Some(Class::Cancel | Class::Exit));
             if cancels && copy.spare.is_none() && self.hedges.take() {
                 self.hedged_total += 1;
-                self.send_spare(now_us, ticket, copy, spare, true);
+                let serial = self.next_serial();
+                copy.spare = Some(Attempt { worker: spare, serial });
+                self.aside.push((spare, submission(now_us, ticket, serial, copy)));
             }
         }
-    }
-
-    /// A worker on trial must batch the copy even if it knows the first worker's batch, or its pace would not show.
-    fn send_spare(
-        &mut self,
-        now_us: Micros,
-        ticket: Ticket,
-        copy: &mut Copy,
-        worker: NodeId,
-        is_hedge: bool,
-    ) {
-        let serial = self.next_serial();
-        (copy.spare, copy.insist) = (Some(Spare { worker, serial, is_hedge }), !is_hedge);
-        self.aside.push((worker, submission(now_us, ticket, serial, copy)));
     }
 }

@@ -39,13 +39,11 @@ pub enum Stage {
     Overdue,
 }
 
-/// A second attempt, made while the first is with its worker.
+/// One that may yet run.
 #[derive(Clone, Copy)]
-pub struct Spare {
+pub struct Attempt {
     pub worker: NodeId,
     pub serial: u32,
-    /// The first worker was silent. Otherwise this one is on trial.
-    pub is_hedge: bool,
 }
 
 pub struct Copy {
@@ -70,8 +68,10 @@ pub struct Copy {
     pub since_us: Micros,
     /// Of the attempt that is [`Stage::Sent`].
     pub serial: u32,
-    /// Until it is declined or refused.
-    pub spare: Option<Spare>,
+    /// Its hedge: an attempt at a second worker, made while the first was silent.
+    pub spare: Option<Attempt>,
+    /// The attempt that leaves it in doubt, if only one does.
+    pub abandoned: Option<Attempt>,
     /// Its wait is one of those by which its worker is judged. Until it is sent: it may become one.
     pub timed: bool,
     /// Its wait may set the usual one. Others may be among many that a busy sender has waiting.

@@ -1,6 +1,7 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
 use tidewater_admission::{Admission, Admitted, Offer};
+use tidewater_policy::bucket::Bucket;
 use tidewater_policy::planted::Bug;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
@@ -14,6 +15,10 @@ use crate::delayed_retries::DelayedRetries;
 use crate::filter::DuplicateFilter;
 use crate::watermark::Arrivals;
 
+/// Trials use no share, so this bounds them: enough for hundreds of gateways at once.
+const TRIAL_BYTES_PER_S: u64 = 1 << 20;
+const SAVED_TRIALS_US: Micros = 200_000;
+
 pub struct Intake {
     pub admission: Admission,
     pub authors: [Author; 3],
@@ -23,6 +28,7 @@ pub struct Intake {
     /// Copies that this worker passed on, and the engine refused.
     pub refused: u64,
     pub delayed_retries: DelayedRetries,
+    trials: Bucket,
     scratch: Vec<u8>,
 }
 
@@ -37,6 +43,7 @@ impl Intake {
             duplicates: 0,
             refused: 0,
             delayed_retries: DelayedRetries::new(layout, replica),
+            trials: Bucket::default(),
             scratch: Vec::new(),
         }
     }
@@ -54,9 +61,19 @@ impl Intake {
         self.scratch.clear();
         let stamp = self.arrivals.stamp(now_us.saturating_sub(copy.age_us.into()));
         let waited_ms = (copy.unread_us / 1_000).try_into().unwrap_or(u16::MAX);
-        let attempt = Attempt { serial: copy.serial, waited_ms, is_repeat: copy.is_repeat, is_heavy: false };
+        let Submission { serial, is_trial, is_repeat, .. } = *copy;
+        let attempt = Attempt { serial, waited_ms, is_trial, is_repeat, is_heavy: false };
         Routed::write((gateway, stamp, Some(attempt)), entry, copy.signatory.as_deref(), &mut self.scratch)
             .expect("writing to memory cannot fail");
+        let class = entry.action.class();
+        let mut kind = LaneKind::of(class);
+        if is_trial {
+            if class.is_some() && self.trials.ahead_us(now_us + SAVED_TRIALS_US) == 0 {
+                self.trials.fill(now_us, self.scratch.len() as u64, TRIAL_BYTES_PER_S);
+                self.authors[kind as usize].push(&self.scratch);
+            }
+            return Ok(());
+        }
         let print = self.filter.print(entry.key, &self.scratch);
         if !copy.insist && self.filter.turns_away(entry.key, print) {
             self.duplicates += 1;
@@ -65,8 +82,6 @@ impl Intake {
         if !copy.insist && !waited && self.delayed_retries.keep(now, gateway, copy, print) {
             return Ok(());
         }
-        let class = entry.action.class();
-        let mut kind = LaneKind::of(class);
         if let Some(class) = class {
             let waited_us = copy.age_us.saturating_add(copy.unread_us);
             let offer =
@@ -113,5 +128,5 @@ impl Intake {
 #[inline]
 fn entries(batch: &Batch) -> impl Iterator<Item = (Key, &[u8])> {
     let mut rest = &batch.body[..];
-    std::iter::from_fn(move || Routed::split_off(&mut rest))
+    std::iter::from_fn(move || Routed::split_off(&mut rest)).filter(|(_, entry)| !Routed::is_trial(entry))
 }

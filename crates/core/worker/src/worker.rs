@@ -253,9 +253,9 @@ impl Worker {
         let unavailable = matches!(self.condition(now.mono_us), Condition::Unavailable(_));
         // A gateway takes that refusal as word of ill health, so it must hear of the recovery.
         self.health_told.take_if(|healthy| *healthy && unavailable);
-        let mut decline = |copy| {
+        let mut decline = |copy: &Submission| {
             if unavailable {
-                Some(Decline::Unavailable)
+                (!copy.is_trial).then_some(Decline::Unavailable)
             } else {
                 self.intake.take(now, gateway, copy, false).err()
             }

@@ -3,7 +3,9 @@
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed, Tip};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
-use tidewater_types::peer::{Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker};
+use tidewater_types::peer::{
+    Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker,
+};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::*;
@@ -78,6 +80,7 @@ fn submit(worker: &mut Worker, entry: Entry) -> Option<Decline> {
         holder: HolderId(2),
         insist: false,
         is_repeat: false,
+        is_trial: false,
         age_us: 0,
         unread_us: 0,
         entry,

@@ -67,6 +67,15 @@ impl Routed {
         (SenderId(u32::from_le_bytes(*sender)), &rest[attempt_bytes..])
     }
 
+    /// Whether an entry that [`Self::split_off`] gave is a [trial](Attempt::is_trial).
+    #[inline]
+    pub fn is_trial(encoded: &[u8]) -> bool {
+        let attempt = encoded[KEY_AT + size_of::<Key>()..].first_chunk();
+        attempt.is_some_and(|&bytes: &[u8; _]| {
+            Attempt::begins_with(bytes[0]) && Attempt::from_bytes(bytes).is_trial
+        })
+    }
+
     /// Replaces the attempt of an encoded entry that has one.
     #[inline]
     pub fn rewrite(encoded: &mut [u8], attempt: Attempt) {

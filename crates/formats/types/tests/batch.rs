@@ -50,15 +50,16 @@ fn a_signatory_takes_room_only_where_there_is_one() {
 #[test]
 fn an_attempt_takes_six_bytes_and_is_no_part_of_the_content() {
     let signatory = Signatory { generation: Generation(3), link: LinkTerms::default() }.unless_default();
-    for (plain, flags) in encodings().iter().flat_map(|plain| (0..8).map(move |flags| (plain, flags))) {
+    for (plain, flags) in encodings().iter().flat_map(|plain| (0..16).map(move |flags| (plain, flags))) {
         let signatory = signatory.clone().filter(|_| flags & 4 > 0);
         let old = Routed { signatory, ..borsh::from_slice(plain).unwrap() };
-        let (is_repeat, is_heavy) = (flags & 1 > 0, flags & 2 > 0);
-        let attempt = Some(Attempt { serial: u32::MAX - 1, waited_ms: 5_000, is_repeat, is_heavy });
+        let [is_repeat, is_heavy, is_trial] = [1, 2, 8].map(|flag| flags & flag > 0);
+        let attempt = Some(Attempt { serial: u32::MAX - 1, waited_ms: 5_000, is_trial, is_repeat, is_heavy });
         let routed = [Routed { attempt, ..old.clone() }, old];
         let ([new, old], mut decoded) = (routed.each_ref().map(codec::encode), Vec::new());
         assert_eq!(new.len(), old.len() + 6);
         assert_eq!(Routed::content(&new), (SenderId(7), &old[24..]));
+        assert_eq!([Routed::is_trial(&new), Routed::is_trial(&old)], [is_trial, false]);
         assert_eq!(Routed::content(&old), Routed::content(&new));
         let body = [&new[..], &old].concat();
         Routed::decode_all(&body, &mut decoded).unwrap();

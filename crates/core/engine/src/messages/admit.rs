@@ -2,9 +2,10 @@
 
 use tidewater_policy::planted::{Bug, refuses_at_random};
 use tidewater_types::action::Fingerprint;
+use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::peer::Refused;
-use tidewater_types::{Entry, Fate};
+use tidewater_types::{Entry, Fate, HolderId};
 
 use crate::Engine;
 use crate::books::Notes;
@@ -17,17 +18,16 @@ impl Engine {
     }
 
     /// Only an entry that would claim its key is judged, so a duplicate, a reused key and an expired one get their
-    /// own answers and use no share.
+    /// own answers and use no share. A trial is always refused.
     #[inline(always)]
     pub(super) fn admit(&mut self, routed: &Routed) -> Result<(), Refused> {
         let Routed { gateway, attempt, entry: Entry { sender, key, ref action }, .. } = *routed;
-        if let Some(attempt) = attempt
-            && let Some(class) = action.class()
-            && refuses_at_random(key, attempt.serial, class)
-            && self.fate(sender, key) == Fate::Unseen
-            && let Some(holder) = self.access.senders().holder(sender)
-        {
-            let (serial, cost) = (attempt.serial, action.cost());
+        let (Some(Attempt { serial, is_trial, .. }), Some(class)) = (attempt, action.class()) else {
+            return Ok(());
+        };
+        if is_trial || refuses_at_random(key, serial, class) && self.fate(sender, key) == Fate::Unseen {
+            let holder = self.access.senders().holder(sender).unwrap_or(HolderId(sender.0));
+            let cost = if is_trial { 0 } else { action.cost() };
             return Err(Refused {
                 gateway,
                 serial,
@@ -52,7 +52,7 @@ impl Engine {
         content: Fingerprint,
         tell: &mut dyn FnMut(Fate),
     ) {
-        if routed.entry.action.has_pull() {
+        if routed.entry.action.has_pull() && !refused.is_trial() {
             let mut pull = routed.clone();
             pull.entry.action.keep_only_cancels();
             return self.commit(&pull, content, &Notes::default(), tell);

@@ -35,6 +35,7 @@ impl Machine for Executor {
             ToExecutor::Shadow(shadowing) => {
                 if let NodeId::Gateway(gateway) = from {
                     self.notices.shadow(gateway, shadowing);
+                    self.refusals.shadow(gateway, shadowing);
                 }
             }
             ToExecutor::StoreSnapshot { base } => self.schedule.cover = base,
@@ -128,6 +129,7 @@ impl Machine for Executor {
                 self.notices.attach(gateway, false);
                 self.notices.shadow(gateway, false);
                 self.refusals.attach(gateway, false, out);
+                self.refusals.shadow(gateway, false);
             }
         }
         self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });

@@ -8,7 +8,7 @@ use std::mem;
 
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Refused, ToGateway, ToWorker};
-use tidewater_types::{GatewayId, Key, NodeId, ReplicaId, SenderId, Shard, UnixMillis};
+use tidewater_types::{Class, GatewayId, Key, NodeId, ReplicaId, SenderId, Shard, UnixMillis};
 
 /// For each gateway: about 4 MB, and a second of the refusals of a full one.
 const MOST_KEPT: usize = 1 << 16;
@@ -16,6 +16,7 @@ const MOST_KEPT: usize = 1 << 16;
 #[derive(Default)]
 struct Listener {
     is_attached: bool,
+    is_shadowed: bool,
     /// With the time of each. The last `untold` of them have not been sent.
     kept: VecDeque<(UnixMillis, Refused)>,
     untold: usize,
@@ -24,8 +25,10 @@ struct Listener {
 impl Listener {
     fn tell(&mut self, gateway: GatewayId, out: &mut Outbox) {
         let first = self.kept.len().saturating_sub(mem::take(&mut self.untold));
-        if self.is_attached {
-            send(gateway, self.kept.range(first..).map(|it| it.1).collect(), out);
+        if self.is_attached || self.is_shadowed {
+            // A trial must be timed like the cancels that it is compared with.
+            let is_wanted = |it: &Refused| self.is_attached || it.is_trial() && it.class == Class::Cancel;
+            send(gateway, self.kept.range(first..).map(|it| it.1).filter(is_wanted).collect(), out);
         }
     }
 }
@@ -36,18 +39,15 @@ fn send(gateway: GatewayId, refusals: Vec<Refused>, out: &mut Outbox) {
     }
 }
 
+#[derive(Default)]
 pub struct Refusals {
     /// By gateway number.
     gateways: Vec<Listener>,
-    /// Those that each shard's worker has not been sent.
-    shards: Vec<Vec<Refused>>,
+    /// Since the last flush.
+    new: Vec<Refused>,
 }
 
 impl Refusals {
-    pub fn new(shards: u8) -> Self {
-        Self { gateways: Vec::new(), shards: vec![Vec::new(); shards.into()] }
-    }
-
     fn listener(&mut self, gateway: GatewayId) -> &mut Listener {
         let place = usize::from(gateway.0);
         self.gateways.resize_with(self.gateways.len().max(place + 1), Listener::default);
@@ -61,6 +61,10 @@ impl Refusals {
         listener.tell(gateway, out);
     }
 
+    pub fn shadow(&mut self, gateway: GatewayId, is_shadowed: bool) {
+        self.listener(gateway).is_shadowed = is_shadowed;
+    }
+
     /// Comes before the answer to a probe, or the gateway would think that its worker had lost the copy.
     pub fn tell_again(&mut self, gateway: GatewayId, sender: SenderId, key: Key, out: &mut Outbox) {
         let kept = self.listener(gateway).kept.iter().map(|it| it.1);
@@ -69,8 +73,7 @@ impl Refusals {
 
     pub fn extend(&mut self, time: UnixMillis, refusals: impl Iterator<Item = Refused>) {
         for refused in refusals {
-            let shard = refused.holder.shard(self.shards.len() as u8);
-            self.shards[usize::from(shard.0)].push(refused);
+            self.new.push(refused);
             let listener = self.listener(refused.gateway);
             listener.kept.push_back((time, refused));
             listener.untold += 1;
@@ -78,12 +81,15 @@ impl Refusals {
     }
 
     /// Sends what has gathered, also to the workers of `replica`.
-    pub fn flush(&mut self, time: UnixMillis, replica: Option<ReplicaId>, out: &mut Outbox) {
-        if self.shards.iter().all(Vec::is_empty) {
+    pub fn flush(&mut self, time: UnixMillis, replica: Option<ReplicaId>, shards: u8, out: &mut Outbox) {
+        if self.new.is_empty() {
             return;
         }
-        for (shard, refusals) in (0..).zip(&mut self.shards) {
-            let refusals = mem::take(refusals);
+        let mut by_shard = vec![Vec::new(); shards.into()];
+        for refused in self.new.drain(..).filter(|it| !it.is_trial()) {
+            by_shard[usize::from(refused.holder.shard(shards).0)].push(refused);
+        }
+        for (shard, refusals) in (0..shards).zip(by_shard) {
             if let Some(replica) = replica.filter(|_| !refusals.is_empty()) {
                 out.send(NodeId::Worker(replica, Shard(shard)), ToWorker::Refused(refusals));
             }

@@ -9,13 +9,17 @@ use tidewater_types::peer::{Decline, Refused, Throttle};
 use tidewater_types::{Key, NodeId, Refusal, SenderId};
 
 use super::{Context, Copies, refusal};
-use crate::pending::{Copy, Spare, Stage, Ticket};
+use crate::pending::{Attempt, Copy, Stage, Ticket};
 use crate::retries::Retry;
 
 impl Copies {
     /// It may come from any executor, more than once, and after later attempts at the same key.
     pub fn refused(&mut self, refused: Refused, cx: &mut Context) {
         let Refused { serial, sender, key, holder, class, rate_per_s, retry_after_ms, .. } = refused;
+        if refused.is_trial() {
+            let trials = &mut cx.routes.workers_of(holder).trials;
+            return trials.iter_mut().for_each(|trials| trials.reported(cx.now.mono_us, (sender, key)));
+        }
         let decline = Decline::Throttled(class, Throttle { rate_per_s, retry_after_ms, ration_per_s: 0 });
         let mut tickets = std::mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
@@ -24,6 +28,10 @@ impl Copies {
             let worker = match (copy.stage, copy.spare) {
                 (Stage::Sent(worker), _) if copy.serial == serial || Bug::RefuseByKey.is_planted() => worker,
                 (_, Some(spare)) if spare.serial == serial => spare.worker,
+                _ if copy.abandoned.is_some_and(|it| it.serial == serial) => {
+                    self.end_doubt(ticket, decline, cx);
+                    continue;
+                }
                 _ => continue,
             };
             cx.routes.workers_of(holder).note_commit(cx.now.mono_us, worker);
@@ -44,10 +52,13 @@ impl Copies {
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
         let Some(copy) = self.pending.get(ticket) else { return };
-        for trials in &mut cx.routes.workers_of(copy.holder).trials {
-            trials.declined((copy.entry.sender, copy.entry.key));
+        let is_spares = copy.spare.take_if(|spare| spare.worker == worker).is_some();
+        if !is_spares
+            && copy.stage != Stage::Sent(worker)
+            && copy.abandoned.is_some_and(|it| it.worker == worker)
+        {
+            return self.end_doubt(ticket, decline, cx);
         }
-        copy.spare.take_if(|spare| spare.worker == worker);
         if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
             return;
         }
@@ -81,9 +92,18 @@ impl Copies {
         }
     }
 
+    /// The one attempt that was abandoned has come to nothing after all.
+    fn end_doubt(&mut self, ticket: Ticket, decline: Decline, cx: &mut Context) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        (copy.abandoned, copy.in_doubt) = (None, false);
+        if let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline) {
+            self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
+        }
+    }
+
     /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
     pub(super) fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
-        let Some(Spare { worker, serial, .. }) = copy.spare.take() else { return false };
+        let Some(Attempt { worker, serial }) = copy.spare.take() else { return false };
         (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(worker), cx.now.mono_us, serial);
         cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, worker, ticket);
         true

@@ -173,11 +173,6 @@ impl Machine for Gateway {
                     self.feeds.cache.put(from, header, None);
                     self.publish(now, header.height);
                 }
-                if let Some(rank) = self.routes.executors.peers.rank(from) {
-                    for trials in self.routes.workers.iter_mut().flat_map(|workers| &mut workers.trials) {
-                        trials.reported(now.mono_us, rank, &notices);
-                    }
-                }
                 self.notices(now, Word { node: from, of_own_copy: true }, notices);
             }
             ToGateway::Details(details) => {

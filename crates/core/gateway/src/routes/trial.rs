@@ -1,16 +1,13 @@
-//! Finds a worker that limps, and one that is well again. Only traffic shows how long a worker takes, so in a
-//! trial a few copies go through a second worker as well. No client waits for that one.
+//! Finds a worker that limps, and one that is well again. Only traffic shows how long a worker takes, so in a trial a
+//! few messages also go through a second worker, as attempts that the engine always refuses. No client waits for those.
 //!
-//! An executor then reports such a key twice, and does not say which copy came first. If the first report is
-//! sooner than the worker in use delivers, the other is the better. If the second is no later, it is as good.
-//! Every wait ends with the quickest executor's report, so one that limps hides nothing. All spares are tried at once,
-//! each by other copies, since the nearest may be slow for the same reason as the worker in use.
+//! Their waits are compared with those of the worker in use. Every wait ends with the quickest executor's report, so one
+//! that limps hides nothing. All spares are tried at once, since the nearest may be slow for the same reason.
 
 use std::mem;
 
 use tidewater_policy::failover::{LIMP_US, Peers, Probation, outdoes};
-use tidewater_types::peer::Notice;
-use tidewater_types::{Entry, Fate, Key, Micros, REPLICAS, SenderId};
+use tidewater_types::{Entry, Key, Micros, SenderId};
 
 /// Two windows and a trial fit in twice [`LIMP_US`].
 const WINDOW_US: Micros = LIMP_US * 2 / 5;
@@ -45,14 +42,9 @@ impl Mean {
     }
 }
 
-/// A message that is with both workers.
 struct Sample {
     name: (SenderId, Key),
     sent_us: Micros,
-    /// How many of its copies each executor has reported, by rank, and whether it has yet to run.
-    reports_from: [(usize, bool); REPLICAS],
-    /// The most that any has.
-    reports: usize,
 }
 
 struct Trial {
@@ -62,9 +54,8 @@ struct Trial {
     began_us: Micros,
     sample: Option<Sample>,
     sample_at_us: Micros,
-    /// The samples' waits for their first report, and for their second.
-    waits: [Mean; 2],
-    /// Those of the copies in between, which only the worker in use had.
+    /// The samples' waits, and those of the worker in use meanwhile.
+    waits: Mean,
     own: Mean,
 }
 
@@ -74,62 +65,39 @@ impl Trial {
         Self { rank, is_return, began_us: now_us, sample: None, sample_at_us: now_us, waits, own }
     }
 
-    fn reported(&mut self, now_us: Micros, executor: usize, notice: &Notice) {
-        let Some(sample) = self.sample.as_mut().filter(|it| it.name == (notice.sender, notice.key)) else {
-            return;
-        };
-        let (reports, is_queued) = &mut sample.reports_from[executor];
-        let was_queued = mem::replace(is_queued, matches!(notice.fate, Fate::Committed { .. }));
-        // The outcome of an order that was queued is no word of another copy.
-        *reports += usize::from(*is_queued || !was_queued);
-        if *reports > sample.reports {
-            self.waits[sample.reports].add(now_us - sample.sent_us);
-            sample.reports += 1;
-            self.sample.take_if(|sample| sample.reports == self.waits.len());
-        }
-    }
-
-    /// The mean waits: the worker's own, and for a sample's first and second report.
-    fn means_us(&self) -> Option<[Micros; 3]> {
+    /// The mean waits of the worker in use, and of this one.
+    fn means_us(&self) -> Option<[Micros; 2]> {
         // Waits as long as a whole trial are no noise, and more of them would take seconds.
-        let is_stark = !self.is_return && self.waits[1].sum >= TRIAL_US;
+        let longer_us = self.own.so_far()?.max(self.waits.so_far()?);
+        let is_stark = !self.is_return && longer_us * self.waits.count >= TRIAL_US;
         let mean = if is_stark { Mean::so_far } else { Mean::get };
-        Some([mean(self.own)?, mean(self.waits[0])?, mean(self.waits[1])?])
+        Some([mean(self.own)?, mean(self.waits)?])
     }
 
     fn wants_sample(&self, now_us: Micros) -> bool {
         // Half of what it takes to win.
-        let is_promising = |[own_us, first_us, second_us]: [Micros; 3]| {
-            outdoes(first_us, 2 * own_us.max(second_us).max(first_us) - first_us)
-        };
+        let is_promising = |[own_us, its_us]: [Micros; 2]| outdoes(its_us, 2 * own_us.max(its_us) - its_us);
         self.sample.is_none()
             && now_us >= self.sample_at_us
-            && self.waits[0].count <= self.own.count
+            && self.waits.count <= self.own.count
             && (self.is_return
-                || self.waits[0].count < ENOUGH_SAMPLES
+                || self.waits.count < ENOUGH_SAMPLES
                 || self.means_us().is_none_or(is_promising))
-    }
-
-    /// Whether its samples' first or second reports come clearly sooner than those of another trial.
-    fn outdoes(&self, other: &Self, report: usize) -> Option<bool> {
-        Some(outdoes(self.waits[report].so_far()?, other.waits[report].so_far()?))
     }
 
     /// Whether a spare beats the worker in use, once that is known.
     fn is_won(&self, now_us: Micros) -> Option<bool> {
-        let [own_us, first_us, second_us] = self.means_us().filter(|_| now_us >= self.began_us + TRIAL_US)?;
-        // The two reports of one message differ by all that a worker adds, and by nothing that the venue does.
-        let is_the_slower = outdoes(first_us, second_us) && own_us > first_us.midpoint(second_us);
-        Some(is_the_slower || outdoes(first_us, own_us))
+        let [own_us, its_us] = self.means_us().filter(|_| now_us >= self.began_us + TRIAL_US)?;
+        Some(outdoes(its_us, own_us))
     }
 
     /// Whether a worker that was left is as good as the one in use, once that is known.
     fn is_passed(&self, now_us: Micros) -> Option<bool> {
-        let [own_us, _, second_us] = self.means_us()?;
+        let [own_us, its_us] = self.means_us()?;
         // A sample follows the last one's report, so it tends to find a limping worker awake. Going back
         // therefore takes a closer match than staying does.
-        let is_as_good = second_us <= own_us + own_us / 4 || !outdoes(0, second_us - own_us);
-        match outdoes(own_us, second_us) {
+        let is_as_good = its_us <= own_us + own_us / 4 || !outdoes(0, its_us - own_us);
+        match outdoes(own_us, its_us) {
             true => Some(false),
             false => (now_us >= self.began_us + TRIAL_US).then_some(is_as_good),
         }
@@ -179,7 +147,7 @@ impl Trials {
         Self { minds_pace, ..Self::default() }
     }
 
-    /// A copy that only the worker of this rank had was committed after `wait_us`, and so many `blocks`.
+    /// A copy of the worker of this rank was committed after `wait_us`, and so many `blocks`.
     pub fn observe(&mut self, rank: usize, wait_us: Micros, blocks: u64) {
         if self.current == Some(rank) {
             self.waits.add(wait_us);
@@ -188,28 +156,22 @@ impl Trials {
         }
     }
 
-    /// A worker on trial, if this message is to go there too. Those in between show the other's waits.
+    /// A worker on trial, if it is to be timed by this message.
     pub fn sample(&mut self, now_us: Micros, entry: &Entry) -> Option<usize> {
         let trial =
             self.trials.iter_mut().filter(|it| it.wants_sample(now_us)).min_by_key(|it| it.sample_at_us)?;
         let name = (entry.sender, entry.key);
-        trial.sample = Some(Sample { name, sent_us: now_us, reports_from: [(0, false); _], reports: 0 });
+        trial.sample = Some(Sample { name, sent_us: now_us });
         trial.sample_at_us = now_us + SAMPLE_EVERY_US;
         Some(trial.rank)
     }
 
-    /// A worker has declined this key, so it will not be reported twice.
-    pub fn declined(&mut self, name: (SenderId, Key)) {
+    /// A trial of this key has been committed.
+    pub fn reported(&mut self, now_us: Micros, name: (SenderId, Key)) {
         for trial in &mut self.trials {
-            trial.sample.take_if(|sample| sample.name == name);
-        }
-    }
-
-    /// The executor of rank `executor` has reported on these keys.
-    #[inline]
-    pub fn reported(&mut self, now_us: Micros, executor: usize, notices: &[Notice]) {
-        for trial in self.trials.iter_mut().filter(|trial| trial.sample.is_some()) {
-            notices.iter().for_each(|notice| trial.reported(now_us, executor, notice));
+            if let Some(sample) = trial.sample.take_if(|sample| sample.name == name) {
+                trial.waits.add(now_us - sample.sent_us);
+            }
         }
     }
 
@@ -228,8 +190,8 @@ impl Trials {
         }
         let Some(current) = self.current else { return };
         self.trials.retain_mut(|trial| {
-            if let Some(lost) = trial.sample.take_if(|sample| now_us >= sample.sent_us + 2 * patience_us) {
-                trial.waits[lost.reports..].iter_mut().for_each(|waits| waits.add(2 * patience_us));
+            if trial.sample.take_if(|sample| now_us >= sample.sent_us + 2 * patience_us).is_some() {
+                trial.waits.add(2 * patience_us);
             }
             if !peers.is_fit(trial.rank) || peers.is_barred(trial.rank) != trial.is_return {
                 return false;
@@ -271,13 +233,11 @@ impl Trials {
     /// Ends the spares' trials once one has won, or all have lost.
     fn decide(&mut self, now_us: Micros, current: usize, peers: &mut Peers) {
         let spares = || self.trials.iter().filter(|trial| !trial.is_return);
-        // A spare that is slower than the worker in use shows that only in its second reports. Its first are that
-        // worker's, and may make it seem to win.
-        let is_beaten = |trial: &Trial| spares().any(|other| other.outdoes(trial, 1) == Some(true));
-        if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true) && !is_beaten(trial)) {
+        if let Some(winner) = spares().find(|trial| trial.is_won(now_us) == Some(true)) {
             peers.bar(now_us, current);
             for nearer in spares().take_while(|trial| trial.rank < winner.rank) {
-                if winner.outdoes(nearer, 0) != Some(false) || is_beaten(nearer) {
+                let means_us = winner.waits.so_far().zip(nearer.waits.so_far());
+                if means_us.is_none_or(|(winners_us, its_us)| outdoes(winners_us, its_us)) {
                     peers.bar(now_us, nearer.rank);
                 }
             }

@@ -101,7 +101,7 @@ impl Workers {
     }
 
     /// Watches for the delivery of a copy that goes to the worker of this rank. Returns a worker on trial, if
-    /// that is to get it too.
+    /// that is to be timed by a trial of it.
     #[inline]
     pub fn send(&mut self, now_us: Micros, rank: usize, ticket: Ticket, copy: &mut Copy) -> Option<NodeId> {
         self.accounts[rank].owed.push_back(ticket);
@@ -115,7 +115,6 @@ impl Workers {
             self.has_cancels_until_us = now_us + CANCELS_GAP_US;
         }
         let tried = self.trials_by(copy)?.sample(now_us, &copy.entry)?;
-        copy.timed = false;
         Some(self.peers.node(tried))
     }
 
@@ -151,7 +150,7 @@ impl Workers {
         let Some(rank) = self.peers.rank(worker) else { return };
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
-        if let Some(spare) = copy.spare.filter(|it| it.is_hedge).and_then(|it| self.peers.rank(it.worker)) {
+        if let Some(spare) = copy.spare.and_then(|it| self.peers.rank(it.worker)) {
             let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
             account.overtaking =
                 Some(Overtaking { spare, sent_us: copy.since_us, sent_time: copy.stage_time(), reported_us });

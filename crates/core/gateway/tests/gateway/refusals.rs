@@ -1,7 +1,7 @@
 //! The engine's refusal of one attempt.
 
 use tidewater_types::client::Verdict;
-use tidewater_types::peer::{Decline, Refused, Submission, ToGateway};
+use tidewater_types::peer::{Decline, Submission, ToGateway};
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -10,19 +10,7 @@ const REFUSAL: Verdict =
     Verdict::Refused(Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 });
 
 fn refuse(rig: &mut Rig, (_, attempt): &(NodeId, Submission)) {
-    let refused = Refused {
-        gateway: GatewayId(0),
-        serial: attempt.serial,
-        sender: attempt.entry.sender,
-        key: attempt.entry.key,
-        holder: attempt.holder,
-        class: Class::Cancel,
-        cost: 1,
-        rate_per_s: 9,
-        retry_after_ms: 5,
-    };
-    rig.hear(executor(1), ToGateway::Refused(vec![refused]));
-    rig.settle();
+    rig.refuse(executor(1), attempt);
 }
 
 #[test]
@@ -78,4 +66,19 @@ fn a_duplicate_is_sent_again_as_soon_as_its_original_is_refused() {
     assert_eq!(rig.submission().1.entry, entry);
     rig.notify(&entry, ran(&entry));
     assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_copy_in_doubt_is_refused_once_the_attempt_at_its_dead_worker_is_too() {
+    for order in [[0, 1], [1, 0]] {
+        let rig = &mut Rig::new();
+        rig.submit_order(1);
+        rig.faults.insert(worker(0), Fault::Down);
+        rig.run_ms(10);
+        let attempts = std::mem::take(&mut rig.submissions);
+        for (which, verdicts) in order.into_iter().zip([vec![], vec![(1, REFUSAL)]]) {
+            refuse(rig, &attempts[which]);
+            assert_eq!(rig.verdicts(), verdicts);
+        }
+    }
 }

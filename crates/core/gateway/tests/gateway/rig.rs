@@ -12,7 +12,7 @@ use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request,
 use tidewater_types::login::{Generation, Login};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
-    Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
+    Decline, Message, Notice, Refused, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
 };
 use tidewater_types::query::past::{Page, PastAnswer, PastQuery};
 use tidewater_types::query::usage::{ClassUsage, Usage};
@@ -267,6 +267,22 @@ impl Rig {
 
     pub fn decline(&mut self, (worker, copy): &(NodeId, Submission), decline: Decline) {
         self.hear(*worker, ToGateway::Declined(vec![(copy.ticket, decline)]));
+        self.settle();
+    }
+
+    pub fn refuse(&mut self, executor: NodeId, attempt: &Submission) {
+        let refused = Refused {
+            gateway: GatewayId(0),
+            serial: attempt.serial,
+            sender: attempt.entry.sender,
+            key: attempt.entry.key,
+            holder: attempt.holder,
+            class: Class::Cancel,
+            cost: (!attempt.is_trial).into(),
+            rate_per_s: 9,
+            retry_after_ms: 5,
+        };
+        self.hear(executor, ToGateway::Refused(vec![refused]));
         self.settle();
     }
 

@@ -1,14 +1,15 @@
 //! A steady stream of cancels through the rig, and a venue that commits them.
 
 use tidewater_types::client::{Reply, Verdict};
-use tidewater_types::{Entry, Fate, NodeId};
+use tidewater_types::peer::Submission;
+use tidewater_types::{Fate, NodeId};
 
 use crate::rig::*;
 
 /// Plays the venue: commits each copy after the time that `wait_ms` gives its worker, if any.
 #[derive(Default)]
 pub struct Traffic {
-    commits: Vec<(u64, Entry)>,
+    commits: Vec<(u64, Submission)>,
     /// When each copy went to which worker, but for those of trials.
     pub sent: Vec<(u64, NodeId)>,
     /// How many copies were those of trials.
@@ -19,7 +20,7 @@ pub struct Traffic {
     pub longest_ms: u64,
     /// While set, executor 0 reports this much later than its shadow.
     pub late_ms: Option<u64>,
-    late_reports: Vec<(u64, Entry)>,
+    late_reports: Vec<(u64, Submission)>,
     /// It sends orders in place of cancels. Each is reported as queued before it runs.
     pub sends_orders: bool,
 }
@@ -35,23 +36,23 @@ impl Traffic {
                 self.came_ms.push(now_ms);
             }
             for (worker, copy) in rig.submissions.drain(..) {
-                self.sent.extend((!copy.insist).then_some((now_ms, worker)));
-                self.tried += usize::from(copy.insist);
-                self.commits.extend(wait_ms(worker, now_ms).map(|wait_ms| (now_ms + wait_ms, copy.entry)));
+                self.sent.extend((!copy.insist && !copy.is_trial).then_some((now_ms, worker)));
+                self.tried += usize::from(copy.insist || copy.is_trial);
+                self.commits.extend(wait_ms(worker, now_ms).map(|wait_ms| (now_ms + wait_ms, copy)));
             }
-            for (_, entry) in self.commits.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
+            for (_, copy) in self.commits.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
                 if let Some(late_ms) = self.late_ms {
-                    rig.notify_from(rig.shadowing.clone(), &entry, ran(&entry));
-                    self.late_reports.push((now_ms + late_ms, entry));
+                    report(rig, rig.shadowing.clone(), &copy);
+                    self.late_reports.push((now_ms + late_ms, copy));
                 } else {
-                    if self.sends_orders {
-                        rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+                    if self.sends_orders && !copy.is_trial {
+                        rig.notify(&copy.entry, Fate::Committed { content: copy.entry.action.fingerprint() });
                     }
-                    rig.notify(&entry, ran(&entry));
+                    report(rig, rig.attached.clone(), &copy);
                 }
             }
-            for (_, entry) in self.late_reports.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
-                rig.notify_from([executor(0)], &entry, ran(&entry));
+            for (_, copy) in self.late_reports.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
+                report(rig, [executor(0)], &copy);
             }
             rig.run_ms(1);
             for (_, reply) in &rig.replies[replied..] {
@@ -65,6 +66,14 @@ impl Traffic {
     pub fn percent_to(&mut self, worker: NodeId) -> usize {
         let sent = std::mem::take(&mut self.sent);
         100 * sent.iter().filter(|(_, to)| *to == worker).count() / sent.len()
+    }
+}
+
+fn report(rig: &mut Rig, executors: impl IntoIterator<Item = NodeId>, copy: &Submission) {
+    if copy.is_trial {
+        executors.into_iter().for_each(|executor| rig.refuse(executor, copy));
+    } else {
+        rig.notify_from(executors, &copy.entry, ran(&copy.entry));
     }
 }
 

@@ -23,6 +23,7 @@ fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, ag
         serial: 0,
         insist: false,
         is_repeat: false,
+        is_trial: false,
         age_us: 0,
         unread_us: 0,
         entry,

@@ -14,9 +14,15 @@ pub struct Refused {
     pub key: Key,
     pub holder: HolderId,
     pub class: Class,
-    /// Its list price.
+    /// Its list price, or 0 for a [trial](crate::attempt::Attempt::is_trial).
     pub cost: u32,
     /// The holder's share of the class.
     pub rate_per_s: u32,
     pub retry_after_ms: u32,
+}
+
+impl Refused {
+    pub fn is_trial(&self) -> bool {
+        self.cost == 0
+    }
 }

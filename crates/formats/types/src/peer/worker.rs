@@ -63,6 +63,8 @@ pub struct Submission {
     pub insist: bool,
     /// The gateway has sent it to a worker before, and has not heard what became of it.
     pub is_repeat: bool,
+    /// See [`Attempt::is_trial`](crate::attempt::Attempt::is_trial). A worker never answers one.
+    pub is_trial: bool,
     /// How long ago the copy reached the gateway. The worker takes it off its own time to make the stamp.
     pub age_us: u32,
     /// How long it may have lain unread besides: while the gateway was paused, and, as the worker adds, on the way.
