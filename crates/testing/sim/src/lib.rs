@@ -56,7 +56,7 @@
 //! | Processes | Kills, pauses, power cuts of any part or of everything, workers that start late, replicas lost for good |
 //! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, late messages from dead processes |
 //! | Disks | Slow, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
-//! | The engine | In a third of the seeds it refuses one attempt in four, whatever its holder's share |
+//! | The engine | In a third of the storms, ambushes and sieges it refuses one attempt in four, whatever its holder's share |
 //! | Clocks | One site's or most sites' wrong by hours; the operator confirms them, right or not |
 //!
 //! The ambushes include an anchor whose batches are lost with two workers' disks, a cut-off replica with the

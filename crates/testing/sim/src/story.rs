@@ -40,7 +40,7 @@ use crate::{MS, Random};
 
 /// A healed venue gets this many beats for each thing that is demanded of it.
 const PATIENCE_BEATS: u64 = 40;
-/// In a third of the seeds the engine refuses one attempt in so many, whoever sent it.
+/// In a third of the storms, ambushes and sieges the engine refuses one attempt in so many, whoever sent it.
 const REFUSE_ONE_IN: u64 = 4;
 
 struct Story<'a> {
@@ -53,8 +53,8 @@ struct Story<'a> {
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Outcome {
     let profile = Profile::of(seed);
-    // An overload has refusals of its own, and these would make it unfair.
-    refuse_at_random(if seed % 3 == 1 && profile != Profile::Overload { REFUSE_ONE_IN } else { 0 });
+    // No service is promised to a holder that is refused, and the checker would not know that these are.
+    refuse_at_random(if seed % 3 == 1 && !profile.judges_service() { REFUSE_ONE_IN } else { 0 });
     let outcome = tell(seed, profile, None);
     refuse_at_random(0);
     outcome

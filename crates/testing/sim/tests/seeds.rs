@@ -1,3 +1,4 @@
+use tidewater_policy::planted::refuse_at_random;
 use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run_many, run_many_of};
 
 #[test]
@@ -153,6 +154,16 @@ fn the_four_that_are_left_restart_one_at_a_time_with_any_disk() {
 #[test]
 fn blocks_come_soon_after_a_long_outage() {
     assert_all_pass(0..48, |seed| run_ambush(Ambush::OutlastEveryTimer, seed));
+}
+
+/// The retry waits for its original's commit, and then for its own.
+#[test]
+#[should_panic(expected = "broken: late")]
+fn known_issue_a_retry_behind_a_copy_that_is_then_refused_is_in_time_on_slow_links() {
+    assert_all_pass(0..12, |seed| {
+        refuse_at_random(2);
+        run_ambush(Ambush::SlowTheLinks, seed)
+    });
 }
 
 #[test]
