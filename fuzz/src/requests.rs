@@ -29,6 +29,7 @@ fn requests() -> impl Iterator<Item = Request> {
         Request::Login { version: 1, public_key: PublicKey([2; 32]), signature: [0; 64] },
         Request::Unsubscribe { id },
         Request::Ping { id },
+        Request::Probe { id },
     ];
     (messages(0).into_iter().map(move |routed| Request::Submit { id, entry: routed.entry }))
         .chain(queries.map(|query| Request::Query { id, asker, query }))

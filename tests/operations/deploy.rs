@@ -75,7 +75,8 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
     let report: Value = serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).unwrap();
     assert!(report["executed"].as_u64().unwrap() > 0);
     for (promise, count) in report["violations"].as_object().unwrap() {
-        let is_about_time = ["wrongly_throttled", "late", "unfair", "stalled"].contains(&promise.as_str());
+        let is_about_time =
+            ["wrongly_throttled", "late", "unfair", "stalled", "slow_failover"].contains(&promise.as_str());
         assert!(is_about_time || count == 0, "{promise}: {:#}", report["examples"]);
     }
 }

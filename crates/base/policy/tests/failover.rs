@@ -1,6 +1,6 @@
 //! A client with two gateways, on a clock of whole milliseconds.
 
-use tidewater_policy::failover::{Advice, Line, Pair, Probation, Race, Step, UsualWait};
+use tidewater_policy::failover::{Line, Pair, Pong, Probation, Race, Step, Unanswered, UsualWait};
 use tidewater_types::Height;
 
 const MS: u64 = 1_000;
@@ -13,9 +13,11 @@ struct Gateway {
     runs_ms: (u64, u64),
     /// From then on, it publishes no more blocks.
     cut_off: bool,
+    /// From 40 ms later, it says that it ails.
+    ails: bool,
 }
 
-const NEAR: Gateway = Gateway { round_trip_ms: 1, runs_ms: (1, 1), cut_off: false };
+const NEAR: Gateway = Gateway { round_trip_ms: 1, runs_ms: (1, 1), cut_off: false, ails: false };
 const FAR: Gateway = Gateway { round_trip_ms: 20, ..NEAR };
 
 impl Gateway {
@@ -37,35 +39,40 @@ struct Seen {
 
 /// Sends a cancel every `every_ms`. The venue takes 30 ms over each, and `slow_ms` after the fault.
 fn run(gateways: [Gateway; 2], every_ms: u64, slow_ms: u64) -> Seen {
+    run_kind(true, gateways, every_ms, slow_ms)
+}
+
+fn run_kind(is_cancel: bool, gateways: [Gateway; 2], every_ms: u64, slow_ms: u64) -> Seen {
+    let (mut unanswered, mut review_us) = (Unanswered::default(), u64::MAX);
     let (mut pair, mut seen) = (Pair::new(0, 2_000 * MS), Seen::default());
     pair.second_opened(0);
-    let (mut pongs, mut cancels) = (Vec::<(u64, Line)>::new(), Vec::<(u64, u64, Option<u64>)>::new());
+    let (mut pongs, mut cancels) = (Vec::<(u64, Line)>::new(), Vec::<(u64, u64)>::new());
     for ms in 0..2 * FAULT_MS {
         let (now_us, faulty) = (ms * MS, ms >= FAULT_MS);
         if ms % every_ms == 0 && !pair.is_diverted() {
             let lost = if faulty && gateways[0].cut_off { 10_000 } else { 0 };
             let answer_ms = gateways[0].answers_at(ms + lost + if faulty { slow_ms } else { 30 });
-            cancels.push((ms, answer_ms, Some(pair.review_at_us(now_us))));
+            cancels.push((ms, answer_ms));
+            if unanswered.push(now_us, is_cancel, answer_ms) {
+                review_us = review_us.min(pair.review_at_us(now_us));
+            }
             pair.sent();
             seen.cancels += 1;
         }
         for (_, line) in pongs.extract_if(.., |&mut (at_ms, _)| at_ms <= ms) {
             let until_ms = if gateways[line as usize].cut_off { ms.min(FAULT_MS) } else { ms };
-            pair.pong(now_us, line, Height(until_ms / 25));
+            let ails = gateways[line as usize].ails && ms >= FAULT_MS + 40;
+            pair.pong(now_us, line, Pong { height: Height(until_ms / 25), ails });
+            review_us = now_us;
         }
-        for (sent_ms, ..) in cancels.extract_if(.., |&mut (_, answer_ms, _)| answer_ms <= ms) {
+        for (sent_ms, ..) in cancels.extract_if(.., |&mut (_, answer_ms)| answer_ms <= ms) {
             pair.heard(now_us);
             pair.waited((ms - sent_ms) * MS);
         }
-        for (sent_ms, _, review_us) in &mut cancels {
-            if review_us.is_some_and(|at_us| at_us <= now_us || pair.is_diverted()) {
-                *review_us = match pair.review_cancel(now_us, *sent_ms * MS) {
-                    Advice::Wait(at_us) => Some(at_us),
-                    Advice::Copy => {
-                        seen.copies_ms.push(ms);
-                        None
-                    }
-                };
+        while review_us <= now_us {
+            match unanswered.next_copy(&mut pair, now_us, |&answer_ms| answer_ms > ms) {
+                Ok(_) => seen.copies_ms.push(ms),
+                Err(at_us) => review_us = at_us,
             }
         }
         while let Some(step) = pair.poll(now_us) {
@@ -95,6 +102,23 @@ fn a_cancel_goes_to_the_second_when_the_first_answers_pings_but_has_no_blocks() 
     let seen = run([Gateway { cut_off: true, ..NEAR }, FAR], 1_000, 30);
     assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 130), "{:?}", seen.copies_ms);
     assert!(matches!(seen.ending, Some((..6_200, Step::Leave(Line::First, _)))));
+}
+
+#[test]
+fn an_order_follows_as_soon_when_the_first_freezes_or_says_that_it_is_cut_off() {
+    for first in [Gateway { runs_ms: (0, 1), ..NEAR }, Gateway { cut_off: true, ails: true, ..NEAR }] {
+        let seen = run_kind(false, [first, FAR], 1_000, 30);
+        assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 80), "{:?}", seen.copies_ms);
+        assert!(matches!(seen.ending, Some((..6_100, Step::Leave(Line::First, _)))));
+    }
+}
+
+#[test]
+fn no_order_is_copied_when_the_venue_is_slow_or_both_gateways_ail() {
+    let ailing = [NEAR, FAR].map(|it| Gateway { cut_off: true, ails: true, ..it });
+    for seen in [run_kind(false, [NEAR, FAR], 10, 1_500), run_kind(false, ailing, 1_000, 30)] {
+        assert_eq!((seen.ending, seen.copies_ms.len()), (None, 0));
+    }
 }
 
 #[test]

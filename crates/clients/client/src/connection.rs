@@ -7,6 +7,7 @@ use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use ed25519_dalek::{Signer, SigningKey};
+use tidewater_policy::failover::Pong;
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::detail::Detail;
 use tidewater_types::venue::Identity;
@@ -72,7 +73,10 @@ impl State {
         }
         match reply {
             Reply::Copy { verdict: Verdict::Ack, .. } => {}
-            Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
+            Reply::Copy { id, .. }
+            | Reply::Answer { id, .. }
+            | Reply::Pong { id, .. }
+            | Reply::Ailing { id, .. } => {
                 if let Some((caller, details)) = self.calls.remove(&id) {
                     caller.send((reply, details)).ok();
                 }
@@ -157,10 +161,17 @@ impl Connection {
 
     /// Asks at once for the gateway's newest block and the venue's time.
     pub fn ping(&self) -> impl Future<Output = Option<(Height, UnixMillis)>> + use<> {
-        let reply = self.call(|id| Request::Ping { id });
+        let pong = self.probe(false);
+        async { pong.await.map(|(pong, time)| (pong.height, time)) }
+    }
+
+    /// The same, and whether it ails, which matters only to a client that `has_choice`.
+    pub fn probe(&self, has_choice: bool) -> impl Future<Output = Option<(Pong, UnixMillis)>> + use<> {
+        let reply = self.call(|id| if has_choice { Request::Probe { id } } else { Request::Ping { id } });
         async {
             match reply?.await {
-                Ok((Reply::Pong { height, time, .. }, _)) => Some((height, time)),
+                Ok((Reply::Pong { height, time, .. }, _)) => Some((Pong { height, ails: false }, time)),
+                Ok((Reply::Ailing { height, time, .. }, _)) => Some((Pong { height, ails: true }, time)),
                 _ => None,
             }
         }

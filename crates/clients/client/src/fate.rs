@@ -1,13 +1,13 @@
 //! Folds the copies of one key into one fate.
 //!
-//! One copy is in flight at a time, or two of a late cancel. A copy that is not explicitly refused may have
+//! One copy is in flight at a time, or two while a gateway is in trouble. A copy that is not explicitly refused may have
 //! entered a batch, and from then on only the venue's replicated word settles the key: an outcome, or "never ran".
 
 use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request, Verdict};
+use tidewater_types::client::{MAX_REQUEST_BYTES, Verdict};
 use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Entry, Fate, Outcome, Refusal};
@@ -16,8 +16,10 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
 use crate::chains::Turn;
-use crate::connection::{Connection, Response};
+use crate::connection::Connection;
+use crate::link::lock;
 use crate::sender::Pause;
+use crate::watch::{Copy, Watch};
 use crate::{Failure, Sender};
 
 /// What a `Submit` frame holds besides its entry: a tag and an id.
@@ -42,30 +44,11 @@ pub struct Tracker {
     in_doubt: bool,
     last_refusal: Refusal,
     in_flight: Option<Copy>,
-    /// A cancel's copy at the second gateway, and when to consider sending one.
+    /// The copy at the second gateway, and the way by which the keeper hands it over.
     extra: Option<Copy>,
-    review_at: Option<Instant>,
+    watch: Option<oneshot::Receiver<Copy>>,
     retry_until: Instant,
     deadline: Instant,
-}
-
-struct Copy {
-    connection: Arc<Connection>,
-    reply: oneshot::Receiver<Response>,
-    details: Vec<Detail>,
-    sent: Instant,
-}
-
-impl Copy {
-    async fn verdict(&mut self) -> Verdict {
-        match (&mut self.reply).await {
-            Ok((Reply::Copy { verdict, .. }, details)) => {
-                self.details = details;
-                verdict
-            }
-            _ => Verdict::InDoubt,
-        }
-    }
 }
 
 impl Tracker {
@@ -75,6 +58,7 @@ impl Tracker {
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);
         let connection = client.link.current(Some(entry.sender));
+        lock(&client.link.judgement).pair.sent();
         let mut tracker = Self {
             in_doubt,
             turn,
@@ -82,7 +66,7 @@ impl Tracker {
             last_refusal: Refusal::Unavailable,
             in_flight: None,
             extra: None,
-            review_at: client.link.sent(&entry.action, now),
+            watch: None,
             retry_until: now + client.link.options.retry_for.min(deadline - now),
             deadline,
             sender,
@@ -106,7 +90,8 @@ impl Tracker {
         let mut backoff = Backoff::new();
         let mut not_before = Instant::now();
         while let Some(copy) = self.next_copy(not_before).await {
-            let Ok((copy, verdict)) = timeout_at(self.deadline, self.next_verdict(copy)).await else {
+            let Ok((copy, verdict)) = timeout_at(self.deadline, self.next_verdict(copy, not_before)).await
+            else {
                 self.in_doubt = true;
                 break;
             };
@@ -139,7 +124,6 @@ impl Tracker {
                     self.last_refusal = refusal;
                 }
             }
-            self.review_at = self.review_at.map(|_| not_before);
         }
         if !self.in_doubt {
             return Err(Failure::Refused(self.last_refusal));
@@ -159,39 +143,53 @@ impl Tracker {
     }
 
     /// The verdict on `copy` or on an extra one, whichever comes first. The other stays in flight.
-    async fn next_verdict(&mut self, mut copy: Copy) -> (Copy, Verdict) {
+    async fn next_verdict(&mut self, mut copy: Copy, not_before: Instant) -> (Copy, Verdict) {
         let (connection, sent) = (copy.connection.clone(), copy.sent);
         let verdict = tokio::select! {
             biased;
             verdict = copy.verdict() => verdict,
-            verdict = self.extra_verdict(connection, sent) => {
+            verdict = self.extra_verdict(connection, sent, not_before) => {
                 self.in_flight = Some(copy);
                 return (self.extra.take().expect("it has a verdict"), verdict);
             }
         };
-        self.in_flight = self.extra.take();
+        // The keeper is about to pass on what a lost connection held.
+        let is_lost = verdict == Verdict::InDoubt && copy.connection.is_closed();
+        self.in_flight = self.extra.take().or_else(|| if is_lost { None } else { self.end_watch() });
         (copy, verdict)
     }
 
-    /// Sends a cancel to the second gateway too, once the link advises it.
-    async fn extra_verdict(&mut self, first: Arc<Connection>, sent: Instant) -> Verdict {
-        let Some(review_at) = self.review_at else { return pending().await };
-        sleep_until(review_at).await;
-        let link = self.sender.client().link.clone();
-        let mut route = link.route.subscribe();
-        while self.extra.is_none() && Instant::now() < self.retry_until {
-            match link.second_for(self.entry.sender, &first, sent) {
-                Ok(second) => self.extra = self.send(second),
-                Err(later) => drop(timeout_at(later, route.changed()).await),
-            }
+    /// Waits for the keeper to send an extra copy. One that was refused is followed by another from `not_before` on.
+    async fn extra_verdict(&mut self, first: Arc<Connection>, sent: Instant, not_before: Instant) -> Verdict {
+        if self.watch.is_none() {
+            sleep_until(not_before).await;
+            self.begin_watch(first, sent);
         }
+        let extra = self.watch.as_mut().expect("it has begun").await;
+        (self.watch, self.extra) = (None, extra.ok());
         let Some(extra) = &mut self.extra else { return pending().await };
         extra.verdict().await
     }
 
-    fn send(&self, connection: Arc<Connection>) -> Option<Copy> {
-        let reply = connection.call(|id| Request::Submit { id, entry: self.entry.clone() })?;
-        Some(Copy { connection, reply, details: Vec::new(), sent: Instant::now() })
+    fn begin_watch(&mut self, connection: Arc<Connection>, sent: Instant) {
+        let (extra, watch) = oneshot::channel();
+        let (entry, until) = (self.entry.clone(), self.retry_until);
+        self.sender.client().link.watch(Watch { entry, connection, until, extra }, sent);
+        self.watch = Some(watch);
+    }
+
+    /// Returns the extra copy, if the keeper has just sent one.
+    fn end_watch(&mut self) -> Option<Copy> {
+        let mut watch = self.watch.take()?;
+        let _keeper_is_out = lock(&self.sender.client().link.judgement);
+        watch.close();
+        watch.try_recv().ok()
+    }
+
+    fn send(&mut self, connection: Arc<Connection>) -> Option<Copy> {
+        let copy = Copy::send(connection.clone(), self.entry.clone())?;
+        self.begin_watch(connection, copy.sent);
+        Some(copy)
     }
 
     /// The next copy to wait for, or `None` when sending again is useless or too late.
@@ -211,9 +209,13 @@ impl Tracker {
             return None;
         }
         sleep_until(due).await;
+        if let Some(copy) = self.end_watch() {
+            return Some(copy);
+        }
         if let Some((doubted, _)) = &self.doubted {
             let other = self.sender.client().link.other_than(doubted, self.entry.sender);
-            if let Some(copy) = timeout_at(self.retry_until, other).await.ok()?.and_then(|it| self.send(it)) {
+            let other = timeout_at(self.retry_until, other).await.ok()?;
+            if let Some(copy) = other.and_then(|it| self.send(it)) {
                 return Some(copy);
             }
         }

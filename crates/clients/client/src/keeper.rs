@@ -1,6 +1,7 @@
-//! Keeps a first gateway connected, and a second while orders rest or the first is in doubt.
+//! Keeps a first gateway connected, and a second while the client trades, its orders rest or the first is in doubt.
 //! [`Pair`](tidewater_policy::failover::Pair) decides when to ping them and when to leave one.
 
+use std::mem::take;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,21 +9,23 @@ use futures_util::StreamExt;
 use futures_util::future::BoxFuture;
 use futures_util::stream::FuturesUnordered;
 use rand::seq::SliceRandom;
-use tidewater_policy::failover::{Line, Step};
-use tidewater_types::{Height, UnixMillis};
+use tidewater_policy::failover::{self, Line, Step};
+use tidewater_types::{Height, Micros, UnixMillis};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
 
 use crate::backoff::Backoff;
 use crate::connection::Connection;
-use crate::link::{Link, Route, lock};
+use crate::link::{Judgement, Link, Route, lock};
 use crate::{Endpoint, session};
 
 /// A second gateway is kept for this long after it was last wanted: a maker's orders come and go.
 const LINGER: Duration = Duration::from_secs(60);
 /// For this long after it failed, a gateway is tried only after all others.
 const SHUNNED: Duration = Duration::from_secs(30);
+/// For this long after the first gateway gave cause for doubt, a second in its own region is better than none.
+const TROUBLED: Duration = Duration::from_secs(2);
 /// A timer that fires this late shows that this process was not running.
 const PAUSED: Duration = Duration::from_millis(100);
 
@@ -40,7 +43,7 @@ struct Slot {
 struct Pong {
     connection: Arc<Connection>,
     asked: Instant,
-    reading: Option<(Height, UnixMillis)>,
+    reading: Option<(failover::Pong, UnixMillis)>,
 }
 
 pub struct Keeper {
@@ -57,6 +60,8 @@ pub struct Keeper {
     round: usize,
     dial_at: Instant,
     second_until: Option<Instant>,
+    /// Until then the first gateway counts as in trouble.
+    troubled_until: Instant,
     trouble: Option<String>,
 }
 
@@ -76,6 +81,7 @@ impl Keeper {
             round: 0,
             dial_at: Instant::now(),
             second_until: None,
+            troubled_until: Instant::now(),
             trouble: None,
         };
         loop {
@@ -125,9 +131,10 @@ impl Keeper {
 
     fn pong(&mut self, Pong { connection, asked, reading }: Pong) {
         let line = self.find(|slot| slot.connection.as_ref().is_some_and(|it| Arc::ptr_eq(it, &connection)));
-        let (Some(line), Some((height, time)), now) = (line, reading, Instant::now()) else { return };
+        let (Some(line), Some((pong, time)), now) = (line, reading, Instant::now()) else { return };
+        let height = pong.height;
         lock(&self.link.clock).observe(height, time, now - asked);
-        lock(&self.link.judgement).pair.pong(self.link.micros(now), line, height);
+        lock(&self.link.judgement).pair.pong(self.link.micros(now), line, pong);
         let newest = &mut self.slots[line as usize].as_mut().expect("just found").newest;
         if height > newest.0 {
             *newest = (height, now);
@@ -164,7 +171,15 @@ impl Keeper {
         slot.task.abort();
         if let Some(connection) = &slot.connection {
             connection.close();
-            lock(&self.link.judgement).pair.closed(self.link.micros(Instant::now()), line);
+            let (Judgement { pair, unanswered, .. }, now) =
+                (&mut *lock(&self.link.judgement), Instant::now());
+            pair.closed(self.link.micros(now), line);
+            if line == Line::First {
+                let heir = self.connection(Line::Second);
+                for watch in unanswered.drain().filter(|watch| watch.awaits(connection, now)) {
+                    heir.as_ref().inspect(|heir| watch.copy_to(heir));
+                }
+            }
         }
         if line == Line::First {
             self.slots.swap(0, 1);
@@ -173,16 +188,15 @@ impl Keeper {
     }
 
     /// Dials the gateway that comes first among those that have not failed lately. A second is sought in
-    /// another region.
+    /// another region, unless the first is in trouble and any will do.
     fn dial(&mut self, line: Line) {
-        let region = |gateway: usize| self.link.options.regions.get(&self.gateways[gateway].0.address);
         let first = self.slots[0].as_ref().map(|slot| slot.gateway);
-        let is_beside =
-            |gateway| first.is_some_and(|first| region(first).is_some() && region(first) == region(gateway));
+        let is_beside = |gateway| first.is_some_and(|first| self.share_a_region(first, gateway));
+        let any_will_do = Instant::now() < self.troubled_until;
         let choices = (0..self.gateways.len()).filter(|&gateway| Some(gateway) != first);
         let rank = |&gateway: &usize| {
             let failed = self.gateways[gateway].1.filter(|at| at.elapsed() < SHUNNED);
-            (failed.is_some(), is_beside(gateway), failed)
+            (any_will_do && failed.is_some(), is_beside(gateway), failed)
         };
         let gateway = choices.min_by_key(rank).or(first).expect("a client has a gateway");
         let (link, endpoint, ready) =
@@ -197,6 +211,29 @@ impl Keeper {
             Some(Slot { gateway, task, began, connection: None, newest: (Height(0), began) });
     }
 
+    fn share_a_region(&self, one: usize, other: usize) -> bool {
+        let region = |gateway: usize| self.link.options.regions.get(&self.gateways[gateway].0.address);
+        region(one).is_some() && region(one) == region(other)
+    }
+
+    /// Whether the loss of one region would take both gateways, and need not.
+    fn is_crowded(&self) -> bool {
+        let [Some(first), Some(second)] = &self.slots else { return false };
+        self.share_a_region(first.gateway, second.gateway)
+            && (0..self.gateways.len()).any(|other| !self.share_a_region(first.gateway, other))
+    }
+
+    /// Sends the copies that are due at the second gateway, and returns when more may be.
+    fn copy_unanswered(&self, judgement: &mut Judgement, first: &Arc<Connection>, now: Instant) -> Micros {
+        let (Judgement { pair, unanswered, .. }, second) = (judgement, self.connection(Line::Second));
+        loop {
+            match unanswered.next_copy(pair, self.link.micros(now), |watch| watch.awaits(first, now)) {
+                Ok(watch) => _ = second.as_ref().inspect(|second| watch.copy_to(second)),
+                Err(due_us) => return due_us,
+            }
+        }
+    }
+
     /// Does what is due, and returns when more may be.
     fn review(&mut self) -> Instant {
         let (link, now) = (self.link.clone(), Instant::now());
@@ -204,13 +241,20 @@ impl Keeper {
         while let Some(first) = self.connection(Line::First) {
             let mut judgement = lock(&link.judgement);
             judgement.pair.heard(link.micros(first.heard()));
-            let has_doubted = std::mem::take(&mut judgement.has_doubted);
+            let is_troubled =
+                take(&mut judgement.has_doubted) || judgement.pair.wants_second(link.micros(now));
+            if is_troubled {
+                self.troubled_until = now + TROUBLED;
+            }
             // One address often leads to one gateway, so a second is sought there only in trouble.
-            let wants_spare = judgement.resting.any() && !link.has_one_address;
-            if has_doubted || wants_spare || judgement.pair.wants_second(link.micros(now)) {
+            let wants_spare =
+                (take(&mut judgement.has_traded) || judgement.resting.any()) && !link.has_one_address;
+            if is_troubled || wants_spare {
                 self.second_until = Some(now + LINGER);
             }
-            let (step, due_us) = (judgement.pair.poll(link.micros(now)), judgement.pair.due_us());
+            let copy_us = self.copy_unanswered(&mut judgement, &first, now);
+            let (step, due_us) =
+                (judgement.pair.poll(link.micros(now)), judgement.pair.due_us().min(copy_us));
             drop(judgement);
             match step {
                 None => {
@@ -218,7 +262,7 @@ impl Keeper {
                     break;
                 }
                 Some(Step::Ping(line)) => self.pongs.extend(self.connection(line).map(|connection| {
-                    let ping = connection.ping();
+                    let ping = connection.probe(self.connection(Line::Second).is_some());
                     Box::pin(async move { Pong { reading: ping.await, asked: now, connection } })
                         as BoxFuture<_>
                 })),
@@ -229,7 +273,9 @@ impl Keeper {
                 Some(Step::Swap) => self.slots.swap(0, 1),
             }
         }
-        if self.second_until.take_if(|until| now >= *until).is_some() {
+        if self.second_until.take_if(|until| now >= *until).is_some()
+            || now >= self.troubled_until && self.is_crowded()
+        {
             self.close(Line::Second);
         }
         for (line, wanted) in [(Line::First, true), (Line::Second, self.second_until.is_some())] {

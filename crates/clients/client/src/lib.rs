@@ -1,7 +1,6 @@
 //! The async client of a Tidewater venue, over the binary protocol.
 //!
-//! A [`Client`] keeps a connection up, and a second while orders rest. It leaves a gateway that fails or limps.
-//! Any number of
+//! A [`Client`] keeps a connection up, and a second while it trades. It leaves a gateway that fails or limps. Any number of
 //! [`Sender`]s log in on it. Each message is retried under the same key until it has exactly one
 //! fate: an [`Outcome`](tidewater_types::Outcome) or a [`Failure`].
 
@@ -22,6 +21,7 @@ mod resting;
 mod sender;
 mod session;
 mod subscription;
+mod watch;
 mod wire;
 
 pub use client::Client;

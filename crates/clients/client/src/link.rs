@@ -5,9 +5,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
-use tidewater_policy::failover::{Advice, Pair};
+use tidewater_policy::failover::{Pair, Unanswered, is_cancel};
 use tidewater_types::client::NOT_REGISTERED;
-use tidewater_types::{Action, Class, Effect, Entry, Micros, SenderId};
+use tidewater_types::{Class, Effect, Entry, Micros, SenderId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
@@ -15,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::resting::Resting;
+use crate::watch::Watch;
 use crate::{Error, Options};
 
 /// The gateway that gave an outcome shows it in its answers at once. Others may need this long.
@@ -53,7 +54,10 @@ pub struct Keys {
 
 pub struct Judgement {
     pub pair: Pair,
+    pub unanswered: Unanswered<Watch>,
     pub resting: Resting,
+    /// A message has run since the keeper last looked.
+    pub has_traded: bool,
     /// A gateway has let the client down since the keeper last looked, so a second is wanted.
     pub has_doubted: bool,
 }
@@ -81,7 +85,13 @@ impl Link {
             route: watch::Sender::new(Route { trouble: "still connecting".into(), ..Route::default() }),
             clock: Mutex::default(),
             keys: watch::Sender::default(),
-            judgement: Mutex::new(Judgement { pair, resting: Resting::default(), has_doubted: false }),
+            judgement: Mutex::new(Judgement {
+                pair,
+                unanswered: Unanswered::default(),
+                resting: Resting::default(),
+                has_traded: false,
+                has_doubted: false,
+            }),
             review: Notify::new(),
             began: Instant::now(),
         }
@@ -195,45 +205,21 @@ impl Link {
         })
     }
 
-    /// Counts a new message. Returns when to ask [`Self::second_for`] about it, if it is a cancel.
-    pub fn sent(&self, action: &Action, now: Instant) -> Option<Instant> {
-        let pair = &mut lock(&self.judgement).pair;
-        pair.sent();
-        let may_copy = matches!(action.class(), Some(Class::Cancel | Class::Exit));
-        may_copy.then(|| self.instant(pair.review_at_us(self.micros(now))))
-    }
-
-    /// Where to send another copy of a cancel that `connection` has not answered, or when to ask again.
-    pub fn second_for(
-        &self,
-        sender: SenderId,
-        connection: &Arc<Connection>,
-        sent: Instant,
-    ) -> Result<Arc<Connection>, Instant> {
-        let (Route { first, second, .. }, now) = (self.route.borrow().clone(), Instant::now());
-        let later = now + self.options.silence;
-        if !first.is_some_and(|first| Arc::ptr_eq(&first, connection)) {
-            return Err(later);
-        }
-        let pair = &mut lock(&self.judgement).pair;
-        pair.heard(self.micros(connection.heard()));
-        let advice = pair.review_cancel(self.micros(now), self.micros(sent));
-        self.review.notify_one();
-        match advice {
-            Advice::Copy => second.filter(|it| self.carries(it, Some(sender))).ok_or(later),
-            Advice::Wait(at_us) => Err(self.instant(at_us)),
+    /// Has the keeper watch a copy.
+    pub fn watch(&self, watch: Watch, sent: Instant) {
+        if lock(&self.judgement).unanswered.push(self.micros(sent), is_cancel(&watch.entry.action), watch) {
+            self.review.notify_one();
         }
     }
 
     /// Learns from an outcome: how long the venue takes, and whether orders rest.
     pub fn ran(&self, entry: &Entry, effect: Effect, waited: Duration) {
-        let Judgement { pair, resting, .. } = &mut *lock(&self.judgement);
+        let Judgement { pair, resting, has_traded, .. } = &mut *lock(&self.judgement);
         if matches!(entry.action.class(), Some(Class::Cancel | Class::Make)) {
             pair.waited(waited.as_micros() as Micros);
         }
-        let rested = resting.any();
         resting.ran(entry, effect);
-        if !rested && resting.any() {
+        if !std::mem::replace(has_traded, true) && !pair.has_second() && !self.has_one_address {
             self.review.notify_one();
         }
     }

@@ -20,6 +20,7 @@ use tidewater_types::{
     UnixMillis,
 };
 
+use crate::ailments::Ailments;
 use crate::copies::{Context, Copies};
 use crate::drain::Drain;
 use crate::feeds::{self, Feeds};
@@ -43,6 +44,7 @@ pub struct Gateway {
     random: blake3::OutputReader,
     pauses: Pauses,
     venue: Venue,
+    ailments: Ailments,
     routes: Routes,
     /// The executor that has been asked to shadow the one in use.
     shadow: Option<NodeId>,
@@ -75,6 +77,7 @@ impl Gateway {
             certificates: Arc::new([certificate]),
             random,
             pauses: Pauses::default(),
+            ailments: Ailments::default(),
             venue: Venue::new(&Timers::of(&layout)),
             routes: Routes::new(home, follower, &layout),
             shadow: None,
@@ -229,13 +232,17 @@ impl Gateway {
                     self.sessions.reply(connection, Reply::FeedEnded { id, next, reason });
                 }
             }
+            Request::Extend => {}
+            Request::Explain => session.wants_details = true,
             Request::Unsubscribe { id } => self.feeds.unsubscribe(connection, id, &mut self.queries),
-            Request::Ping { id } => {
+            Request::Probe { id } if self.ails(now) => {
+                let (time, height) = (self.time(now), self.venue.published());
+                self.sessions.reply(connection, Reply::Ailing { id, time, height });
+            }
+            Request::Ping { id } | Request::Probe { id } => {
                 let (time, height) = (self.time(now), self.venue.published());
                 self.sessions.reply(connection, Reply::Pong { id, time, height });
             }
-            Request::Extend => {}
-            Request::Explain => session.wants_details = true,
         }
     }
 
@@ -358,6 +365,10 @@ impl Gateway {
     fn refuse(&mut self, now: Now, connection: ConnectionId, id: u32, refusal: Refusal) {
         let (copies, mut cx) = self.copies(now);
         copies.refuse(connection, id, refusal, &mut cx);
+    }
+
+    fn ails(&self, now: Now) -> bool {
+        self.venue.is_out(now) || self.ailments.is_cut_off(now.mono_us, self.venue.patience_us)
     }
 
     /// The time to tell clients. The local clock stands in only until a new block has been heard of, and the venue's

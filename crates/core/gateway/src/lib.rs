@@ -10,6 +10,7 @@
 //! 3. Deliver [`Gateway::replies`]. A `Goodbye` is a connection's last reply.
 //! 4. Run [`Gateway::jobs`], on any thread, and hand each result to [`Gateway::handle_done`].
 
+mod ailments;
 mod clock;
 mod copies;
 mod dispatch;

@@ -62,6 +62,9 @@ pub enum Reply {
         id: u32,
         time_ms: u64,
         height: u64,
+        /// The gateway is cut off or slow. Prefer one that does not say so.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        ailing: bool,
     },
     /// A message was too malformed to be answered in its own terms. It did nothing.
     Error {
@@ -148,7 +151,9 @@ impl Reply {
             R::FeedEnded { id, next, reason } => {
                 Self::FeedEnded { id, next: (next.0 > 0).then_some(next.0), error: reason.into() }
             }
-            R::Pong { id, time, height } => Self::Pong { id, time_ms: time, height: height.0 },
+            R::Pong { id, time, height } | R::Ailing { id, time, height } => {
+                Self::Pong { id, time_ms: time, height: height.0, ailing: matches!(reply, R::Ailing { .. }) }
+            }
             R::Detail { .. } => return Err(Invalid::Shape("in JSON a detail is part of its outcome")),
             R::Goodbye { ref reason } => Self::Goodbye { reason: reason.clone() },
         })
@@ -192,7 +197,12 @@ impl Reply {
             Self::FeedEnded { id, next, error } => {
                 R::FeedEnded { id, next: Height(next.unwrap_or(0)), reason: error.into_query_error() }
             }
-            Self::Pong { id, time_ms, height } => R::Pong { id, time: time_ms, height: Height(height) },
+            Self::Pong { id, time_ms, height, ailing: false } => {
+                R::Pong { id, time: time_ms, height: Height(height) }
+            }
+            Self::Pong { id, time_ms, height, ailing: true } => {
+                R::Ailing { id, time: time_ms, height: Height(height) }
+            }
             Self::Goodbye { reason } => R::Goodbye { reason },
             Self::Error { .. } => return Err(ONE_WAY),
         })

@@ -245,7 +245,7 @@ impl Request {
                 Self::Subscribe { id, sender: asker.0, topic, from: from.map(|from| from.0) }
             }
             R::Unsubscribe { id } => Self::Unsubscribe { id },
-            R::Ping { id } => Self::Ping { id },
+            R::Ping { id } | R::Probe { id } => Self::Ping { id },
             R::Extend | R::Explain => Self::Extend {},
         })
     }

@@ -115,6 +115,10 @@ pub enum Request {
     Extend,
     /// Asks for a [`Reply::Detail`] for each number behind an outcome. It has no reply.
     Explain,
+    /// As `Ping`, but a gateway that is cut off or slow answers [`Reply::Ailing`].
+    Probe {
+        id: u32,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -170,6 +174,12 @@ pub enum Reply {
     Detail {
         id: u32,
         detail: Detail,
+    },
+    /// The `Pong` to a [`Request::Probe`] of a gateway that is cut off or slow. Prefer one that does not say so.
+    Ailing {
+        id: u32,
+        time: UnixMillis,
+        height: Height,
     },
 }
 

@@ -194,6 +194,7 @@ impl Link {
                 }
             }
             Ok(Request::Unsubscribe { id }) => self.unsubscribe(id).await,
+            Ok(Request::Ping { id }) => self.send(Request::Probe { id }).await,
             Ok(request) => self.send(request).await,
             Err(error) => self.refuse(text, error).await,
         }
@@ -250,7 +251,7 @@ impl Link {
                 self.place.keep(identity.holder);
                 self.asker = Some(*public_key);
             }
-            Reply::Hello { height, .. } | Reply::Pong { height, .. } => {
+            Reply::Hello { height, .. } | Reply::Pong { height, .. } | Reply::Ailing { height, .. } => {
                 self.height = self.height.max(*height)
             }
             Reply::Copy { arrived, verdict, .. } => {

@@ -29,6 +29,7 @@ pub(crate) fn of_run(
             Expect::Throttled => history::Expect::Throttled,
         },
         reads: group.reads,
+        failover: group.failover,
     });
     let bursts = workload.bursts().map(|(at_us, burst)| history::Burst {
         start_us: start_us + at_us,

@@ -25,10 +25,11 @@ pub enum Promise {
     Unfair,
     Stalled,
     Reopening,
+    SlowFailover,
 }
 
 impl Promise {
-    pub const ALL: [Self; 16] = [
+    pub const ALL: [Self; 17] = [
         Self::Lost,
         Self::Unanswered,
         Self::RefusedButExecuted,
@@ -45,6 +46,7 @@ impl Promise {
         Self::Unfair,
         Self::Stalled,
         Self::Reopening,
+        Self::SlowFailover,
     ];
 
     pub fn name(self) -> &'static str {
@@ -65,6 +67,7 @@ impl Promise {
             Self::Unfair => "unfair",
             Self::Stalled => "stalled",
             Self::Reopening => "reopening",
+            Self::SlowFailover => "slow_failover",
         }
     }
 

@@ -25,7 +25,14 @@ pub(crate) enum Scope {
     Burst(u32),
     /// The cancels in the second after a fault began.
     AfterFault(u32, Senders),
-    /// Those from 2 s after it began until it ended: of the senders that it affects, or of all.
+    OrdersAfterFault(u32, Senders),
+    /// The keys of that second that `slow_failover` judges.
+    Failover {
+        fault: u32,
+        senders: Senders,
+        are_orders: bool,
+    },
+    /// The cancels from 2 s after it began until it ended: of the senders that it affects, or of all.
     Settled {
         fault: u32,
         affected: bool,
@@ -79,6 +86,7 @@ pub(crate) enum Count {
     Late,
     LateFromClient,
     LateOnlyFromClient,
+    SlowToFailOver,
 }
 
 /// In microseconds, except for `Blocks`.

@@ -18,8 +18,8 @@
 //! # A run
 //!
 //! 1. Start seven replicas, three gateways and sometimes a follower, and set up markets and accounts.
-//! 2. Trade while the faults strike. Clients retry, reuse keys, cancel orders that are still on their way,
-//!    revoke agents and get liquidated.
+//! 2. Trade while the faults strike. Clients retry, fail over as the SDKs do, reuse keys, cancel orders that are
+//!    still on their way, revoke agents and get liquidated.
 //! 3. Heal. Every node must catch up, and a new message must run through every gateway and shard. Some
 //!    ambushes are then followed by a second, on the cold start, and by this step again.
 //! 4. Move the clocks past every key's deadline, then look keys up and send them again.
@@ -94,7 +94,7 @@ use std::sync::{Mutex, mpsc};
 use std::thread;
 
 pub use clients::Kind;
-pub use nemesis::{Ambush, Blow};
+pub use nemesis::{Ambush, Blow, Loss};
 pub use outcome::{Coverage, Outcome};
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};

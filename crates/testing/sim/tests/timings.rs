@@ -1,6 +1,6 @@
 //! The figures of `workloads/calm.toml` and `workloads/takeover.toml`, in virtual time. Real machines add to each.
 
-use tidewater_sim::{Blow, Kind, time};
+use tidewater_sim::{Blow, Kind, Loss, time};
 
 /// The limits are for a quiet host and a crowded one.
 #[track_caller]
@@ -62,4 +62,41 @@ fn no_failure_of_workers_that_leaves_a_quorum_holds_commits_up_for_100_ms() {
             });
         }
     });
+}
+
+#[track_caller]
+fn assert_every_outcome_within_250_ms(region: u8, loss: Loss) {
+    let timings = time(Some(Blow::LoseARegion(region, loss)), true, 0).unwrap();
+    let longest_us = timings.waits_us.values().flatten().max().unwrap();
+    assert!(*longest_us < 250_000, "{longest_us} us");
+}
+
+#[test]
+fn clients_leave_a_region_that_is_killed() {
+    assert_every_outcome_within_250_ms(0, Loss::Killed);
+}
+
+#[test]
+fn clients_leave_a_region_that_freezes() {
+    assert_every_outcome_within_250_ms(0, Loss::Frozen);
+}
+
+#[test]
+fn clients_leave_a_region_that_is_cut_off() {
+    assert_every_outcome_within_250_ms(0, Loss::CutOff);
+}
+
+#[test]
+fn clients_leave_a_region_that_is_cut_off_from_the_leader() {
+    assert_every_outcome_within_250_ms(2, Loss::CutOff);
+}
+
+#[test]
+fn clients_leave_a_region_that_cannot_send() {
+    assert_every_outcome_within_250_ms(0, Loss::Mute);
+}
+
+#[test]
+fn clients_leave_a_region_that_cannot_hear() {
+    assert_every_outcome_within_250_ms(0, Loss::Deaf);
 }

@@ -132,9 +132,7 @@ fn group(table: Table, venue: &Venue) -> Result<Group> {
         weight: table.get_in("weight", 1..=1_000)?.unwrap_or(1),
         shard: table.get_in("shard", 0..=venue.workers - 1)?.map(Shard),
     };
-    let rests_orders = group.resting_each > 0 || group.mix.rests_orders();
-    group.failover =
-        table.get("failover")?.unwrap_or(group.reads && rests_orders && group.expect != Expect::Throttled);
+    group.failover = table.get("failover")?.unwrap_or(group.reads && group.expect != Expect::Throttled);
     table.ensure(
         group.reads || !group.failover,
         "failover",

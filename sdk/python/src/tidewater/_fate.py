@@ -1,8 +1,8 @@
 """Folds the copies of one key into one fate.
 
-One copy is in flight at a time, or two of a late cancel. A copy that is not explicitly refused may have
-entered a batch, and from then on only the venue's replicated word settles the key: an outcome, or
-"never ran"."""
+One copy is in flight at a time, or two while a gateway is in trouble. A copy that is not explicitly
+refused may have entered a batch, and from then on only the venue's replicated word settles the key: an
+outcome, or "never ran"."""
 
 import asyncio
 import contextlib
@@ -162,8 +162,8 @@ class Tracker:
 
     def _send(self, connection: Connection) -> _Copy:
         self._sent_s, reply = self._loop.time(), connection.call(self._request, self._deadline_s)
-        if self._class in ("cancel", "exit"):
-            SecondCopy(self._link, connection, self._request, reply, self._retry_until_s, self._doubt)
+        is_cancel = self._class in ("cancel", "exit")
+        SecondCopy(self._link, connection, self._request, reply, is_cancel, self._retry_until_s, self._doubt)
         return connection, reply
 
     def _doubt(self) -> None:
@@ -186,12 +186,13 @@ class Tracker:
 
     def _report(self, fate: Outcome | Failure) -> None:
         if isinstance(fate, Outcome):
-            rested = bool(resting := self._link.resting)
-            resting.ran(self._reader.id, self.key, fate.effect, self._removes, self._removes_all)
-            if resting and not rested:
-                self._link.review.set()
+            link = self._link
+            link.resting.ran(self._reader.id, self.key, fate.effect, self._removes, self._removes_all)
+            if not (link.has_traded or link.second or link.has_one_address):
+                link.review.set()
+            link.has_traded = True
             if self._class in ("cancel", "make"):
-                self._link.pair.waited(self._loop.time() - self._sent_s)
+                link.pair.waited(self._loop.time() - self._sent_s)
         if self._window:
             self._window.release()
         self._shared.chains.settle(self.key, fate)
@@ -224,6 +225,9 @@ class Tracker:
             if verdict.error is None:
                 self._in_doubt = True
                 self._doubted = None if connection.closed else (connection, self._loop.time())
+                if connection.closed and self._link.current(self._reader.id):
+                    # With no wait, what a lost connection held goes to the second gateway in its order.
+                    due_s = self._loop.time()
                 continue
             self._last_refusal = verdict.error
             if throttle := verdict.error.throttle:

@@ -1,5 +1,5 @@
-"""Keeps a first gateway connected, and a second while orders rest or the first is in doubt.
-`Pair` decides when to ping them and when to leave one."""
+"""Keeps a first gateway connected, and a second while the client trades, its orders rest or the first is
+in doubt. `Pair` decides when to ping them and when to leave one."""
 
 import asyncio
 import contextlib
@@ -22,6 +22,8 @@ _log = logging.getLogger("tidewater")
 _LINGER_S = 60
 # For this long after it failed, a gateway is tried only after all others.
 _SHUNNED_S = 30
+# For this long after the first gateway gave cause for doubt, a second in its own region is better than none.
+_TROUBLED_S = 2
 # A timer that fires this late shows that the event loop was blocked.
 _PAUSED_S = 0.1
 
@@ -51,7 +53,7 @@ class Keeper:
         """The first, and then the second."""
         self._tasks: set[asyncio.Task[None]] = set()
         self._backoff, self._failures, self._dial_at_s = Backoff(), 0, 0.0
-        self._second_until_s = -math.inf
+        self._second_until_s = self._troubled_until_s = -math.inf
 
     async def run(self) -> NoReturn:
         try:
@@ -75,16 +77,19 @@ class Keeper:
         while first := self._link.first:
             self._pair.heard(first.heard_s)
             # One address often leads to one gateway, so a second is sought there only in trouble.
-            wants_spare = self._link.resting and not self._link.has_one_address
-            if self._link.has_doubted or wants_spare or self._pair.wants_second(now_s):
-                self._link.has_doubted, self._second_until_s = False, now_s + _LINGER_S
+            wants_spare = (self._link.has_traded or self._link.resting) and not self._link.has_one_address
+            if is_troubled := self._link.has_doubted or self._pair.wants_second(now_s):
+                self._troubled_until_s = now_s + _TROUBLED_S
+            if is_troubled or wants_spare:
+                self._second_until_s = now_s + _LINGER_S
+            self._link.has_doubted = self._link.has_traded = False
             step_s, step = self._pair.next()
             if step_s > now_s:
                 due_s = min(due_s, step_s)
                 break
             self._take(now_s, step)
         wanted = 2 if now_s < self._second_until_s else 1
-        if len(self._slots) > wanted:
+        if len(self._slots) > wanted or (now_s >= self._troubled_until_s and self._is_crowded()):
             self._close(self._slots[-1])
         while len(self._slots) < wanted and now_s >= self._dial_at_s:
             self._dial(now_s)
@@ -113,7 +118,7 @@ class Keeper:
             return
         self._link.clock.observe(pong.height, pong.time_ms, now_s - asked_s)
         answered = self._pair.first_answered if slot is self._slots[0] else self._pair.second_answered
-        answered(now_s, pong.height)
+        answered(now_s, pong.height, pong.ailing)
         if pong.height > slot.height:
             slot.height, slot.stuck_since_s = pong.height, now_s
         is_stuck = asked_s > slot.stuck_since_s + self._options.silence_s
@@ -121,16 +126,28 @@ class Keeper:
             self._leave(slot, "it shows no new blocks")
         self._publish()
 
+    def _share_a_region(self, one: str, other: str) -> bool:
+        regions = self._options.regions
+        return one in regions and regions[one] == regions.get(other)
+
+    def _is_crowded(self) -> bool:
+        """Whether the loss of one region would take both gateways, and need not."""
+        if len(self._slots) < 2:
+            return False
+        is_beside = partial(self._share_a_region, self._slots[0].gateway)
+        return is_beside(self._slots[1].gateway) and not all(map(is_beside, self._gateways))
+
     def _dial(self, now_s: float) -> None:
         """Takes the gateway that comes first among those that have not failed lately. A second is sought in
-        another region."""
-        regions, first = self._options.regions, self._slots[0].gateway if self._slots else None
+        another region, unless the first is in trouble and any will do."""
+        first = self._slots[0].gateway if self._slots else None
 
         def rank(gateway: str) -> tuple[bool, bool, float]:
             failed_s = self._failed_s.get(gateway, -math.inf)
             is_shunned = now_s < failed_s + _SHUNNED_S
-            is_beside = gateway in regions and first is not None and regions[gateway] == regions.get(first)
-            return is_shunned, is_beside, failed_s if is_shunned else 0
+            is_beside = first is not None and self._share_a_region(first, gateway)
+            any_will_do = now_s < self._troubled_until_s
+            return any_will_do and is_shunned, is_beside, failed_s if is_shunned else -math.inf
 
         slot = _Slot(min([it for it in self._gateways if it != first] or self._gateways, key=rank), now_s)
         slot.task = asyncio.create_task(session.run(self._link, slot.gateway, partial(self._opened, slot)))
@@ -185,5 +202,6 @@ class Keeper:
             link.second.end_feeds()
         link.announce()
         link.review.set()
-        while self._pair.diverted and link.on_diversion:
-            link.on_diversion.pop()()
+        if self._pair.diverted:
+            for review in list(link.on_diversion):
+                review()

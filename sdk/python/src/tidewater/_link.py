@@ -33,6 +33,8 @@ class Link:
         self.trouble = "still connecting"
         self.closed = False
         self.resting = Resting()
+        self.has_traded = False
+        """A message has run since the keeper last looked."""
         self.has_doubted = False
         """A gateway has let the client down since the keeper last looked, so a second is wanted."""
         self.keys: dict[int, SigningKey] = {}
@@ -41,8 +43,8 @@ class Link:
         """Of every sender that has logged in."""
         self.review = asyncio.Event()
         """Makes the keeper look at the judgement again."""
-        self.on_diversion: set[Callable[[], None]] = set()
-        """Called once traffic is diverted, for the cancels that are late."""
+        self.on_diversion: dict[Callable[[], None], None] = {}
+        """Called once traffic is diverted: one for each unanswered copy, oldest first."""
         self._changed = asyncio.Event()
 
     def announce(self) -> None:

@@ -1,9 +1,9 @@
 """A client's judgement of its first gateway, against a second that it keeps warm.
 
-A late cancel may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
-them apart. A late cancel has the first gateway pinged. If that stays silent, the second is pinged. If the
-second answers first, or shows blocks that the first lacks, traffic is diverted to it until the first is heard
-again. A gateway that is still being beaten after a second is left.
+A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
+them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the second
+is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
+diverted to it until the first is well again. A gateway that is still being beaten after a second is left.
 
 It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
 
@@ -38,6 +38,7 @@ class _Pings:
     unanswered: bool = False
     least_s: float | None = None
     height: int = 0
+    ails: bool = False
 
     def send(self, now_s: float, every_s: float) -> None:
         self.sent_s, self.unanswered, self.due_s = now_s, True, now_s + every_s
@@ -45,10 +46,10 @@ class _Pings:
     def late_after_s(self) -> float:
         return (_FIRST_GUESS_S if self.least_s is None else self.least_s) * 1.25 + _GRACE_S
 
-    def answered(self, now_s: float, height: int) -> float:
+    def answered(self, now_s: float, height: int, ails: bool) -> float:
         took_s = max(now_s - self.sent_s, 0)
         self.least_s = took_s if self.least_s is None else min(took_s, self.least_s * 1.125 + 0.0001)
-        self.unanswered, self.height = False, height
+        self.unanswered, self.height, self.ails = False, height, ails
         return took_s
 
 
@@ -80,7 +81,7 @@ class Pair:
 
     def wants_second(self, now_s: float) -> bool:
         overdue = self._first.unanswered and now_s >= self._late_at_s() + 10 * _ALARMING_S
-        return self._beaten_since_s is not None or self._alarm > 4 or overdue
+        return self._beaten_since_s is not None or self._first.ails or self._alarm > 4 or overdue
 
     def sent(self) -> None:
         self._saved_messages = min(self._saved_messages + 1, _MOST_SAVED_COPIES * _MESSAGES_PER_COPY)
@@ -96,47 +97,52 @@ class Pair:
     def review_at_s(self, sent_s: float) -> float:
         return sent_s + self.patience_s * 0.75
 
-    def review_cancel(self, now_s: float, sent_s: float) -> float | None:
-        """When to ask again about an unanswered cancel, or `None` to send it to the second gateway too."""
+    def review(self, now_s: float, sent_s: float, is_cancel: bool) -> float | None:
+        """When to ask again about a message in flight, or `None` to send it to the second gateway too."""
         waited_s, patience_s = now_s - sent_s, self.patience_s
         if self.diverted:
             return None
         if now_s < self.review_at_s(sent_s):
             return self.review_at_s(sent_s)
-        if now_s >= self._heard_s + patience_s / 8 and now_s >= self._first.sent_s + waited_s / 4:
+        is_suspect = now_s >= self._heard_s + patience_s / 8 or waited_s >= patience_s * 1.5
+        if is_suspect and now_s >= self._first.sent_s + waited_s / 8:
             self._first.due_s = now_s
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s
         if waited_s < patience_s:
             return sent_s + patience_s
-        if self._second and self._saved_messages >= _MESSAGES_PER_COPY:
+        if is_cancel and self._second and self._saved_messages >= _MESSAGES_PER_COPY:
             self._saved_messages -= _MESSAGES_PER_COPY
             return None
-        return now_s + waited_s / 2
+        return now_s + waited_s / 4
 
-    def first_answered(self, now_s: float, height: int) -> None:
+    def first_answered(self, now_s: float, height: int, ails: bool) -> None:
         late_s = now_s - self._late_at_s()
-        self._first.answered(now_s, height)
+        self._first.answered(now_s, height, ails)
+        still_ails = self.diverted and ails and self._second is not None and not self._second.ails
+        if ails and self._second:
+            self._second.due_s = now_s
         self._heard_s, self._was_late, self.diverted = now_s, late_s >= 0, False
         self._alarm = min(self._alarm + 4, 16) if late_s >= _ALARMING_S else max(self._alarm - 1, 0)
         self._passed += not self._was_late
-        if self._is_behind():
+        if still_ails or self._is_behind():
             self._beaten(now_s)
         elif self._passed > _CONVINCING_PINGS:
             self._beaten_since_s = None
 
-    def second_answered(self, now_s: float, height: int) -> None:
+    def second_answered(self, now_s: float, height: int, ails: bool) -> None:
         first, second = self._first, self._second
         if second is None:
             return
         prompt_s = second.late_after_s()
-        took_s = second.answered(now_s, height)
-        is_current = height + _BEHIND_BLOCKS > first.height
+        took_s = second.answered(now_s, height, ails)
+        is_current = not ails and height + _BEHIND_BLOCKS > first.height
         is_nearer = first.least_s is not None and took_s * 1.25 + _NOISE_S < first.least_s
         self._nearer = self._nearer + 1 if is_nearer and is_current else 0
         if self._nearer or first.least_s is None:
             second.due_s = now_s + 2 * _COMPARING_S
-        if first.unanswered and second.sent_s >= self._late_at_s() and is_current:
+        is_silent = first.unanswered and second.sent_s >= self._late_at_s()
+        if is_current and (is_silent or first.ails):
             self._beaten(now_s)
         elif self._is_behind() and not self.diverted:
             first.due_s = now_s

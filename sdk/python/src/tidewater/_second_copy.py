@@ -1,4 +1,4 @@
-"""Sends a late cancel to the second gateway too, once the client's `Pair` advises it."""
+"""Sends a late message to the second gateway too, once the client's `Pair` advises it."""
 
 import asyncio
 from collections.abc import Callable
@@ -18,33 +18,37 @@ class SecondCopy:
         connection: Connection,
         request: Request,
         reply: asyncio.Future[wire.Reply | None],
+        is_cancel: bool,
         until_s: float,
         on_sent: Callable[[], None],
     ) -> None:
         self._link, self._connection, self._request, self._reply = link, connection, request, reply
-        self._until_s, self._on_sent = until_s, on_sent
+        self._is_cancel, self._until_s, self._on_sent = is_cancel, until_s, on_sent
         self._loop = reply.get_loop()
         self._sent_s = self._loop.time()
         self._backoff: Backoff | None = None
         self._timer = self._loop.call_at(link.pair.review_at_s(self._sent_s), self._review)
+        link.on_diversion[self._review] = None
         reply.add_done_callback(self._stop)
 
     def _stop(self, _reply: object = None) -> None:
         self._timer.cancel()
-        self._link.on_diversion.discard(self._review)
+        self._link.on_diversion.pop(self._review, None)
 
     def _review(self) -> None:
-        self._stop()
         link, now_s = self._link, self._loop.time()
         if self._reply.done() or now_s >= self._until_s or self._connection is not link.first:
+            self._stop()
             return
         link.pair.heard(self._connection.heard_s)
-        again_s = link.pair.review_cancel(now_s, self._sent_s)
+        again_s = link.pair.review(now_s, self._sent_s, self._is_cancel)
         link.review.set()
         if again_s is not None:
             self._timer = self._loop.call_at(again_s, self._review)
-            link.on_diversion.add(self._review)
-        elif link.second and link.carries(link.second, self._request["sender"]):
+            link.on_diversion[self._review] = None
+            return
+        self._stop()
+        if link.second and link.carries(link.second, self._request["sender"]):
             self._on_sent()
             link.second.call(self._request, self._until_s).add_done_callback(self._answered)
 

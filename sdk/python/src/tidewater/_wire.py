@@ -102,6 +102,7 @@ class Pong(Tagged):
     id: int
     time_ms: int
     height: int
+    ailing: bool = False
 
 
 class Error(Tagged):

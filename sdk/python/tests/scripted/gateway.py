@@ -47,7 +47,7 @@ class Peer:
 
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
-        self.height = HEIGHT
+        self.height, self.ails = HEIGHT, False
         self.senders: set[int] = set()
         self.is_stuck = False
         """While it is, its newest block is from before this connection."""
@@ -75,7 +75,7 @@ class Peer:
                     await self.reply("logged_in", public_key=key, sender=sender, holder=5)
             elif request["type"] == "ping":
                 if self.answers_pings:
-                    await self.reply("pong", id=request["id"], **clock())
+                    await self.reply("pong", id=request["id"], ailing=self.ails, **clock())
             elif request["type"] == "query" and request["query"] == {"type": "header", "height": None}:
                 await self.answer_header(request, cut_ms if self.is_stuck else clock()["time_ms"])
             elif logged_in:

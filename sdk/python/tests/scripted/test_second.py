@@ -1,4 +1,4 @@
-"""The second gateway, which a client keeps while its orders rest, and the clock when replies are late."""
+"""The second gateway, which a client keeps while it trades, and the clock when replies are late."""
 
 import asyncio
 import contextlib
@@ -44,6 +44,27 @@ async def test_a_cancel_goes_to_the_second_gateway_when_the_first_stops_reading(
         assert (await pending).height == HEIGHT + 1
         # The frozen one is left long before its `silence_s` is up.
         await first.socket.wait_closed()
+
+
+@pytest.mark.parametrize("harm", ["freezes", "ails", "dies"])
+async def test_all_that_is_unanswered_follows_in_order(tmp_path: Path, harm: str) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(50):
+        sender, first = await venue.login()
+        # Nothing rests, and a second gateway is kept all the same.
+        pending = await sender.submit(tw.actions.AddAccount())
+        await first.judge(outcome(type="done"))
+        await pending
+        second, link = await venue.peers.get(), venue.client._link
+        while link.second is None:
+            await link._changed.wait()
+        first.frozen = harm == "freezes"
+        pendings = [await sender.submit(it) for it in [tw.actions.AddAccount(), CANCEL] * 12]
+        first.ails = harm == "ails"
+        if harm == "dies":
+            first.socket.transport.abort()
+        for pending in pendings:
+            assert (await second.judge(outcome(type="done")))["key"] == str(pending.key)
+            await pending
 
 
 async def test_a_cancel_is_not_called_refused_while_a_copy_is_unanswered(tmp_path: Path) -> None:
@@ -152,7 +173,8 @@ def test_a_slow_venue_gets_few_extra_copies() -> None:
     pair.second_opened(0)
     for _ in range(100):
         pair.sent()
-    assert [pair.review_cancel(1, 0) for _ in range(100)].count(None) == 3
+    assert None not in [pair.review(1, 0, is_cancel=False) for _ in range(100)]
+    assert [pair.review(1, 0, is_cancel=True) for _ in range(100)].count(None) == 3
 
 
 @pytest.mark.parametrize("ahead_ms", [0, 3_600_000])

@@ -11,16 +11,19 @@
 //! | [`Peers`] | Which of several nodes is in use, and when is a better one gone back to? |
 //! | [`Executors`] | All of that for a gateway or a follower, and the nodes that report blocks to it |
 //! | [`Pair`] | All of that for a client and its two gateways |
+//! | [`Unanswered`] | Which of a client's messages goes to its second gateway now? |
 
 mod executors;
 mod pair;
 mod peers;
+mod unanswered;
 
 use std::collections::VecDeque;
 
 pub use executors::Executors;
-pub use pair::{Advice, Line, Pair, Step};
+pub use pair::{Line, Pair, Pong, Step};
 pub use peers::{Change, Failure, Peers};
+pub use unanswered::{Unanswered, is_cancel};
 
 use tidewater_types::{Height, Micros};
 

@@ -1,13 +1,14 @@
 //! A client's judgement of its first gateway, against a second that it keeps warm.
 //!
-//! A late cancel may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings
-//! tell them apart. A late cancel has the first gateway pinged. If that stays silent, the second is pinged.
-//! If the second answers first, or shows blocks that the first lacks, traffic is *diverted* to it until the
-//! first is heard again. A gateway that is still being beaten after a second is left.
+//! A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings
+//! tell them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the
+//! second is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
+//! *diverted* to it until the first is well again, and all that is unanswered follows. A gateway that is still being
+//! beaten after a second is left.
 //!
 //! The Python SDK's `_pair.py` follows this file.
 //!
-//! A cancel is late after 1.5 times the usual time. After twice that time it also goes to the second gateway
+//! A message is late after 1.5 times the usual time. After twice that time a cancel also goes to the second gateway
 //! although the first answers pings, for at most 1 in 32 messages. The two swap places if the second answers
 //! eight pings in a row much sooner than the first can. A client also opens a second gateway when its first
 //! answers pings late.
@@ -49,9 +50,17 @@ pub enum Step {
     Swap,
 }
 
-/// What to do about a cancel that the first gateway has not answered.
+/// A gateway's answer to a ping.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Pong {
+    pub height: Height,
+    /// It says that it is cut off or slow. So may every other.
+    pub ails: bool,
+}
+
+/// What to do about a message that the first gateway has not answered.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Advice {
+pub(super) enum Advice {
     /// Send it to the second too.
     Copy,
     /// Ask again at this time, or as soon as traffic is diverted.
@@ -66,6 +75,7 @@ struct Pings {
     /// The shortest round trip of late.
     least_us: Option<Micros>,
     height: Height,
+    ails: bool,
 }
 
 impl Pings {
@@ -78,10 +88,10 @@ impl Pings {
     }
 
     /// Returns the round trip.
-    fn answered(&mut self, now_us: Micros, height: Height) -> Micros {
+    fn answered(&mut self, now_us: Micros, pong: Pong) -> Micros {
         let took_us = now_us.saturating_sub(self.sent_us);
         self.least_us = Some(self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100)));
-        (self.unanswered, self.height) = (false, height);
+        (self.unanswered, self.height, self.ails) = (false, pong.height, pong.ails);
         took_us
     }
 }
@@ -142,6 +152,10 @@ impl Pair {
         (self.diverted, self.trouble) = (false, None);
     }
 
+    pub fn has_second(&self) -> bool {
+        self.second.is_some()
+    }
+
     /// Whether new messages go to the second gateway.
     #[inline]
     pub fn is_diverted(&self) -> bool {
@@ -151,6 +165,7 @@ impl Pair {
     /// Whether the first gateway is in doubt, so that a second is needed even with no order resting.
     pub fn wants_second(&self, now_us: Micros) -> bool {
         self.trouble.is_some()
+            || self.first.ails
             || self.alarm > 4
             || self.first.unanswered && now_us >= self.late_at_us() + 10 * ALARMING_US
     }
@@ -173,21 +188,24 @@ impl Pair {
         self.wait.observe(wait_us);
     }
 
-    /// When a cancel that is sent at `sent_us` is first worth asking about.
+    /// When a message that is sent at `sent_us` is first worth asking about.
     #[inline]
     pub fn review_at_us(&self, sent_us: Micros) -> Micros {
         sent_us + self.wait.patience_us() * 3 / 4
     }
 
-    /// Advises on a cancel that has had no extra copy yet. Call [`Self::poll`] afterwards.
-    pub fn review_cancel(&mut self, now_us: Micros, sent_us: Micros) -> Advice {
+    /// Advises on a message that has had no extra copy yet. An order is never copied for its wait alone, which would
+    /// add to an overload.
+    pub(super) fn review(&mut self, now_us: Micros, sent_us: Micros, is_cancel: bool) -> Advice {
         let (waited_us, patience_us) = (now_us.saturating_sub(sent_us), self.wait.patience_us());
         if self.diverted {
             return Advice::Copy;
         } else if now_us < self.review_at_us(sent_us) {
             return Advice::Wait(self.review_at_us(sent_us));
         }
-        if now_us >= self.heard_us + patience_us / 8 && now_us >= self.first.sent_us + waited_us / 4 {
+        // One that is cut off may go on answering other requests.
+        let is_suspect = now_us >= self.heard_us + patience_us / 8 || waited_us >= patience_us * 3 / 2;
+        if is_suspect && now_us >= self.first.sent_us + waited_us / 8 {
             self.first.due_us = now_us;
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
                 second.due_us = now_us;
@@ -195,37 +213,41 @@ impl Pair {
         }
         if waited_us < patience_us {
             Advice::Wait(sent_us + patience_us)
-        } else if self.second.is_some() && self.copies.take() {
+        } else if is_cancel && self.second.is_some() && self.copies.take() {
             Advice::Copy
         } else {
-            Advice::Wait(now_us + waited_us / 2)
+            Advice::Wait(now_us + waited_us / 4)
         }
     }
 
-    pub fn pong(&mut self, now_us: Micros, line: Line, height: Height) {
+    pub fn pong(&mut self, now_us: Micros, line: Line, pong: Pong) {
         let late_at_us = self.late_at_us();
         if line == Line::First {
-            self.first.answered(now_us, height);
+            self.first.answered(now_us, pong);
             self.heard_us = now_us;
             self.was_late = now_us >= late_at_us;
             let alarming = now_us >= late_at_us + ALARMING_US;
             self.alarm = if alarming { 16.min(self.alarm + 4) } else { self.alarm.saturating_sub(1) };
-            self.diverted = false;
-            if self.is_behind() {
+            let still_ails = std::mem::take(&mut self.diverted) && self.ails_alone();
+            if let Some(second) = self.second.as_mut().filter(|_| pong.ails) {
+                second.due_us = now_us;
+            }
+            if still_ails || self.is_behind() {
                 return self.beaten(now_us);
             }
             let passed = self.trouble.map(|(since_us, passed)| (since_us, passed + u8::from(!self.was_late)));
             self.trouble = passed.filter(|&(_, passed)| passed <= CONVINCING_PINGS);
         } else if let Some(second) = &mut self.second {
             let prompt_us = second.late_after_us();
-            let took_us = second.answered(now_us, height);
-            let is_current = height.0 + BEHIND_BLOCKS > self.first.height.0;
+            let took_us = second.answered(now_us, pong);
+            let is_current = !pong.ails && pong.height.0 + BEHIND_BLOCKS > self.first.height.0;
             let is_nearer = self.first.least_us.is_some_and(|first_us| outdoes(took_us, first_us));
             self.nearer = if is_nearer && is_current { self.nearer + 1 } else { 0 };
             if self.nearer > 0 || self.first.least_us.is_none() {
                 second.due_us = now_us + 2 * COMPARING_US;
             }
-            if self.first.unanswered && second.sent_us >= late_at_us && is_current {
+            let is_silent = self.first.unanswered && second.sent_us >= late_at_us;
+            if is_current && (is_silent || self.first.ails) {
                 self.beaten(now_us);
             } else if self.is_behind() && !self.diverted {
                 // The first gateway's height is the older reading, so it gets a chance to show a newer one.
@@ -234,6 +256,10 @@ impl Pair {
                 self.first.due_us = self.first.due_us.min(now_us + COMPARING_US / 4);
             }
         }
+    }
+
+    fn ails_alone(&self) -> bool {
+        self.first.ails && self.second.is_some_and(|second| !second.ails)
     }
 
     fn is_behind(&self) -> bool {

@@ -38,6 +38,8 @@ pub struct Peer {
     tasks: JoinSet<Option<()>>,
     reader: tokio::task::AbortHandle,
     pongs: Arc<AtomicBool>,
+    pub ails: Arc<AtomicBool>,
+    pinged: Arc<tokio::sync::Notify>,
     /// The senders that have logged in.
     pub senders: Arc<Mutex<Vec<SenderId>>>,
     /// What its pongs say.
@@ -195,6 +197,9 @@ impl Peer {
         });
         let pongs = Arc::new(AtomicBool::new(true));
         let ponging = pongs.clone();
+        let ails = Arc::new(AtomicBool::new(false));
+        let pinged = Arc::<tokio::sync::Notify>::default();
+        let (ailing, ping) = (ails.clone(), pinged.clone());
         let senders = Arc::<Mutex<Vec<SenderId>>>::default();
         let known = senders.clone();
         let is_stuck = Arc::new(AtomicBool::new(false));
@@ -216,11 +221,16 @@ impl Peer {
                         let identity = Identity { sender, holder: HolderId(5) };
                         logged_in = automatic(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
-                    Request::Ping { .. } if !ponging.load(Relaxed) => {}
+                    Request::Ping { .. } | Request::Probe { .. } if !ponging.load(Relaxed) => {}
+                    Request::Probe { id } if ailing.load(Relaxed) => {
+                        automatic(Reply::Ailing { id, time: now(), height: Height(shown.load(Relaxed)) })
+                            .ok()?
+                    }
                     Request::Ping { id } if is_starting && !logged_in => {
                         automatic(Reply::Pong { id, time: local_ms(), height: Height(0) }).ok()?
                     }
-                    Request::Ping { id } => {
+                    Request::Ping { id } | Request::Probe { id } => {
+                        ping.notify_one();
                         automatic(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
                             .ok()?
                     }
@@ -238,7 +248,25 @@ impl Peer {
                 }
             }
         });
-        Self { gateway, requests, replies, tasks, reader, pongs, senders, height, is_stuck, byte_ms }
+        Self {
+            gateway,
+            requests,
+            replies,
+            tasks,
+            reader,
+            pongs,
+            ails,
+            pinged,
+            senders,
+            height,
+            is_stuck,
+            byte_ms,
+        }
+    }
+
+    /// Waits until the client counts on this connection.
+    pub async fn pinged(&self) {
+        self.pinged.notified().await;
     }
 
     pub fn ignore_pings(&self) {

@@ -1,5 +1,6 @@
-//! The second gateway, which a client keeps while its orders rest.
+//! The second gateway, which a client keeps while it trades.
 
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use tidewater_client::{Failure, Sender};
@@ -118,4 +119,45 @@ async fn two_gateways_that_show_no_new_block_are_left_for_a_third() {
     let _held = resting(&mut venue).await;
     let third = async { while venue.accept().await.gateway != 2 {} };
     tokio::time::timeout(crate::feeds::FOR_EVER, third).await.unwrap();
+}
+
+#[tokio::test]
+async fn all_that_is_unanswered_follows_in_order_when_the_first_gateway_freezes_ails_or_dies() {
+    for harm in ["freezes", "ails", "dies"] {
+        let mut venue = Venue::new(0).await;
+        let (sender, mut first) = venue.login().await;
+        // Nothing rests, and a second gateway is kept all the same.
+        let pending = sender.submit(OTHER).await;
+        first.judge(RAN).await;
+        pending.await.unwrap();
+        let mut second = venue.accept().await;
+        second.pinged().await;
+        let mut pendings = Vec::new();
+        for action in [OTHER, CANCEL, OTHER].into_iter().cycle().take(24) {
+            pendings.push(sender.submit(action).await);
+        }
+        match harm {
+            "freezes" => first.freeze(),
+            "ails" => first.ails.store(true, Relaxed),
+            _ => drop(first),
+        }
+        for pending in pendings {
+            assert_eq!(second.judge(RAN).await.key, pending.key(), "when it {harm}");
+            assert_eq!(pending.await, Ok(DONE));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_second_gateway_that_was_lost_is_sought_in_another_region_again() {
+    let mut venue = Venue::of(3, 0).await;
+    let addresses = venue.options.gateways.iter().map(|gateway| gateway.address.clone());
+    (venue.options.regions, venue.options.preferred) = (addresses.zip([0, 0, 1]).collect(), 3);
+    let (_sender, _first, second) = resting(&mut venue).await;
+    drop(second);
+    // A neighbour may stand in while the first gateway's pongs are slow.
+    let mut held = Vec::new();
+    while held.last().is_none_or(|peer: &Peer| peer.gateway != 2) {
+        held.push(tokio::time::timeout(crate::feeds::FOR_EVER, venue.accept()).await.unwrap());
+    }
 }

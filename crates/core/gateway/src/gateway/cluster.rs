@@ -74,6 +74,9 @@ impl Gateway {
             if height.is_some_and(|height| executors.is_next(from, height)) {
                 self.venue.note_move();
             }
+            if height > Some(executors.height(from)) {
+                self.ailments.hear_block(now.mono_us, from);
+            }
             executors.heard(now.mono_us, from, height, time);
             self.venue.hear_time(now, executors.height(from).epoch(), time);
         }
@@ -137,6 +140,7 @@ impl Machine for Gateway {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
             ToGateway::Clock(reading) => self.venue.hear_clock(now, reading),
             ToGateway::CutOff(is_cut_off) => {
+                self.ailments.set_cut_off(now.mono_us, from, is_cut_off);
                 if let Some(workers) = self.routes.shard_of(from) {
                     workers.set_cut_off(now.mono_us, from, is_cut_off);
                 }
@@ -169,6 +173,9 @@ impl Machine for Gateway {
             // What an executor has run is committed, so it holds also from one that was just left.
             ToGateway::Executed { time, notices, sealed } => {
                 self.progressed(now, from, sealed.map(|header| header.height), time);
+                if !notices.is_empty() {
+                    self.ailments.served(now.mono_us);
+                }
                 if let Some(header) = sealed {
                     self.feeds.cache.put(from, header, None);
                     self.publish(now, header.height);
@@ -246,6 +253,7 @@ impl Machine for Gateway {
     fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
         if !up {
             self.routes.link_down(peer);
+            self.ailments.link_down(peer);
             self.queries.routes_changed(Some(peer), false);
             self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));
         }
@@ -259,6 +267,9 @@ impl Machine for Gateway {
             self.draining.iter_mut().for_each(|drain| drain.excuse(now_us, gap_us));
         }
         self.review_routes(now, out);
+        if self.copies.len() == 0 {
+            self.ailments.served(now_us);
+        }
         self.sessions.dismiss_silent(now_us);
         self.refuse_withheld(now);
 

@@ -179,3 +179,25 @@ fn a_spare_that_is_slower_than_the_worker_in_use_wins_no_trial() {
     assert_eq!(traffic.sent.last().map(|&(_, to)| to), Some(worker(3)));
     assert_eq!(rig.metric("gateway_moves_total"), 1.0);
 }
+
+#[test]
+fn a_probe_tells_of_a_cut_until_a_replica_beyond_it_shows_a_block() {
+    let ails = |rig: &mut Rig| {
+        rig.take_replies();
+        rig.send(CLIENT, client::Request::Ping { id: 1 });
+        rig.send(CLIENT, client::Request::Probe { id: 2 });
+        let [client::Reply::Pong { id: 1, .. }, probed] = &rig.take_replies()[..] else { panic!("no pong") };
+        matches!(probed, client::Reply::Ailing { id: 2, .. })
+    };
+    let mut rig = Rig::new();
+    assert!(!ails(&mut rig));
+    let height = rig.height();
+    rig.faults.extend([2, 3, 4, 5, 6].map(|replica| (executor(replica), Fault::StuckAt(height))));
+    [0, 1].into_iter().for_each(|replica| rig.hear(worker(replica), peer::ToGateway::CutOff(true)));
+    // Those two are still running what was committed before the cut.
+    rig.run_ms(60);
+    assert!(ails(&mut rig));
+    rig.faults.clear();
+    rig.run_ms(60);
+    assert!(!ails(&mut rig));
+}

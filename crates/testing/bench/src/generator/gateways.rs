@@ -123,7 +123,7 @@ impl Gateways {
     }
 
     /// Tries `home`, and the other gateways too if it `may_move`, until one has logged the whole route in.
-    /// `shunned` comes last.
+    /// `shunned` comes last, after the rest of its region, so that the loss of a region never takes both of a pair.
     pub async fn connect(
         self: Arc<Self>,
         route: Arc<Route>,
@@ -134,7 +134,10 @@ impl Gateways {
         loop {
             let others = self.fallbacks.draw().into_iter().filter(|&it| may_move && it != home);
             let mut candidates: Vec<GatewayId> = [home].into_iter().chain(others).collect();
-            candidates.sort_by_key(|&gateway| may_move && Some(gateway) == shunned);
+            if let Some(shunned) = shunned.filter(|_| may_move) {
+                candidates
+                    .sort_by_key(|&it| (self.site.region(it) == self.site.region(shunned), it == shunned));
+            }
             for gateway in candidates {
                 match self.dial(&route, gateway).await {
                     Ok(link) => return (self.follow(gateway), link),

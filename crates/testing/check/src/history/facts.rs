@@ -54,6 +54,9 @@ pub struct Group {
     pub expect: Expect,
     /// Whether its senders read their sockets.
     pub reads: bool,
+    /// Whether they keep a second gateway, as the SDKs do.
+    #[serde(default)]
+    pub failover: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -84,8 +84,23 @@ impl Case<'_> {
         if let Some(wait_us) = wait_us {
             self.measure_outcome(first, group, wait_us, tally);
         }
-        if first.kind == Kind::Cancel {
-            self.measure_cancel(first, wait_us, tally);
+        match first.kind {
+            Kind::Cancel => self.measure_cancel(first, wait_us, tally),
+            Kind::Quote | Kind::Take => self.measure_order(first, wait_us, tally),
+            Kind::CancelAll | Kind::Revocation | Kind::Other => return,
+        }
+        self.count_failover(first, group, wait_us, tally);
+    }
+
+    fn measure_order(&self, first: &Transmission, wait_us: Option<Micros>, tally: &mut Tally) {
+        for scope in self.faults_before(first).map(|(number, who)| Scope::OrdersAfterFault(number, who)) {
+            tally.count(scope, Count::Keys);
+            if !self.executions.is_empty() {
+                tally.count(scope, Count::Executed);
+            }
+            if let Some(wait_us) = wait_us {
+                tally.wait(scope, Wait::Order, wait_us);
+            }
         }
     }
 
@@ -133,7 +148,7 @@ impl Case<'_> {
     }
 
     /// The faults that began in the second before this key was due, and how its gateway fared then.
-    fn faults_before(&self, first: &Transmission) -> impl Iterator<Item = (u32, Senders)> {
+    pub(super) fn faults_before(&self, first: &Transmission) -> impl Iterator<Item = (u32, Senders)> {
         self.run.facts.faults.iter().zip(0..).filter_map(|(fault, number)| {
             let second_after = fault.start_us..fault.start_us + SECOND_US;
             second_after.contains(&first.due_us).then(|| {

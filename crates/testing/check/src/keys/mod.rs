@@ -1,5 +1,6 @@
 //! Puts all that is known of each key side by side, a bucket at a time, and judges it.
 
+mod failover;
 mod measure;
 mod safety;
 mod service;
@@ -86,6 +87,7 @@ pub(crate) fn check(
     findings.merge(parts.into_iter().collect::<io::Result<_>>()?);
     let total = total.into_inner().expect("no holder panics");
     service::check_count_from_client(&total, findings);
+    failover::check(run, &total, findings);
     Ok((total, stale))
 }
 

@@ -7,7 +7,8 @@ use hdrhistogram::Histogram;
 use tidewater_types::Micros;
 
 use super::{
-    BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step,
+    BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Orders, Report, Spread,
+    Step,
 };
 use crate::capacity::Capacity;
 use crate::chain::Chain;
@@ -156,6 +157,11 @@ impl Figures<'_> {
         }
     }
 
+    fn orders(&self, scope: Scope) -> Orders {
+        let [sent, executed] = [Count::Keys, Count::Executed].map(|count| self.tally.total(scope, count));
+        Orders { order_ms: self.spread([scope], Wait::Order), sent, missed: sent - executed }
+    }
+
     fn max_blocks(&self, scope: Scope) -> u64 {
         self.tally.waits([scope], Wait::Blocks).map_or(0, |waits| waits.max())
     }
@@ -202,6 +208,8 @@ impl Figures<'_> {
             latency: self.latency(groups.map(|group| Scope::GroupAfterFault(group, number))),
             gateway_lived: self.cancels(Scope::AfterFault(number, Senders::GatewayLived)),
             gateway_failed: self.cancels(Scope::AfterFault(number, Senders::GatewayFailed)),
+            gateway_lived_orders: self.orders(Scope::OrdersAfterFault(number, Senders::GatewayLived)),
+            gateway_failed_orders: self.orders(Scope::OrdersAfterFault(number, Senders::GatewayFailed)),
             affected: self.cancels(Scope::AfterFault(number, Senders::Affected)),
             settled: self.cancels(Scope::Settled { fault: number, affected: false }),
             settled_affected: self.cancels(Scope::Settled { fault: number, affected: true }),

@@ -40,6 +40,7 @@
 //! | `groups.NAME.regions.N` | The latencies by the gateway's region |
 //! | `faults[]` | For the second after each began: the longest `block_gap_ms`, and all senders' latencies, together and by group |
 //! | `faults[].gateway_lived`, `.gateway_failed` | That second's cancels, by whether the sender's own gateway was struck |
+//! | `faults[].gateway_lived_orders`, `.gateway_failed_orders` | Its orders in the same way: `order_ms`, `sent` and `missed` |
 //! | `faults[].affected` | Those of senders whose gateway was struck, or is beside a replica that was |
 //! | `faults[].settled`, `.settled_affected` | Cancels from 2 s after it began until it ended: all, and those senders' |
 //! | `faults[].last_takeover_s` | How far into the fault the last takeover was seen, to half a second |
@@ -182,6 +183,14 @@ pub struct Cancels {
     pub removed_percent: Option<f64>,
 }
 
+/// Distinct keys.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Orders {
+    pub order_ms: Option<Spread>,
+    pub sent: u64,
+    pub missed: u64,
+}
+
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct BurstReport {
     pub start_s: f64,
@@ -203,6 +212,8 @@ pub struct FaultReport {
     pub gateway_lived: Cancels,
     /// Those from the other senders, wherever they were sent in the end.
     pub gateway_failed: Cancels,
+    pub gateway_lived_orders: Orders,
+    pub gateway_failed_orders: Orders,
     /// Those from senders whose gateway was struck, or is beside a replica that was.
     pub affected: Cancels,
     /// All cancels from 2 s after it started until it ended.

@@ -134,6 +134,7 @@ impl Report {
             "affected",
             "from 2 s",
             "missed",
+            "orders",
             "gap",
         ];
         let figure = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.0}"));
@@ -148,10 +149,15 @@ impl Report {
                 p99(fault.affected.cancel_ms),
                 format!("{}/{}", p99(fault.settled.cancel_ms), p99(fault.settled_affected.cancel_ms)),
                 (fault.gateway_lived.missed + fault.gateway_failed.missed).to_string(),
+                format!(
+                    "{}/{}",
+                    p99(fault.gateway_lived_orders.order_ms),
+                    p99(fault.gateway_failed_orders.order_ms)
+                ),
                 figure(fault.block_gap_ms),
             ]
         });
-        let note = "(lived, failed: the sender's gateway; from 2 s: all/affected, until the fault ends)\n";
+        let note = "(lived, failed: the sender's gateway; from 2 s: all/affected; orders: lived/failed)\n";
         write_table(f, head, rows, note)
     }
 

@@ -28,7 +28,7 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     script.answer(11 * T, &refused, client::Verdict::Refused(Refusal::KeyInFuture));
     let report = serde_json::to_value(script.report()).unwrap();
     assert_eq!(report["ok"], true);
-    assert_eq!(report["violations"].as_object().unwrap().len(), 16);
+    assert_eq!(report["violations"].as_object().unwrap().len(), 17);
     assert_eq!(report["stale_fills"], json!({"0": 1, "2": 1, "5": 1, "10": 0, "25": 0}));
     assert_eq!([&report["copies_sent"], &report["executed"], &report["blocks"]], [4, 3, 900]);
     assert_eq!([&report["per_second"][1]["admitted"], &report["per_second"][2]["refused"]], [2, 1]);
@@ -210,4 +210,28 @@ fn each_second_shows_the_capacity_that_was_committed_in_it() {
     script.record(height(at_us), tidewater_types::block::Record::Capacity { per_s: Some(600) });
     let seconds = script.report().per_second;
     assert_eq!([seconds[0].capacity, seconds[3].capacity], [1_000, 600]);
+}
+
+#[test]
+fn a_lost_regions_orders_are_reported_and_held_to_a_quarter_of_a_second() {
+    for (wait_ms, keeps_a_second, primaries, broken) in
+        [(240, true, &[5, 6][..], 0), (260, true, &[5, 6], 1), (260, false, &[5, 6], 0), (260, true, &[], 0)]
+    {
+        let mut script = Script::new();
+        script.facts.groups[1].failover = keeps_a_second;
+        script.facts.gateways.push(tidewater_check::history::Gateway { id: GatewayId(1), region: 1 });
+        script.facts.faults.push(Fault { gateways: vec![GatewayId(1)], ..fault(primaries) });
+        // The prompt cancels of other senders must not hide it.
+        burst(&mut script, 4100 * MS, QUIET, 200);
+        let (sent_us, entry) = (4200 * MS, script.entry(4200 * MS, QUIET, quote()));
+        let (copy, at_us) = (script.send(sent_us, &entry), sent_us + wait_ms * MS);
+        let replied =
+            Event::Replied { copy, at_us, arrived: height(sent_us), verdict: outcome(next(sent_us), RESTS) };
+        script.events.extend([Event::Diverted { copy, from: GatewayId(1) }, replied]);
+        script.execute(next(sent_us), &entry, RESTS);
+        let report = script.report();
+        let orders = report.faults[0].gateway_failed_orders;
+        assert_eq!((orders.sent, orders.order_ms.unwrap().p99.round()), (1, wait_ms as f64));
+        assert_eq!(report.violations[&tidewater_check::Promise::SlowFailover], broken, "{report}");
+    }
 }

@@ -100,7 +100,7 @@ pub fn fault(primaries: &[u8]) -> Fault {
 impl Script {
     /// The capacity is 1,000 a second, so cancels are guaranteed 450.
     pub fn new() -> Self {
-        let group = |name: &str, expect| Group { name: name.into(), expect, reads: true };
+        let group = |name: &str, expect| Group { name: name.into(), expect, reads: true, failover: false };
         let sender = |id: SenderId| Sender { id, holder: HolderId(id.0), group: Some((id == QUIET).into()) };
         let facts = Facts {
             name: "script".into(),

@@ -1,6 +1,7 @@
 //! The clients: one connection to each gateway, which every sender shares. They retry with the same
 //! key, look keys up, and record all of it for the checker.
 
+mod failover;
 mod traders;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,6 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::{Rng, SeedableRng};
 use tidewater_check::history::{self, CopyId, Event, Recorder, Sent};
 use tidewater_gateway::ConnectionId;
+use tidewater_policy::failover::Pong;
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
@@ -17,6 +19,7 @@ use tidewater_types::{
 
 pub use traders::{Kind, Traders};
 
+use self::failover::Failover;
 use crate::node::EPOCH_MS;
 use crate::scenario::{Scenario, pick};
 use crate::{MS, Random};
@@ -44,6 +47,8 @@ pub struct Intent {
     /// The only gateway that it may go to.
     pub through: Option<GatewayId>,
     retries: u32,
+    /// The failover that learns the usual wait from it, and when it was sent.
+    timed: Option<(GatewayId, Micros)>,
 }
 
 #[derive(Default)]
@@ -76,6 +81,8 @@ pub struct Clients {
     pub refused_at_random: u64,
     random: Random,
     desks: Vec<Desk>,
+    failovers: Vec<Failover>,
+    pings: u32,
     registered: u32,
     retries: BTreeSet<(Micros, Ticket)>,
     retry_us: Micros,
@@ -104,6 +111,8 @@ impl Clients {
             refused_at_random: 0,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
+            failovers: Failover::all(scenario),
+            pings: 0,
             registered: SenderId::ORACLE.0 + 1,
             retries: BTreeSet::new(),
             retry_us: scenario.beat_us(),
@@ -172,7 +181,15 @@ impl Clients {
         through: Option<GatewayId>,
         retries: u32,
     ) -> Ticket {
-        self.intents.push(Intent { entry, effect: None, verdict: None, answered_us: None, through, retries });
+        self.intents.push(Intent {
+            entry,
+            effect: None,
+            verdict: None,
+            answered_us: None,
+            through,
+            retries,
+            timed: None,
+        });
         self.send(now_us, self.intents.len() - 1);
         self.intents.len() - 1
     }
@@ -190,6 +207,7 @@ impl Clients {
 
     pub fn stop_retrying(&mut self) {
         self.retries.clear();
+        self.rest_failovers();
         self.intents.iter_mut().for_each(|intent| intent.retries = 0);
     }
 
@@ -243,6 +261,7 @@ impl Clients {
             traders.trade(now_us, self);
             self.traders = Some(traders);
         }
+        self.tend_failovers(now_us);
         now_us + TICK_US
     }
 
@@ -264,7 +283,9 @@ impl Clients {
                 self.clock_ms = if self.is_easing && is_newest { read } else { self.clock_ms.max(read) };
                 self.desk(gateway).seen = header.height;
             }
-            Reply::Pong { time, .. } => self.told = Some(time),
+            Reply::Pong { id: 0, time, .. } => self.told = Some(time),
+            Reply::Pong { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: false }),
+            Reply::Ailing { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: true }),
             Reply::FeedEnded { .. } => self.desk(gateway).following = false,
             Reply::Goodbye { .. } => self.reconnect(at_us, gateway),
             _ => {}
@@ -295,6 +316,7 @@ impl Clients {
         if let (Some(ticket), Verdict::Outcome { outcome, .. }) = (ticket, &verdict) {
             self.intents[ticket].effect = Some(outcome.effect);
             self.intents[ticket].answered_us.get_or_insert(at_us);
+            self.time_for_failover(at_us, ticket);
             self.highest = self.highest.max(outcome.height);
         }
         // The checker holds a random refusal to every promise but `wrongly_throttled`.

@@ -104,7 +104,7 @@ impl Traders {
     pub fn groups(profile: Profile) -> Vec<Group> {
         let flooders = if profile == Profile::Overload { Expect::Throttled } else { Expect::Any };
         [("traders", Expect::Served), ("flooders", flooders)]
-            .map(|(name, expect)| Group { name: name.into(), expect, reads: true })
+            .map(|(name, expect)| Group { name: name.into(), expect, reads: true, failover: false })
             .into()
     }
 
@@ -151,7 +151,13 @@ impl Traders {
             clients.key(now_us, if old { KEY_LIFETIME_MS - self.random.random_range(0..400) } else { 0 });
         let (sender, action) = self.action(key);
         let retries = pick(&mut self.random, &[0, 0, 1, 3, 10]);
-        clients.submit(now_us, Entry { sender, key, action }, None, retries);
+        let entry = Entry { sender, key, action };
+        _ = if retries == 1 {
+            let home = GatewayId((sender.0 as usize % clients.gateways().count()) as u16);
+            clients.submit_with_failover(now_us, entry, home)
+        } else {
+            clients.submit(now_us, entry, None, retries)
+        };
     }
 
     fn action(&mut self, key: Key) -> (SenderId, Action) {

@@ -25,7 +25,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 pub use self::ambush::Ambush;
-pub use self::takeover::Blow;
+pub use self::takeover::{Blow, Loss};
 use crate::MS;
 use crate::node::{Index, Node};
 use crate::scenario::pick;

@@ -15,6 +15,8 @@ pub enum Blow {
     MuteTheLeader,
     FreezeAFarReplica,
     FreezeTheLargestRegion,
+    /// With its gateways. Clients fail over as the SDKs do, so the region's own are measured too.
+    LoseARegion(u8, Loss),
     /// That of `workloads/sick-partition.toml`: gateways still reach all seven.
     CutOffThree,
     /// Up to three workers of a shard are severed or frozen at once. Mostly they are the leader's and its neighbours'.
@@ -24,6 +26,16 @@ pub enum Blow {
         killed: usize,
         away: usize,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Loss {
+    Killed,
+    Frozen,
+    CutOff,
+    /// It hears the others, and they do not hear it.
+    Mute,
+    Deaf,
 }
 
 impl Nemesis {
@@ -67,6 +79,19 @@ impl Nemesis {
                 }
                 world.run_for(down_us)?;
                 return Ok(ReplicaId::all().collect());
+            }
+            Blow::LoseARegion(region, loss) => {
+                let regions = world.scenario.layout.regions;
+                let lost = Vec::from_iter(ReplicaId::all().filter(|it| regions[it.index()] == region));
+                let lost = Target::sites(world, &lost);
+                let elsewhere = lost.elsewhere(world);
+                match loss {
+                    Loss::Killed => self.kill(world, &lost, Disk::Kept, false, span_us),
+                    Loss::Frozen => self.pause(world, &lost, span_us),
+                    Loss::CutOff => self.cut(world, &lost, &elsewhere, true, span_us),
+                    Loss::Mute => self.cut(world, &lost, &elsewhere, false, span_us),
+                    Loss::Deaf => self.cut(world, &elsewhere, &lost, false, span_us),
+                }
             }
             Blow::FreezeTheLargestRegion => {
                 let region = Vec::from_iter(ReplicaId::all().take(3));

@@ -62,18 +62,19 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
     story.found()?;
     let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+    let fails_over = matches!(blow, Some(Blow::LoseARegion(..)));
     for primary in ReplicaId::all().filter(|_| is_crowded).map(NodeId::Primary) {
-        story.send_steadily(&mut traders, 2 * STALL_US)?;
+        story.send_steadily(&mut traders, fails_over, 2 * STALL_US)?;
         let index = story.world.index(primary);
         story.world.nodes[index].paused_until_us = story.world.now_us() + STALL_US;
     }
     let lead_us = WARM_UP_US + story.world.random.random_range(0..100 * MS);
-    story.send_steadily(&mut traders, lead_us)?;
+    story.send_steadily(&mut traders, fails_over, lead_us)?;
     let struck_us = story.world.now_us();
     let down =
         blow.map_or(Ok(Vec::new()), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US))?;
-    let (sent, mut timings) = story.send_steadily(&mut traders, MEASURED_US)?;
-    story.send_steadily(&mut traders, 300 * MS)?;
+    let (sent, mut timings) = story.send_steadily(&mut traders, fails_over, MEASURED_US)?;
+    story.send_steadily(&mut traders, fails_over, 300 * MS)?;
 
     for (kind, gateway, ticket, sent_us) in sent {
         if !down.contains(&scenario.homes[usize::from(gateway.0)]) {
@@ -99,6 +100,7 @@ impl Story<'_> {
     fn send_steadily(
         &mut self,
         traders: &mut Traders,
+        fails_over: bool,
         span_us: Micros,
     ) -> Result<(Vec<Sent>, Timings), Failure> {
         let (world, mut sent) = (&mut self.world, Vec::new());
@@ -110,7 +112,12 @@ impl Story<'_> {
             let (now_us, gateway) = (world.now_us(), pick(&mut world.random, &gateways));
             let key = world.clients.key(now_us, 0);
             let (sender, action) = traders.harmless(kind, key);
-            let ticket = world.clients.submit(now_us, Entry { sender, key, action }, Some(gateway), 0);
+            let entry = Entry { sender, key, action };
+            let ticket = if fails_over {
+                world.clients.submit_with_failover(now_us, entry, gateway)
+            } else {
+                world.clients.submit(now_us, entry, Some(gateway), 0)
+            };
             sent.push((kind, gateway, ticket, now_us));
             world.run_for(EVERY_US / gateways.len() as u64)?;
             quorum_us = quorum_us.or_else(|| world.has_a_quorum().then_some(now_us));

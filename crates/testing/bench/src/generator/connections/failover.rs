@@ -1,13 +1,13 @@
 //! Connections that behave as the SDKs' do: each keeps a second gateway warm, sends late cancels there too,
-//! and moves there when the first is beaten. The SDKs' own [`Pair`] makes every decision.
+//! and moves there with all that is unanswered when the first is beaten. The SDKs' own [`Pair`] makes every decision.
 
 use std::cmp::Reverse;
-use std::collections::{BinaryHeap, VecDeque};
+use std::collections::BinaryHeap;
 
 use tidewater_check::history::CopyId;
-use tidewater_policy::failover::{Advice, Line as Role, Pair, Probation, Step};
+use tidewater_policy::failover::{Line as Role, Pair, Pong, Probation, Step, Unanswered};
+use tidewater_types::Micros;
 use tidewater_types::client::Request;
-use tidewater_types::{Height, Micros};
 
 use super::Connections;
 use crate::generator::ledger::Connection;
@@ -31,10 +31,9 @@ struct Failover {
     own: [u32; 2],
     /// The same two, as the pair's first and second.
     lines: [u32; 2],
-    /// Cancels that went to the first and have had no extra copy, oldest first.
-    cancels: VecDeque<(Micros, CopyId)>,
+    unanswered: Unanswered<CopyId>,
     /// For the first and the second: a pong that is crossing the distance between regions.
-    pongs: [Option<(Micros, Height)>; 2],
+    pongs: [Option<(Micros, Pong)>; 2],
     /// Of the workload's own gateway.
     probation: Probation,
     wake_us: Micros,
@@ -57,19 +56,19 @@ impl Failovers {
     }
 
     #[inline]
-    pub fn cancel_sent(&mut self, number: u32, copy: CopyId, sent_us: Micros) {
+    pub fn sent(&mut self, number: u32, copy: CopyId, is_cancel: bool, sent_us: Micros) {
         let failover = &mut self.all[number as usize];
-        failover.cancels.push_back((sent_us, copy));
-        if failover.cancels.len() == 1 {
+        failover.pair.sent();
+        if failover.unanswered.push(sent_us, is_cancel, copy) {
             let review_us = failover.pair.review_at_us(sent_us);
             self.wake(number, review_us);
         }
     }
 
-    pub fn pong(&mut self, index: u32, line: &Line, arrives_us: Micros, height: Height) {
+    pub fn pong(&mut self, index: u32, line: &Line, arrives_us: Micros, pong: Pong) {
         let Some(number) = line.failover else { return };
         let failover = &mut self.all[number as usize];
-        failover.pongs[usize::from(failover.lines[1] == index)] = Some((arrives_us, height));
+        failover.pongs[usize::from(failover.lines[1] == index)] = Some((arrives_us, pong));
         self.wake(number, arrives_us);
     }
 
@@ -87,7 +86,7 @@ impl Failover {
     fn swap(&mut self) {
         self.lines.reverse();
         self.pongs.reverse();
-        self.cancels.clear();
+        self.unanswered = Unanswered::default();
     }
 }
 
@@ -106,7 +105,7 @@ impl Connections {
                 pair,
                 own,
                 lines: own,
-                cancels: VecDeque::new(),
+                unanswered: Unanswered::default(),
                 pongs: [None; 2],
                 probation: Probation::default(),
                 wake_us: Micros::MAX,
@@ -144,21 +143,22 @@ impl Connections {
         let Failover { pair, pongs, lines, .. } = &mut self.failovers.all[number];
         let [first, second] = *lines;
         for (pong, role) in pongs.iter_mut().zip([Role::First, Role::Second]) {
-            if let Some((_, height)) = pong.take_if(|(arrives_us, _)| *arrives_us <= now_us) {
-                pair.pong(now_us, role, height);
+            if let Some((_, pong)) = pong.take_if(|(arrives_us, _)| *arrives_us <= now_us) {
+                pair.pong(now_us, role, pong);
             }
         }
-        if pair.is_diverted() {
+        let is_diverted = pair.is_diverted();
+        let review_us = self.copy_unanswered(number, now_us);
+        if is_diverted {
             self.move_waiting(first, second);
         }
-        let review_us = self.review_cancels(number, now_us);
         while self.is_up(self.failovers.all[number].lines[0]) {
             let failover = &mut self.failovers.all[number];
             match failover.pair.poll(now_us) {
                 Some(Step::Ping(role)) => {
                     let line = failover.lines[role as usize];
                     if let Some(session) = &mut self.lines[line as usize].session {
-                        session.link.send(&Request::Ping { id: PING_ID });
+                        session.link.send(&Request::Probe { id: PING_ID });
                         self.must_write(line);
                     }
                 }
@@ -180,24 +180,26 @@ impl Connections {
         Micros::MAX
     }
 
-    /// No cancel is due a copy before an older one is. Returns when the oldest must be reviewed again.
-    fn review_cancels(&mut self, number: usize, now_us: Micros) -> Micros {
+    /// Returns when the next may be due a copy.
+    fn copy_unanswered(&mut self, number: usize, now_us: Micros) -> Micros {
         loop {
-            let Failover { pair, cancels, lines, .. } = &mut self.failovers.all[number];
-            let Some(&(sent_us, copy)) = cancels.front() else { return Micros::MAX };
-            let (second, slot) = (lines[1], self.ledger.awaited(copy));
-            if let Some(Advice::Wait(until_us)) = slot.map(|_| pair.review_cancel(now_us, sent_us)) {
-                return until_us;
-            }
-            cancels.pop_front();
-            if let Some(slot) = slot {
-                self.ledger.hold(slot);
-                self.queue(second, slot, now_us);
+            let Failover { pair, unanswered, lines, .. } = &mut self.failovers.all[number];
+            let second = lines[1];
+            match unanswered.next_copy(pair, now_us, |&copy| self.ledger.awaited(copy).is_some()) {
+                Ok(copy) => self.send_again(second, copy, now_us),
+                Err(due_us) => return due_us,
             }
         }
     }
 
-    /// Each cancel that was in flight on a lost first connection gets one more copy.
+    fn send_again(&mut self, line: u32, copy: CopyId, now_us: Micros) {
+        if let Some(slot) = self.ledger.awaited(copy) {
+            self.ledger.hold(slot);
+            self.queue(line, slot, now_us);
+        }
+    }
+
+    /// All that was in flight on a lost first connection gets one more copy.
     pub(super) fn failover_line_closed(&mut self, index: u32, now_us: Micros) {
         let Some(number) = self.line(index).failover else { return };
         let has_second = self.is_up(self.failovers.all[number as usize].lines[1]);
@@ -205,20 +207,17 @@ impl Connections {
         let role = if failover.lines[0] == index { Role::First } else { Role::Second };
         failover.pair.closed(now_us, role);
         failover.pongs[role as usize] = None;
-        let mut cancels = VecDeque::new();
+        let mut unanswered = Unanswered::default();
         if role == Role::First {
-            cancels = std::mem::take(&mut failover.cancels);
+            unanswered = std::mem::take(&mut failover.unanswered);
             if has_second {
                 // The pair expects a pong to any ping that the second had not answered.
                 failover.swap();
             }
         }
         let first = failover.lines[0];
-        for (_, copy) in cancels {
-            if let Some(slot) = self.ledger.awaited(copy) {
-                self.ledger.hold(slot);
-                self.queue(first, slot, now_us);
-            }
+        for copy in unanswered.drain() {
+            self.send_again(first, copy, now_us);
         }
         self.move_waiting(index, first);
         self.failovers.wake(number, now_us);

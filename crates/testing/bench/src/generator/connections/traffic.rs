@@ -2,9 +2,10 @@
 
 use anyhow::{Result, bail};
 use tidewater_check::history::{CopyId, Event, Sent};
+use tidewater_policy::failover::{Pong, is_cancel};
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Action, Height, Micros};
+use tidewater_types::{Height, Micros};
 
 use super::Connections;
 use super::failover::PING_ID;
@@ -28,7 +29,7 @@ impl Connections {
             && let Some((slot, due_us)) = line.waiting.pop_front()
         {
             let entry = self.ledger.message(slot).entry.clone();
-            let is_cancel = matches!(entry.action, Action::Cancel { .. } | Action::CancelAll { .. });
+            let is_cancel = is_cancel(&entry.action);
             let request = Request::Submit { id: self.copies_sent, entry };
             session.link.send(&request);
             let Request::Submit { entry, .. } = request else { unreachable!("it was just made") };
@@ -38,10 +39,7 @@ impl Connections {
                     self.recorder.record(&Event::Diverted { copy, from });
                 }
                 if let Some(number) = leading {
-                    self.failovers.pair(number).sent();
-                    if is_cancel {
-                        self.failovers.cancel_sent(number, copy, sent_us);
-                    }
+                    self.failovers.sent(number, copy, is_cancel, sent_us);
                 }
             }
             self.ledger.sent(slot, reads.then_some(connection), sent_us);
@@ -107,8 +105,9 @@ impl Connections {
                     feed.next = feed.next.and(Some(next)).filter(|_| reason != QueryError::TooOld);
                     feed.subscribed = false;
                 }
-                Reply::Pong { id: PING_ID, height, .. } => pong = Some(height),
-                Reply::Pong { .. } => {}
+                Reply::Pong { id: PING_ID, height, .. } => pong = Some(Pong { height, ails: false }),
+                Reply::Ailing { id: PING_ID, height, .. } => pong = Some(Pong { height, ails: true }),
+                Reply::Pong { .. } | Reply::Ailing { .. } => {}
                 Reply::Goodbye { reason } => {
                     open = false;
                     line.turned_away = reason.starts_with("busy:");
@@ -122,9 +121,9 @@ impl Connections {
         }
         self.gateways.saw(line.gateway, newest);
         let is_readable = session.link.stream.is_readable();
-        if let Some(height) = pong {
+        if let Some(pong) = pong {
             let arrives_us = at_us + self.gateways.emulated_round_trip_us(line.near, line.gateway);
-            self.failovers.pong(index, line, arrives_us, height);
+            self.failovers.pong(index, line, arrives_us, pong);
         }
         if !open {
             self.close(index, end);

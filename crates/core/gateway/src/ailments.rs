@@ -1,0 +1,52 @@
+//! Whether this gateway's clients would be better off at another, as far as it can tell by itself.
+//!
+//! Its pongs say so, and each client compares them with its second gateway's: the trouble may be the whole venue's.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+
+#[derive(Default)]
+pub struct Ailments {
+    /// Since when each of these workers has said that its replica is out of touch with every quorum.
+    cut_off_us: BTreeMap<NodeId, Micros>,
+    /// When each replica's executor last told of a new block.
+    block_us: [Micros; REPLICAS],
+    /// When a copy was last committed, or none was waiting.
+    served_us: Micros,
+}
+
+impl Ailments {
+    pub fn set_cut_off(&mut self, now_us: Micros, worker: NodeId, is_cut_off: bool) {
+        if is_cut_off {
+            self.cut_off_us.entry(worker).or_insert(now_us);
+        } else {
+            self.cut_off_us.remove(&worker);
+        }
+    }
+
+    pub fn link_down(&mut self, peer: NodeId) {
+        self.cut_off_us.remove(&peer);
+    }
+
+    pub fn hear_block(&mut self, now_us: Micros, from: NodeId) {
+        if let NodeId::Executor(replica) = from {
+            self.block_us[replica.index()] = now_us;
+        }
+    }
+
+    pub fn served(&mut self, now_us: Micros) {
+        self.served_us = now_us;
+    }
+
+    /// Whether a replica is cut off, and this gateway seems to be on its side of the cut. That replica's own blocks
+    /// show nothing, since it may still be running old commits. Where only what leaves is lost, blocks go on coming,
+    /// and copies wait for longer than `patience_us`.
+    pub fn is_cut_off(&self, now_us: Micros, patience_us: Micros) -> bool {
+        let Some(&since_us) = self.cut_off_us.values().min() else { return false };
+        let is_in_touch =
+            |&replica: &ReplicaId| self.cut_off_us.keys().all(|it| it.replica() != Some(replica));
+        ReplicaId::all().filter(is_in_touch).all(|replica| self.block_us[replica.index()] <= since_us)
+            || now_us >= self.served_us + patience_us
+    }
+}
