@@ -22,12 +22,16 @@ a crossed book for up to 2 s, and just after a price has moved.
 **Cost.** A level can fall before the `Removed` records of its dead orders come. Passing is still one read for each dead
 order, once, so it is bounded only by what placing them paid. A sweep's last record waits for those of older sweeps.
 
-**Still open.** A message that needs the margin of its account's dead orders clears them until it has it, and so all of
-them if it is rejected: up to 100,000. So does a reduce-only order that outgrows its position. To drop their margin unread,
-each order list would have to sum its lots, and each check know which sums it has dropped.
-`known_issue_an_order_that_lacks_margin_leaves_the_dead_to_the_slices` shows it.
+**The rest of it,** under rules 4. A message that needed the margin of its account's dead orders still cleared them until it
+had it, and so all of them if it was rejected: up to 100,000. So did a reduce-only order that outgrew its position. Now a
+*stake*, one sender's orders on one account in one market, keeps their sums. A sweep kills the stakes in its scope and takes
+their sums off the positions, and later orders open new stakes. So no check knows of the dead at all, and these went: the
+retries after clearing, the sets of later orders, the search for overlapping sweeps, and tombstones, which made the sums
+inexact. A sweep of a whole sender now reads each of its stakes, where it read one count. A `Sweep` record no longer counts
+the dead of other scopes' sweeps, which have records of their own.
 
-**Tests,** in the engine's `sweeps.rs`: `a_revocation_after_a_large_cancel_all_clears_in_slices` and
+**Tests,** in the engine's `sweeps.rs`: the three whose names end in `to_the_slices` and concern margin or a position,
+`a_revocation_after_a_large_cancel_all_clears_in_slices` and
 `a_take_after_a_large_cancel_all_leaves_the_dead_to_the_slices`, which were expected to fail until now, and
 `the_dead_that_an_order_passed_stay_off_the_public_book_after_a_restore`,
 `a_withdrawal_after_a_large_cancel_all_leaves_the_dead_that_are_not_in_its_way` and

@@ -85,14 +85,14 @@ fn a_cancel_all_in_a_market_where_the_account_has_nothing() {
 }
 
 #[test]
-fn a_cancel_all_again_and_an_order_that_clears_some_of_its_dead() {
+fn a_cancel_all_again_and_an_order_that_lacks_margin() {
     assert_bounded(|venue, size| {
         let (owner, account) = agents_bid(venue, size);
         let action = Action::CancelAll { account: Some(account), market: Some(MarketId(0)), agent: None };
         Box::new(move |venue| {
             venue.send(owner, bid(account, 1));
             venue.send(owner, action.clone());
-            venue.engine.trading().clear_some_on(account);
+            venue.send(owner, bid(account, u32::MAX));
         })
     });
 }

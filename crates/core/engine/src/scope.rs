@@ -13,7 +13,7 @@ pub struct Scope {
     pub market: Option<MarketId>,
 }
 
-/// As one number, since each order looks up six scopes while any are dead.
+/// As one number, since an order may look up six scopes.
 impl Hash for Scope {
     #[inline]
     fn hash<H: Hasher>(&self, hasher: &mut H) {
@@ -47,18 +47,6 @@ impl Scope {
         let (sender, account) = (Some(sender), Some(account));
         [(sender, None), (sender, account), (None, account)].into_iter().flat_map(move |(sender, account)| {
             [None, Some(market)].map(|market| Self { sender, account, market })
-        })
-    }
-
-    /// The orders that are in both. `None` if there can be none.
-    pub fn meet(self, other: Self) -> Option<Self> {
-        fn both<T: Copy + Eq>(one: Option<T>, other: Option<T>) -> Option<Option<T>> {
-            one.zip(other).is_none_or(|(one, other)| one == other).then_some(one.or(other))
-        }
-        Some(Self {
-            sender: both(self.sender, other.sender)?,
-            account: both(self.account, other.account)?,
-            market: both(self.market, other.market)?,
         })
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
-use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::orders::Limits;
@@ -77,10 +76,10 @@ impl Grants {
         grants
     }
 
-    /// Changes whenever an agent may have lost authority.
+    /// Changes whenever an agent may have lost authority. Never 0.
     #[inline]
-    pub fn version(&self) -> NonZeroU64 {
-        NonZeroU64::MIN.saturating_add(self.version)
+    pub fn version(&self) -> u64 {
+        self.version + 1
     }
 
     /// Makes every sender's authority be checked again.

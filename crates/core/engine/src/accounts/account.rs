@@ -88,7 +88,7 @@ pub struct Position {
     pub guard: Guard,
     /// The last round of its market's funding that it has paid.
     pub funding_round: bool,
-    /// Lots in resting orders, and in tombstones that are still attached, by side.
+    /// Lots in resting orders that are not dead, by side.
     #[borsh(skip)]
     pub open_lots: [i64; 2],
 }

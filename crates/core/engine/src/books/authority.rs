@@ -1,4 +1,4 @@
-//! Whether a sender may place an order. Its order list remembers the answer until a grant changes.
+//! Whether a sender may place an order. Its stake remembers the answer until a grant changes.
 
 use tidewater_types::orders::Limits;
 use tidewater_types::{AccountId, MarketId, Money, Order, Price, Rejection, SenderId, Size};
@@ -9,7 +9,7 @@ use crate::markets::reaches;
 use crate::store::{Keyed, Slot};
 
 impl Trading<'_> {
-    /// The sender's order list, if it may trade this account in this market.
+    /// The sender's stake, if it may trade this account in this market.
     #[inline(always)]
     pub fn authorise(
         &mut self,
@@ -18,10 +18,14 @@ impl Trading<'_> {
         market: MarketId,
         guess: Slot,
     ) -> Result<Slot, Rejection> {
-        let version = Some(self.access.grants().version());
-        if let Some((slot, list)) = self.books.lists.slab.find_near((account, sender, market), guess)
-            && list.authorised_at == version
-            && self.accounts.positions().get(list.position).is_some_and(|held| held.id() == (account, market))
+        if let Some((slot, stake)) = self.books.stakes.slab.find_near((account, sender, market), guess)
+            && stake.is_authorised_at(self.access.grants().version())
+            && (stake.len() > 0
+                || self
+                    .accounts
+                    .positions()
+                    .get(stake.position)
+                    .is_some_and(|it| it.id() == (account, market)))
         {
             return Ok(slot);
         }
@@ -38,10 +42,9 @@ impl Trading<'_> {
         let is_limited = self.access.authorise(self.accounts, sender, account, market)?.is_some();
         self.markets.get(market)?;
         self.drop_idle_rows();
-        let list = self.order_list(account, sender, market);
-        self.books.lists.slab[list].authorised_at = Some(self.access.grants().version());
-        self.books.lists.slab[list].is_limited = is_limited;
-        Ok(list)
+        let stake = self.open_stake((account, sender, market)).stake;
+        self.books.stakes.slab[stake].authorise(self.access.grants().version(), is_limited);
+        Ok(stake)
     }
 
     /// A reduce-only order adds nothing by itself. But the other orders on its side may have been let through because of

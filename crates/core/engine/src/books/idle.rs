@@ -1,4 +1,4 @@
-//! Bounds the rows that outlast their orders: empty order lists, and blank positions.
+//! Bounds the rows that outlast their orders: empty stakes, and blank positions.
 //!
 //! They are worth keeping, since the next order will most likely need them again. Past a generous number,
 //! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
@@ -16,18 +16,18 @@ const ORDERS_TOGETHER: usize = sized(16, 2);
 
 #[derive(Default)]
 pub struct EvictionCursors {
-    lists: Cursor,
+    stakes: Cursor,
     positions: Cursor,
     orders: usize,
 }
 
 impl Trading<'_> {
-    /// The caller must hold no slot of an empty order list or a blank position.
+    /// The caller must hold no slot of an empty stake or a blank position.
     pub(super) fn drop_idle_rows(&mut self) {
-        let EvictionCursors { lists, positions, orders } = &mut self.books.eviction;
+        let EvictionCursors { stakes, positions, orders } = &mut self.books.eviction;
         *orders = (*orders + 1) % ORDERS_TOGETHER;
-        if *orders == 0 && self.books.lists.slab.len() >= KEPT_ROWS {
-            self.books.lists.drop_idle(self.books.lists.slab.next_slots(lists, LOOKS * ORDERS_TOGETHER));
+        if *orders == 0 && self.books.stakes.slab.len() >= KEPT_ROWS {
+            self.books.stakes.drop_idle(self.books.stakes.slab.next_slots(stakes, LOOKS * ORDERS_TOGETHER));
         }
         if *orders == 0 && self.accounts.positions().len() >= KEPT_ROWS {
             let slots = self.accounts.positions().next_slots(positions, LOOKS * ORDERS_TOGETHER);

@@ -78,7 +78,7 @@ impl Trading<'_> {
                 let order = &self.books.orders[slot];
                 self.accounts.prefetch_account(order.account);
                 self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
-                self.books.tombstones.prefetch(order.account, order.sender);
+                self.books.prefetch_removal(self.accounts, order, 0);
                 if let Some(cause) = self.access.why_due(order.account, order.sender) {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
@@ -89,8 +89,7 @@ impl Trading<'_> {
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
                 } else {
                     let maker = makers.entry(order.account).or_insert_with(|| {
-                        let lots =
-                            self.accounts.positions()[self.books.lists.slab[order.list()].position].lots;
+                        let lots = self.accounts.positions()[order.position()].lots;
                         let owed = debtors.owed_by(order.account, self.accounts, self.markets);
                         Maker::new(lots, self.accounts.least_free(self.markets, order.account, 1), owed)
                     });
@@ -183,7 +182,7 @@ impl Trading<'_> {
             },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        self.settle(fill, self.books.lists.slab[order.list()].position, taker.position, kind);
+        self.settle(fill, order.position(), taker.position, kind);
         // A client that does not follow `Reduced` records would take the order to rest on.
         if ends_early {
             Resting { remaining: Size(0), ..order }.record_removal(self.block, Removal::ReduceOnly);

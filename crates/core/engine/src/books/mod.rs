@@ -10,18 +10,18 @@ mod matching;
 mod notes;
 mod open_interest;
 mod order;
-mod order_index;
 mod orders;
 mod overdue;
 mod place;
 mod prefetch;
 mod queue;
+mod quotes;
 mod reduce_only;
 mod restore;
 mod scope_index;
+mod stakes;
 mod sweeps;
 mod ticks;
-mod tombstones;
 mod views;
 
 use foldhash::HashSet;
@@ -36,13 +36,13 @@ pub use self::matching::Taker;
 use self::notes::Note;
 use self::order::OrderId;
 pub use self::order::{Resting, order_id};
-use self::order_index::OrderIndex;
 pub use self::prefetch::{Guesses, Loader, Notes};
+use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
+use self::stakes::Stakes;
 use self::sweeps::Sweeps;
 pub use self::ticks::Priority;
 use self::ticks::Ticks;
-use self::tombstones::Tombstones;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::block::OpenBlock;
@@ -65,8 +65,8 @@ pub struct Books {
     sweeps: Sweeps,
 
     // Derived, by sender and account.
-    lists: OrderIndex,
-    tombstones: Tombstones,
+    stakes: Stakes,
+    quotes: Quotes,
     reduce_only: ReduceOnlyOrders,
 
     // Derived, by market.
@@ -113,8 +113,7 @@ impl Books {
 
     /// Call after adding a sender or an account.
     pub fn fit(&mut self, access: &Access, accounts: &Accounts) {
-        self.tombstones.grow(access.senders().len(), accounts.len());
-        self.lists.scopes.grow(access.senders().len(), accounts.len());
+        self.stakes.grow(access.senders().len(), accounts.len());
     }
 
     /// Call whenever the clock has moved, either way.
@@ -128,8 +127,8 @@ impl Books {
         self.orders.len()
     }
 
-    pub fn order_lists(&self) -> usize {
-        self.lists.slab.len()
+    pub fn stakes(&self) -> usize {
+        self.stakes.slab.len()
     }
 
     /// It may have [ended](Self::is_ended).
@@ -141,7 +140,7 @@ impl Books {
     /// The order with this id, unless it is dead. `guess` may be wrong, but for its hash.
     #[inline(always)]
     pub fn locate(&self, id: OrderId, guess: Sighting) -> Option<(Sighting, &Resting)> {
-        self.orders.locate(id, guess).filter(|(_, order)| !self.sweeps.is_dead(order))
+        self.orders.locate(id, guess).filter(|(_, order)| !self.is_dead(order))
     }
 
     /// The guess for an id that has not been looked for yet.
@@ -190,7 +189,6 @@ impl Trading<'_> {
         self.clear_slice();
         self.books.levels.take_changes().for_each(|level| self.block.record(&level));
         self.books.ticks.seal(seal, self.now);
-        self.tidy();
         assert!(!self.books.levels.any_crossed(), "no book is crossed");
     }
 }

@@ -1,84 +1,67 @@
-//! The only ways onto and off the books, which keep the levels, the order lists and the margins in step.
+//! The only ways onto and off the books, which keep the levels, the stakes and the margins in step.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use tidewater_types::block::Removal;
-use tidewater_types::orders::QuoteSlot;
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, Size};
 
-use super::Trading;
-use super::order::{OrderId, Resting};
+use super::order::{Location, OrderId, Resting};
+use super::stakes::StakeId;
+use super::{Books, Trading};
 use crate::access::GrantTerms;
 use crate::scope::Scope;
 use crate::store::{Keyed, Sighting, Slot};
 
 impl Trading<'_> {
-    /// The order list with these names, which must all exist. An empty one may have lost its position.
-    pub(super) fn order_list(&mut self, account: AccountId, sender: SenderId, market: MarketId) -> Slot {
-        let known = self.books.lists.slab.find((account, sender, market));
-        let list = known.unwrap_or_else(|| self.books.lists.open(account, sender, market));
-        self.books.lists.slab[list].position = self.accounts.position(account, market);
-        list
+    /// Where an order goes that has these names, which must all exist. An empty stake may have lost its position.
+    pub(super) fn open_stake(&mut self, id @ (account, _, market): StakeId) -> Location {
+        let (stake, position) = (self.books.stakes.find_or_open(id), self.accounts.position(account, market));
+        self.books.stakes.slab[stake].position = position;
+        Location::new(stake, position)
     }
 
     /// `level` is a guess.
     #[inline]
     pub(super) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
         let slot = self.books.orders.insert(order);
-        self.books.orders.derived_mut(slot).enqueue(self.books.levels.add(&order, slot, level));
-        self.books.lists.add(&mut self.books.orders, slot);
-        self.books.tombstones.count_new_order(&order);
+        let location = self.books.orders.derived_mut(slot);
+        location.enqueue(self.books.levels.add(&order, slot, level));
+        location.cell = self.books.stakes.add(&order, slot);
         self.expose(&order, order.remaining.0.into());
-        if self.books.sweeps.any() {
-            self.books.sweeps.note_later(&order);
-        }
         if order.reduce_only {
             self.books.reduce_only.add(&order, slot);
+        }
+        if order.is_quote() {
+            self.books.quotes.add(order.stake_id(), slot);
         }
         slot
     }
 
-    /// Takes an order that was just located off the books.
+    /// Takes a live order that was just located off the books.
     #[inline(always)]
-    pub fn unrest(&mut self, found: Sighting) {
-        let order = &{ *self.books.orders.unlist(found) };
-        self.unlink(order);
-        let account = order.account;
-        let (below, is_full) = self.books.tombstones.push(order, found.slot);
-        self.books.orders.derived_mut(found.slot).entomb(below);
-        if is_full {
-            self.aside().reclaim_excess(account);
-        }
-    }
-
-    /// Takes a dead order off the books, and leaves no tombstone.
-    #[inline(always)]
-    pub(super) fn discard(&mut self, slot: Slot) {
-        let order = self.books.orders[slot];
-        self.unlink(&order);
-        self.books.tombstones.count_gone(&order);
-        self.detach(slot);
-        self.books.orders.abandon(slot);
-    }
-
-    #[inline(always)]
-    fn unlink(&mut self, order: &Resting) {
-        self.books.levels.remove(order);
-        if order.is_noted() {
-            self.books.notes.take(order.name());
-            self.books.labels.forget(order.name());
-        }
+    pub fn unrest(&mut self, found: Sighting) -> Resting {
+        let order = self.books.orders.remove_found(found);
+        self.books.unlink(&order);
+        self.books.stakes.remove(&mut self.books.orders, &order);
+        self.expose(&order, -i64::from(order.remaining.0));
         if order.reduce_only {
-            self.books.reduce_only.reduce(order, order.remaining);
+            self.books.reduce_only.reduce(&{ order }, order.remaining);
         }
+        if order.is_quote() {
+            self.books.quotes.remove(order.stake_id(), found.slot);
+        }
+        order
     }
 
     /// Takes the order with this id off the books. `None` if it was not there, or dead.
     #[inline(always)]
     pub fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
-        let (found, &order) = self.books.orders.locate(id, sighting)?;
-        self.unrest(found);
-        if self.books.sweeps.any() && self.aside().bury(&{ order }) { None } else { Some(order) }
+        let (found, order) = self.books.orders.locate(id, sighting)?;
+        if self.books.is_dead(order) {
+            self.aside().bury(found);
+            return None;
+        }
+        Some(self.unrest(found))
     }
 
     /// Takes a filled part off an order.
@@ -97,6 +80,7 @@ impl Trading<'_> {
         let order = self.books.orders[slot];
         self.books.orders.update(slot, |order| order.remaining.0 -= by.0);
         self.books.levels.reduce(&order, by);
+        self.books.stakes.shrink(&order, by);
         self.expose(&order, -i64::from(by.0));
         if order.reduce_only {
             self.books.reduce_only.reduce(&order, by);
@@ -130,25 +114,6 @@ impl Trading<'_> {
         orders.len()
     }
 
-    /// The quotes in an order list. Their keys are the least, so they come first. The dead are cleared, or each mass
-    /// quote would pass them again.
-    pub fn quotes_of(&mut self, list: Slot) -> BTreeMap<QuoteSlot, Resting> {
-        let (mut quotes, mut dead) = (BTreeMap::new(), Vec::new());
-        for row in self.books.rows_of(list) {
-            let order = self.books.orders[row];
-            match QuoteSlot::of(order.key) {
-                None => break,
-                Some(_) if order.is_tombstone() => {}
-                Some(_) if self.books.sweeps.is_dead(&order) => dead.push(row),
-                Some(slot) => _ = quotes.insert(slot, order),
-            }
-        }
-        if !dead.is_empty() {
-            self.remove_dead(&dead);
-        }
-        quotes
-    }
-
     /// The markets that `terms` leave out and in which the agent has orders.
     pub fn left_out(
         &mut self,
@@ -159,15 +124,24 @@ impl Trading<'_> {
         if terms.markets.is_empty() {
             return BTreeSet::new();
         }
-        let lists = self.books.lists.in_scope(Scope::of_agent(account, agent)).into_iter();
-        let markets =
-            lists.filter(|&list| self.books.has_orders(list)).map(|list| self.books.lists.slab[list].market);
-        markets.filter(|&market| !terms.covers(market)).collect()
+        let stakes = self.books.stakes.in_scope(Scope::of_agent(account, agent)).into_iter();
+        stakes.map(|((.., market), _)| market).filter(|&market| !terms.covers(market)).collect()
     }
 
     #[inline(always)]
     pub(super) fn expose(&mut self, order: &Resting, lots: i64) {
-        let position = self.books.lists.slab[order.list()].position;
-        self.accounts.expose(self.markets, position, order.side, lots);
+        self.accounts.expose(self.markets, order.position(), order.side, lots);
+    }
+}
+
+impl Books {
+    /// What is alike for the living and the dead, once their rows have gone.
+    #[inline(always)]
+    pub(super) fn unlink(&mut self, order: &Resting) {
+        self.levels.remove(order);
+        if order.is_noted() {
+            self.notes.take(order.name());
+            self.labels.forget(order.name());
+        }
     }
 }

@@ -3,6 +3,7 @@
 //! A timer is *overdue* if a seal found it due and had no time for it. Its orders have *ended*, just as dead ones have.
 //! Whatever meets one fires the timer first, so that nobody can tell that it had to wait.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use foldhash::HashSet;
@@ -90,10 +91,9 @@ impl Trading<'_> {
         if !self.access.any_overdue() || !self.books.searched_for_overdue.insert(scope) {
             return false;
         }
-        let lists = self.books.lists.in_scope(scope).into_iter().filter(|&list| self.books.has_orders(list));
-        let names = lists.map(|list| self.books.lists.slab[list].id());
-        let overdue: Vec<_> =
-            names.filter(|&(account, sender, _)| self.access.is_overdue(account, sender)).collect();
+        let stakes = self.books.stakes.in_scope(scope).into_iter().map(|(id, _)| id);
+        let overdue: BTreeSet<_> =
+            stakes.filter(|&(account, sender, _)| self.access.is_overdue(account, sender)).collect();
         overdue.iter().for_each(|&(account, sender, _)| self.fire_overdue(Some(account), sender));
         !overdue.is_empty()
     }
@@ -101,10 +101,10 @@ impl Trading<'_> {
     /// Takes orders that have ended off the books.
     pub(super) fn remove_ended(&mut self, mut slots: Vec<Slot>) {
         let overdue = slots.extract_if(.., |slot| {
-            self.access.any_overdue() && !self.books.sweeps.is_dead(&self.books.orders[*slot])
+            self.access.any_overdue() && !self.books.is_dead(&self.books.orders[*slot])
         });
         let overdue: Vec<OrderId> = overdue.map(|slot| self.books.orders[slot].id()).collect();
-        self.remove_dead(&slots);
+        self.remove_rows(&slots, Removal::CancelAll);
         for id in overdue {
             // That leaves it dead, if its sweep is large.
             self.fire_overdue_of(id);
@@ -119,9 +119,14 @@ impl Books {
         self.sweeps.any() || access.any_overdue()
     }
 
+    #[inline(always)]
+    pub fn is_dead(&self, order: &Resting) -> bool {
+        self.sweeps.any() && self.stakes.slab[order.stake()].swept_by().is_some()
+    }
+
     /// Whether the order only waits to be removed.
     #[inline(always)]
     pub fn is_ended(&self, access: &Access, order: &Resting) -> bool {
-        self.sweeps.is_dead(order) || access.is_overdue(order.account, order.sender)
+        self.is_dead(order) || access.is_overdue(order.account, order.sender)
     }
 }

@@ -6,8 +6,8 @@ use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size
 use super::Trading;
 use super::matching::Taker;
 use super::order::{Location, Resting};
-use super::order_index::OrderList;
 use super::prefetch::Guesses;
+use super::stakes::Stake;
 use super::ticks::Priority;
 use crate::accounts::closable;
 use crate::incoming::{Incoming, may_rest};
@@ -15,15 +15,16 @@ use crate::limits::{
     MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
 };
 use crate::markets::reaches;
+use crate::scope::Scope;
 use crate::store::Slot;
 
 impl Trading<'_> {
-    /// The order list must be right. `inherited` is how much of its size the orders that it amends have filled.
+    /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
     #[inline]
     pub fn place(
         &mut self,
         &Incoming { name, terms: order, .. }: &Incoming,
-        Guesses { list, level }: Guesses,
+        Guesses { stake, level }: Guesses,
         priority: Priority,
         inherited: Size,
     ) -> Result<Effect, Rejection> {
@@ -32,12 +33,11 @@ impl Trading<'_> {
         if inherited.0 > 0 && inherited >= order.size {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
-        let position = self.books.lists.slab[list].position;
+        let position = self.books.stakes.slab[stake].position;
         self.controls.check_open()?;
         let price = self.markets[market].check_price(order, self.now)?;
-        self.reclaim(account);
         let size = loop {
-            match self.check_limits(sender, order, list, price, Size(order.size.0 - inherited.0)) {
+            match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
                 Err(rejection) if self.make_room(sender, account, rejection) => {}
                 result => break result?,
             }
@@ -92,10 +92,11 @@ impl Trading<'_> {
             market,
             side,
             reduce_only,
-            location: Location::in_list(list),
+            location: Location::new(stake, position),
         };
-        // A large sweep since it got its priority has killed only what rested then.
-        if self.books.sweeps.any() && self.books.sweeps.is_dead(&{ rest }) {
+        // A large sweep since it got its priority has killed only what rested then. Its own trades may have set that off.
+        if self.books.sweeps.any() && self.books.sweeps.killer(&{ rest }).is_some() {
+            rest.location = self.aside().open_stake(rest.stake_id());
             rest.priority = self.books.ticks.rejoin(priority);
             #[cfg(test)]
             {
@@ -128,26 +129,24 @@ impl Trading<'_> {
             .is_some_and(|best| reaches(order.side, price, best))
     }
 
-    /// Lets go of some tombstones or dead orders that may have made a check fail. False if there are none. Replicas
-    /// differ in their tombstones, so the dead are touched only once those are gone.
+    /// Fires the overdue timers whose orders may have made a check fail. False if there are none.
     #[cold]
     fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
-        self.reclaim_all(account)
-            || self.clear_some_on(account)
-            || rejection == Rejection::TooManyOrders && self.clear_some_of(sender)
+        self.fire_overdue_in(Scope::of_account(account))
+            || rejection == Rejection::TooManyOrders && self.fire_overdue_in(Scope::of_sender(sender))
     }
 
-    /// The checks that tombstones or dead orders can make fail, and never pass.
+    /// The checks that overdue orders can make fail, and never pass.
     #[inline]
     fn check_limits(
         &mut self,
         sender: SenderId,
         order: &Order,
-        list: Slot,
+        stake: Slot,
         price: Price,
         unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let OrderList { position, is_limited, .. } = self.books.lists.slab[list];
+        let Stake { position, is_limited, .. } = self.books.stakes.slab[stake];
         let size = self.check_size(sender, order, position, unfilled)?;
         if is_limited {
             self.check_grant_limits(sender, order, position, price, size)?;
@@ -170,11 +169,10 @@ impl Trading<'_> {
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let open = self.books.tombstones.open_orders(order.account);
-        let fits =
-            |dead: usize| has_room_for_order(open, self.books.orders.len() - dead, self.accounts.len());
-        let has_room = open.max(self.books.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
-            && (fits(0) || fits(self.books.sweeps.dead()));
+        let open = self.books.stakes.orders_on(order.account);
+        let alive = self.books.orders.len() - self.books.sweeps.dead();
+        let has_room = open.max(self.books.stakes.orders_of(sender)) < MAX_OPEN_ORDERS
+            && has_room_for_order(open, alive, self.accounts.len());
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }

@@ -1,11 +1,10 @@
 //! What is loaded for an order, a cancel and a sweep at each stage of the [pipeline](crate::pipeline).
 
-use std::iter;
-
 use tidewater_types::{Key, Order, SenderId};
 
 use super::levels::level_id;
 use super::order::{OrderId, Resting, order_id};
+use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::accounts::Accounts;
@@ -13,27 +12,18 @@ use crate::incoming::Incoming;
 use crate::keys::Keys;
 use crate::markets::Markets;
 use crate::pipeline::{GAP, Prefetch, STAGES};
-use crate::store::{Keyed, NONE, Sighting, Slab, Slot, some};
+use crate::store::{Cell, Keyed, NONE, Sighting, Slab, Slot};
 
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
 const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
-
-/// Orders of each order list that are loaded before a sweep. Most order lists have fewer.
-const LISTED_AHEAD: usize = 16;
-
-/// A longer list is loaded in runs, each from one skip pointer to the next: so many at once, and so far at most.
-const RUNS: usize = 32;
-const LONGEST_RUN: usize = 128;
 
 /// What one stage leaves for the next.
 #[derive(Clone, Copy)]
 pub struct Notes {
     /// The order that a cancel or a replace names, or that is being swept.
     pub named: Sighting,
-    list: Sighting,
+    stake: Sighting,
     level: Sighting,
-    /// The row that an order will reclaim, and later that row's order list.
-    tombstone: Slot,
     /// The account must be appraised, its authority checked, or the order's key has a row already.
     is_stale: bool,
     is_new: bool,
@@ -44,9 +34,8 @@ impl Default for Notes {
     fn default() -> Self {
         Self {
             named: Sighting::NONE,
-            list: Sighting::NONE,
+            stake: Sighting::NONE,
             level: Sighting::NONE,
-            tombstone: NONE,
             is_stale: false,
             is_new: false,
             is_known: false,
@@ -54,64 +43,35 @@ impl Default for Notes {
     }
 }
 
-/// Where an order's order list and level were found.
+/// Where an order's stake and level were found.
 #[derive(Clone, Copy)]
 pub struct Guesses {
-    pub list: Slot,
+    pub stake: Slot,
     pub level: Slot,
 }
 
 impl Guesses {
-    pub const NONE: Self = Self { list: NONE, level: NONE };
+    pub const NONE: Self = Self { stake: NONE, level: NONE };
 
     #[inline(always)]
     pub fn of(notes: &Notes) -> Self {
-        Self { list: notes.list.slot, level: notes.level.slot }
+        Self { stake: notes.stake.slot, level: notes.level.slot }
     }
 }
 
 impl Books {
-    /// Walks the start of these lists side by side, so that their misses overlap.
-    pub(super) fn prefetch_lists(&self, lists: &[Slot]) {
-        let firsts = lists.iter().filter_map(|&list| self.lists.slab.get(list)?.orders.first());
-        self.prefetch_runs(firsts.map(|first| (first, NONE)).collect(), LISTED_AHEAD);
-    }
-
-    /// As [`rows_of`](Self::rows_of), for a walk that may be long. Each row would otherwise be a miss that waits for
-    /// the one before.
-    pub(super) fn rows_loaded_ahead(&self, list: Slot) -> impl Iterator<Item = Slot> {
-        let mut pointers = self.lists.skip_pointers(list).peekable();
-        self.rows_of(list).inspect(move |row| {
-            if pointers.peek() == Some(row) {
-                let run = || Some((pointers.next()?, pointers.peek().copied().unwrap_or(NONE)));
-                self.prefetch_runs(iter::from_fn(run).take(RUNS).collect(), LONGEST_RUN);
-            }
-        })
-    }
-
-    /// Each run is a row, and the one before which it ends.
-    fn prefetch_runs(&self, mut runs: Vec<(Slot, Slot)>, most_rows: usize) {
-        runs.iter().for_each(|&(row, _)| self.orders.prefetch_row(row));
-        for _ in 1..most_rows {
-            runs.retain_mut(|(row, end)| {
-                *row = self.orders[*row].location.link.next;
-                self.orders.prefetch_row(*row);
-                *row != NONE && row != end
-            });
-        }
-    }
-
+    /// Its row is on its way. `step` is 0 and then 1.
     #[inline(always)]
-    fn prefetch_last_order(&self, list: Slot) {
-        if let Some(last) = self.lists.slab.get(list).and_then(|list| list.orders.last()) {
-            self.orders.prefetch_row(last);
+    pub(super) fn prefetch_removal(&self, accounts: &Accounts, order: &Resting, step: usize) {
+        if step == 0 {
+            self.levels.prefetch_removal(order);
+            self.stakes.slab.prefetch_row(order.stake());
+            self.stakes.prefetch_counts(order.account, order.sender);
+            accounts.positions().prefetch_row(order.position());
+            accounts.prefetch_margin(order.account);
+        } else if let Some(stake) = self.stakes.slab.get(order.stake()) {
+            stake.orders.prefetch(order.location.cell);
         }
-    }
-
-    #[inline(always)]
-    fn prefetch_removal(&self, order: &Resting) {
-        self.levels.prefetch_removal(order);
-        self.tombstones.prefetch(order.account, order.sender);
     }
 
     /// For an order that is about to rest.
@@ -126,7 +86,7 @@ impl Books {
         look_up(&self.orders, id);
     }
 
-    /// Loads what is read for an order list that is new, or whose authority must be checked again.
+    /// Loads what is read for a stake that is new, or whose authority must be checked again.
     #[inline(never)]
     fn prefetch_grant(
         &self,
@@ -138,7 +98,7 @@ impl Books {
     ) {
         let (grants, positions) = (&access.grants().table, accounts.positions());
         let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
-        self.lists.scopes.prefetch(account, sender, stage == 3);
+        self.stakes.scopes.prefetch(account, sender, stage == 3);
         if stage == 2 {
             accounts.prefetch_account(account);
         } else if accounts.owner(account).is_ok() {
@@ -148,20 +108,10 @@ impl Books {
         }
     }
 
-    /// Returns the row's order list.
-    #[inline(always)]
-    fn prefetch_detachment(&self, slot: Slot) -> Slot {
-        let Some(order) = self.orders.get(slot) else { return NONE };
-        self.lists.slab.prefetch_row(order.list());
-        self.orders.prefetch_row(order.location.link.previous);
-        self.orders.prefetch_row(order.location.link.next);
-        order.list()
-    }
-
     #[inline(always)]
     pub fn prefetch_cancel(
         &self,
-        keys: &Keys,
+        (keys, accounts): (&Keys, &Accounts),
         sender: SenderId,
         old: Key,
         stage: usize,
@@ -171,15 +121,15 @@ impl Books {
             0 => *hash = look_up(&self.orders, order_id(sender, old)),
             1 => *order = guess(&self.orders, *hash),
             2 => {
-                if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_tombstone()) {
-                    return self.prefetch_removal(resting);
+                if let Some(resting) = self.orders.get(*order) {
+                    return self.prefetch_removal(accounts, resting, 0);
                 }
                 // An order that is not resting is looked for among the keys.
                 *order = NONE;
                 keys.prefetch(sender, old);
             }
             _ if *order == NONE => _ = keys.prefetch_row(sender, old),
-            _ => {}
+            _ => _ = self.orders.get(*order).inspect(|it| self.prefetch_removal(accounts, it, 1)),
         }
     }
 }
@@ -193,27 +143,20 @@ pub struct Loader<'a> {
     pub books: &'a Books,
 }
 
-impl Trading<'_> {
-    #[inline(always)]
-    fn loader(&self) -> Loader<'_> {
-        Loader { markets: self.markets, accounts: self.accounts, access: self.access, books: self.books }
-    }
-}
-
 impl Loader<'_> {
     #[inline(always)]
-    fn prefetch_position(self, list: Slot) {
-        if let Some(list) = self.books.lists.slab.get(list) {
-            self.accounts.positions().prefetch_row(list.position);
+    fn prefetch_position(self, stake: Slot) {
+        if let Some(stake) = self.books.stakes.slab.get(stake) {
+            self.accounts.positions().prefetch_row(stake.position);
         }
     }
 
     #[inline(always)]
     pub fn prefetch_order(
         self,
-        &Incoming { name, terms: order, after, .. }: &Incoming,
+        &Incoming { name, terms: order, .. }: &Incoming,
         stage: usize,
-        Notes { named, list, level, tombstone, is_stale, is_new, .. }: &mut Notes,
+        Notes { stake, level, is_stale, is_new, .. }: &mut Notes,
     ) {
         if stage == 1 {
             *is_stale = self.accounts.is_stale(self.markets, order.account);
@@ -223,32 +166,24 @@ impl Loader<'_> {
         }
         match stage {
             0 => {
-                list.hash = look_up(&self.books.lists.slab, (order.account, name.sender, order.market));
+                stake.hash = look_up(&self.books.stakes.slab, (order.account, name.sender, order.market));
                 level.hash =
                     look_up(&self.books.levels.slab, level_id(order.market, order.side, order.price));
-                self.books.tombstones.prefetch(order.account, name.sender);
+                self.books.stakes.prefetch_counts(order.account, name.sender);
                 self.accounts.prefetch_margin(order.account);
             }
             1 => {
-                (list.slot, level.slot) =
-                    (guess(&self.books.lists.slab, list.hash), guess(&self.books.levels.slab, level.hash));
-                // A replace reclaims the order that it has just cancelled.
-                let replaced = some(named.slot).filter(|_| after.is_some());
-                *tombstone = replaced.or_else(|| self.books.tombstones.top(order.account)).unwrap_or(NONE);
-                self.books.orders.prefetch_row(*tombstone);
+                (stake.slot, level.slot) =
+                    (guess(&self.books.stakes.slab, stake.hash), guess(&self.books.levels.slab, level.hash));
             }
             2 => {
-                self.prefetch_position(list.slot);
-                let authorised_at = self.books.lists.slab.get(list.slot).and_then(|list| list.authorised_at);
-                *is_new = authorised_at != Some(self.access.grants().version());
-                self.books.prefetch_last_order(list.slot);
-                if *tombstone == NONE {
-                    self.books.orders.prefetch_free(2 * GAP);
-                }
-                *tombstone = self.books.prefetch_detachment(*tombstone);
+                self.prefetch_position(stake.slot);
+                let found = self.books.stakes.slab.get(stake.slot);
+                *is_new = !found.is_some_and(|it| it.is_authorised_at(self.access.grants().version()));
+                found.inspect(|it| it.orders.prefetch(Cell::default()));
+                self.books.orders.prefetch_free(2 * GAP);
             }
             _ => {
-                self.prefetch_position(*tombstone);
                 self.books.orders.prefetch_insertion(order_id(name.sender, name.key));
                 if let Some(level) = self.books.levels.slab.get(level.slot) {
                     self.books.levels.queues.prefetch_end(level.orders);
@@ -267,26 +202,26 @@ impl Loader<'_> {
         sender: SenderId,
         order: &Order,
         stage: usize,
-        Notes { list, .. }: &mut Notes,
+        Notes { stake, .. }: &mut Notes,
     ) {
         match stage {
-            0 => list.hash = look_up(&self.books.lists.slab, (order.account, sender, order.market)),
-            1 => list.slot = guess(&self.books.lists.slab, list.hash),
-            2 => self.prefetch_position(list.slot),
+            0 => stake.hash = look_up(&self.books.stakes.slab, (order.account, sender, order.market)),
+            1 => stake.slot = guess(&self.books.stakes.slab, stake.hash),
+            2 => self.prefetch_position(stake.slot),
             _ => {}
         }
     }
 
     /// Loads what fills would change, for the taker and for the front of the book.
     #[inline(always)]
-    pub fn prefetch_take(self, order: &Order, stage: usize, Notes { list, .. }: &Notes) {
+    pub fn prefetch_take(self, order: &Order, stage: usize, Notes { stake, .. }: &Notes) {
         if stage == 0 || self.markets.get(order.market).is_err() {
             return;
         }
         if stage == 2
-            && let Some(list) = self.books.lists.slab.get(list.slot)
+            && let Some(stake) = self.books.stakes.slab.get(stake.slot)
         {
-            self.accounts.prefetch_account(list.account);
+            self.accounts.prefetch_account(stake.account);
         }
         for slot in
             self.books.levels.orders(order.market, order.side.opposite(), order.price).take(MAKERS[stage])
@@ -297,12 +232,11 @@ impl Loader<'_> {
             }
             let maker = &self.books.orders[slot];
             if stage == 2 {
-                self.books.lists.slab.prefetch_row(maker.list());
+                self.books.prefetch_removal(self.accounts, maker, 0);
                 self.accounts.prefetch_account(maker.account);
             } else {
-                self.prefetch_position(maker.list());
+                self.books.prefetch_removal(self.accounts, maker, 1);
                 look_up(&self.books.orders, maker.id());
-                self.books.tombstones.prefetch(maker.account, maker.sender);
             }
         }
     }
@@ -317,25 +251,32 @@ impl Prefetch<Trading<'_>> for Resting {
         &self,
         trading: &Trading,
         stage: usize,
-        Notes { named: position, list, level, .. }: &mut Notes,
+        Notes { named: position, stake, level, .. }: &mut Notes,
     ) {
         match stage {
             0 => {
                 position.hash = look_up(trading.accounts.positions(), (self.account, self.market));
-                list.hash = look_up(&trading.books.lists.slab, (self.account, self.sender, self.market));
+                stake.hash = look_up(&trading.books.stakes.slab, (self.account, self.sender, self.market));
                 level.hash =
                     look_up(&trading.books.levels.slab, level_id(self.market, self.side, self.price));
-                trading.books.tombstones.prefetch(self.account, self.sender);
+                trading.books.stakes.prefetch_counts(self.account, self.sender);
                 trading.accounts.prefetch_margin(self.account);
             }
             1 => {
                 guess(trading.accounts.positions(), position.hash);
-                (list.slot, level.slot) = (
-                    guess(&trading.books.lists.slab, list.hash),
+                (stake.slot, level.slot) = (
+                    guess(&trading.books.stakes.slab, stake.hash),
                     guess(&trading.books.levels.slab, level.hash),
                 );
             }
-            2 => trading.books.prefetch_last_order(list.slot),
+            2 => {
+                _ = trading
+                    .books
+                    .stakes
+                    .slab
+                    .get(stake.slot)
+                    .inspect(|it| it.orders.prefetch(Cell::default()))
+            }
             _ => {
                 trading.books.orders.prefetch_insertion(self.id());
                 if let Some(level) = trading.books.levels.slab.get(level.slot) {
@@ -351,35 +292,30 @@ impl Prefetch<Trading<'_>> for Slot {
     type Notes = Notes;
 
     #[inline(always)]
-    fn prefetch(&self, trading: &Trading, stage: usize, Notes { named, list, .. }: &mut Notes) {
+    fn prefetch(&self, Trading { books, accounts, .. }: &Trading, stage: usize, notes: &mut Notes) {
         match stage {
-            0 => trading.books.orders.prefetch_row(*self),
-            1 => list.slot = trading.books.prefetch_detachment(*self),
-            2 => {
-                trading.loader().prefetch_position(list.slot);
-                if let Some(order) = trading.books.orders.get(*self).filter(|order| !order.is_tombstone()) {
-                    named.hash = look_up(&trading.books.orders, order.id());
-                    trading.books.prefetch_removal(order);
-                    trading.accounts.prefetch_margin(order.account);
-                }
+            0 => books.orders.prefetch_row(*self),
+            1 => {
+                notes.named = Sighting { slot: *self, hash: look_up(&books.orders, books.orders[*self].id()) }
             }
-            _ => {}
+            _ => books.prefetch_removal(accounts, &books.orders[*self], stage - 2),
         }
     }
 }
 
-/// The row of an order that a slice clears. It has just been read.
-pub struct Dead(pub Slot);
-
-impl Prefetch<Trading<'_>> for Dead {
-    type Notes = Notes;
+/// A stake that a sweep kills. It has just been read.
+impl Prefetch<Trading<'_>> for (StakeId, Slot) {
+    type Notes = ();
 
     #[inline(always)]
-    fn prefetch(&self, trading: &Trading, stage: usize, _: &mut Notes) {
-        match stage {
-            0 => trading.books.orders.prefetch_row(self.0),
-            2 => trading.books.levels.prefetch_removal(&trading.books.orders[self.0]),
-            _ => {}
+    fn prefetch(&self, Trading { books, accounts, .. }: &Trading, stage: usize, _: &mut ()) {
+        let &(id @ (account, ..), slot) = self;
+        if stage == 0 {
+            books.stakes.slab.prefetch_row(slot);
+            look_up(&books.stakes.slab, id);
+            accounts.prefetch_margin(account);
+        } else if stage == 2 {
+            accounts.positions().prefetch_row(books.stakes.slab[slot].position);
         }
     }
 }

@@ -4,7 +4,6 @@
 //! order leaves by clearing its bit, which touches no other order, and a run goes when its last does.
 
 use std::iter;
-use std::num::NonZeroU32;
 
 use crate::store::{NONE, Pages, Slot, prefetch};
 
@@ -18,21 +17,21 @@ fn some_run(run: u32) -> Option<u32> {
 }
 
 /// An order's run and cell, and a flag that means nothing to the queue.
-#[derive(Clone, Copy)]
-pub struct QueuePlace(NonZeroU32);
+#[derive(Clone, Copy, Default)]
+pub struct QueuePlace(u32);
 
 impl QueuePlace {
     /// In no queue. No venue has so many orders that a run has this number.
-    pub const APART: Self = Self(NonZeroU32::new(FLAG - 1).unwrap());
+    pub const APART: Self = Self(FLAG - 1);
 
     #[inline(always)]
     pub fn is_apart(self) -> bool {
-        self.0.get() % FLAG == Self::APART.0.get()
+        self.0 % FLAG == Self::APART.0
     }
 
     #[inline(always)]
     fn new(run: u32, cell: u32) -> Self {
-        Self(NonZeroU32::MIN.saturating_add(run * CELLS + cell))
+        Self(run * CELLS + cell)
     }
 
     #[inline(always)]
@@ -42,17 +41,17 @@ impl QueuePlace {
 
     #[inline(always)]
     pub fn is_flagged(self) -> bool {
-        self.0.get() >= FLAG
+        self.0 >= FLAG
     }
 
     #[inline(always)]
     fn run(self) -> u32 {
-        (self.0.get() % FLAG - 1) / CELLS
+        self.0 % FLAG / CELLS
     }
 
     #[inline(always)]
     fn cell(self) -> u32 {
-        (self.0.get() % FLAG - 1) % CELLS
+        self.0 % CELLS
     }
 }
 

@@ -6,7 +6,7 @@ use std::{io, mem};
 use borsh::BorshDeserialize;
 
 use super::labels::Labels;
-use super::order::{Location, Resting};
+use super::order::Resting;
 use super::prefetch::Guesses;
 use super::{Books, Trading};
 use crate::limits::sized;
@@ -15,6 +15,9 @@ use crate::store::{Change, FrozenSection, Reader, Row, Section, Sum, Table, Visi
 
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = sized(1024, 4);
+
+/// In place of a sweep's number.
+const ALIVE: u64 = u64::MAX;
 
 /// Orders are read without an index, which they get as they go back on the books. A row that is repeated changes the hash.
 struct Orders<'a> {
@@ -61,17 +64,26 @@ impl Trading<'_> {
     pub fn derive(&mut self) {
         self.books.fit(self.access, self.accounts);
         self.markets.ids().for_each(|_| self.books.add_market());
+        // A sweep's dead go back before any later orders, whose stakes they would share.
         let saved = mem::take(&mut self.books.unplaced);
-        let mut by_priority: Vec<_> =
-            saved.iter().enumerate().map(|(place, order)| (order.priority, place)).collect();
-        by_priority.sort_unstable();
-        for run in by_priority.chunks(RESTORED_AT_ONCE) {
-            let orders: Vec<Resting> = run.iter().map(|&(_, place)| saved[place]).collect();
-            pipeline(self, &orders, |trading, _, &order, notes| {
-                let list = trading.order_list(order.account, order.sender, order.market);
-                trading
-                    .rest(Resting { location: Location::in_list(list), ..order }, Guesses::of(notes).level);
-            });
+        let turn = |(place, order): (usize, &Resting)| {
+            (self.books.sweeps.killer(order).unwrap_or(ALIVE), order.priority, place)
+        };
+        let mut in_turn: Vec<_> = saved.iter().enumerate().map(turn).collect();
+        in_turn.sort_unstable();
+        for group in in_turn.chunk_by(|one, next| one.0 == next.0) {
+            let (sweep, mut stakes) = (group[0].0, Vec::new());
+            for run in group.chunks(RESTORED_AT_ONCE) {
+                let orders: Vec<Resting> = run.iter().map(|&(.., place)| saved[place]).collect();
+                pipeline(self, &orders, |trading, _, &order, notes| {
+                    let location = trading.open_stake(order.stake_id());
+                    if sweep != ALIVE && trading.books.stakes.slab[location.stake].len() == 0 {
+                        stakes.push(location.stake);
+                    }
+                    trading.rest(Resting { location, ..order }, Guesses::of(notes).level);
+                });
+            }
+            stakes.into_iter().for_each(|stake| self.kill(stake, sweep));
         }
         let books = &mut *self.books;
         books.labels = Labels::restore(mem::take(&mut books.labels.table));

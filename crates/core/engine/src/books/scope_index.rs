@@ -1,8 +1,8 @@
-//! Each account's and each sender's order lists that may hold orders. Empty ones leave at the next sweep, so
+//! Each account's and each sender's stakes that may hold orders. Empty and dead ones leave at the next sweep, so
 //! that a cancel never touches these.
 //!
-//! They are unsorted arrays. A tree would find a market's order lists sooner, but on a large venue most orders
-//! open an order list, and its two insertions would be a dozen cache misses that cannot be prefetched. So only a
+//! They are unsorted arrays. A tree would find a market's stakes sooner, but on a large venue most orders
+//! open a stake, and its two insertions would be a dozen cache misses that cannot be prefetched. So only a
 //! long array gets trees, from the first time that a part of it is asked for.
 
 use std::collections::BTreeMap;
@@ -11,11 +11,13 @@ use std::mem;
 use foldhash::HashMap;
 use tidewater_types::{AccountId, MarketId, SenderId};
 
-use super::order_index::OrderList;
+use super::stakes::Stake;
 use crate::limits::sized;
 use crate::scope::Scope;
 use crate::store::{Pages, Slab, Slot, note_reads, prefetch};
 
+/// The places of a stake that is not here.
+pub const UNLISTED: [u32; 2] = [u32::MAX; 2];
 const BY_ACCOUNT: usize = 0;
 const BY_SENDER: usize = 1;
 /// No longer array is searched. One keeps its trees until it is half as long.
@@ -23,13 +25,13 @@ const LONGEST_SEARCHED: usize = sized(1024, 4);
 
 #[derive(Clone, Copy)]
 struct Member {
-    list: Slot,
+    stake: Slot,
     /// The sender in an account's entries, and the account in a sender's.
     other: u32,
     market: MarketId,
 }
 
-/// One array's members.
+/// One array's members. A dead one may be missing, and is if a live one has its names.
 #[derive(Default)]
 struct Trees {
     by_market: BTreeMap<(MarketId, u32), Slot>,
@@ -38,14 +40,16 @@ struct Trees {
 
 impl Trees {
     #[inline(never)]
-    fn insert(&mut self, Member { list, other, market }: Member) {
-        self.by_market.insert((market, other), list);
-        self.by_other.insert((other, market), list);
+    fn insert(&mut self, Member { stake, other, market }: Member) {
+        self.by_market.insert((market, other), stake);
+        self.by_other.insert((other, market), stake);
     }
 
-    fn remove(&mut self, Member { other, market, .. }: Member) {
-        self.by_market.remove(&(market, other));
-        self.by_other.remove(&(other, market));
+    fn remove(&mut self, Member { stake, other, market }: Member) {
+        if self.by_market.get(&(market, other)) == Some(&stake) {
+            self.by_market.remove(&(market, other));
+            self.by_other.remove(&(other, market));
+        }
     }
 
     fn find(&self, other: Option<u32>, market: Option<MarketId>) -> Vec<Slot> {
@@ -71,24 +75,23 @@ impl ScopeIndex {
     }
 
     #[inline(never)]
-    pub fn insert(&mut self, list: &mut OrderList, slot: Slot) {
-        let names = [list.account.0, list.sender.0];
-        list.is_in_scopes = true;
-        list.places = [BY_ACCOUNT, BY_SENDER].map(|by| {
+    pub fn insert(&mut self, stake: &mut Stake, slot: Slot) {
+        let names = [stake.account.0, stake.sender.0];
+        stake.places = [BY_ACCOUNT, BY_SENDER].map(|by| {
             let entries = &mut self.arrays[by][names[by]];
-            let member = Member { list: slot, other: names[1 - by], market: list.market };
+            let member = Member { stake: slot, other: names[1 - by], market: stake.market };
             entries.push(member);
             self.trees[by].get_mut(&names[by]).into_iter().for_each(|trees| trees.insert(member));
             entries.len() as u32 - 1
         });
     }
 
-    pub fn remove(&mut self, lists: &mut Slab<OrderList>, slot: Slot) {
-        if !mem::take(&mut lists[slot].is_in_scopes) {
+    pub fn remove(&mut self, stakes: &mut Slab<Stake>, slot: Slot) {
+        let places = mem::replace(&mut stakes[slot].places, UNLISTED);
+        if places == UNLISTED {
             return;
         }
-        let places = lists[slot].places;
-        for (by, name) in [lists[slot].account.0, lists[slot].sender.0].into_iter().enumerate() {
+        for (by, name) in [stakes[slot].account.0, stakes[slot].sender.0].into_iter().enumerate() {
             let (entries, at) = (&mut self.arrays[by][name], places[by] as usize);
             let member = entries.swap_remove(at);
             if let Some(trees) = self.trees[by].get_mut(&name) {
@@ -98,7 +101,7 @@ impl ScopeIndex {
                 }
             }
             if let Some(moved) = entries.get(at) {
-                lists[moved.list].places[by] = places[by];
+                stakes[moved.stake].places[by] = places[by];
             }
             if 4 * entries.len() < entries.capacity() {
                 entries.shrink_to(2 * entries.len());
@@ -114,20 +117,15 @@ impl ScopeIndex {
         named.min_by_key(|&(by, name, _)| self.arrays[by][name].len()).expect("a scope names one")
     }
 
-    /// No more order lists than this are in `scope`.
-    pub fn most_in(&self, scope: Scope) -> usize {
-        let (by, name, _) = self.array(scope);
-        self.arrays[by][name].len()
-    }
-
     /// In no order.
-    pub fn in_scope(&mut self, scope: Scope) -> Vec<Slot> {
+    pub fn in_scope(&mut self, stakes: &Slab<Stake>, scope: Scope) -> Vec<Slot> {
         let (by, name, other) = self.array(scope);
         let entries = &self.arrays[by][name];
         if entries.len() > LONGEST_SEARCHED && (other.is_some() || scope.market.is_some()) {
             let plant = || {
                 let mut trees = Trees::default();
-                entries.iter().for_each(|&member| trees.insert(member));
+                let alive = entries.iter().filter(|member| stakes[member.stake].swept_by().is_none());
+                alive.for_each(|&member| trees.insert(member));
                 trees
             };
             return self.trees[by].entry(name).or_insert_with(plant).find(other, scope.market);
@@ -137,17 +135,20 @@ impl ScopeIndex {
             scope.market.is_none_or(|market| market == member.market)
                 && other.is_none_or(|other| other == member.other)
         };
-        entries.iter().filter(is_in).map(|member| member.list).collect()
+        entries.iter().filter(is_in).map(|member| member.stake).collect()
     }
 
     /// In no order.
     pub fn of_account(&self, account: AccountId) -> Vec<Slot> {
-        self.arrays[BY_ACCOUNT][account.0].iter().map(|member| member.list).collect()
+        self.arrays[BY_ACCOUNT][account.0].iter().map(|member| member.stake).collect()
     }
 
     /// Starts loading what [`remove`](Self::remove) touches, in steps 0 to 2.
-    pub fn prefetch_removal(&self, lists: &Slab<OrderList>, slot: Slot, step: usize) {
-        let OrderList { account, sender, places, is_in_scopes: true, .. } = lists[slot] else { return };
+    pub fn prefetch_removal(&self, stakes: &Slab<Stake>, slot: Slot, step: usize) {
+        let Stake { account, sender, places, .. } = stakes[slot];
+        if places == UNLISTED {
+            return;
+        }
         for (by, name) in [account.0, sender.0].into_iter().enumerate() {
             let entries = &self.arrays[by][name];
             match step {
@@ -155,7 +156,7 @@ impl ScopeIndex {
                 1 => {
                     [places[by] as usize, entries.len() - 1].into_iter().for_each(|at| prefetch(&entries[at]))
                 }
-                _ => lists.prefetch_row(entries[entries.len() - 1].list),
+                _ => stakes.prefetch_row(entries[entries.len() - 1].stake),
             }
         }
     }

@@ -1,24 +1,26 @@
-//! What others may see of the books. Tombstones and orders that have ended show nowhere here.
+//! What others may see of the books. Orders that have ended show nowhere here.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
+use std::iter;
 
-use tidewater_types::AccountId;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::OpenOrder;
+use tidewater_types::{AccountId, Side};
 
 use super::Books;
 use super::levels::Level;
-use super::order::{ListEnds, Resting};
+use super::order::Resting;
+use super::stakes::Stake;
 use crate::access::Access;
 use crate::accounts::{Accounts, Position};
 use crate::limits::PAGE;
 use crate::markets::Markets;
-use crate::store::{Keyed, Slot, some};
+use crate::store::Slot;
 
 impl Books {
-    /// Merges the account's order lists, each of which is in order of key.
+    /// By sender and key. It reads all that the page's senders have on the account.
     ///
     /// A page never ends at a quote. Each mass quote gives its ladder new names, which fall on either side of any cursor
     /// among its sender's quotes.
@@ -28,72 +30,61 @@ impl Books {
         account: AccountId,
         after: Option<OrderRef>,
     ) -> (Vec<OpenOrder>, bool) {
-        let head = |from: Option<Slot>| {
-            ListEnds::forwards(&self.orders, from)
-                .find(|&slot| !self.orders[slot].is_tombstone() && !self.is_ended(access, &self.orders[slot]))
-        };
-        let first = |list: Slot| {
-            let key = match after.map(|after| (self.lists.slab[list].sender.cmp(&after.sender), after.key)) {
-                Some((Ordering::Less, _)) => return None,
-                Some((Ordering::Equal, key)) => Some(key),
-                Some((Ordering::Greater, _)) | None => None,
-            };
-            head(self.lists.after(&self.orders, list, key))
-        };
-        let mut slots: Vec<Slot> = self.lists.of_account(account).into_iter().filter_map(first).collect();
-        let ranked = |(list, &slot): (usize, &Slot)| Reverse((self.orders[slot].name(), list));
-        let mut heads: BinaryHeap<_> = slots.iter().enumerate().map(ranked).collect();
+        let mut stakes = self.stakes.of_account(account);
+        stakes.retain(|it| {
+            !access.is_overdue(account, it.sender) && after.is_none_or(|after| it.sender >= after.sender)
+        });
+        stakes.sort_unstable_by_key(|stake| stake.sender);
+        let senders = stakes.chunk_by(|one, next| one.sender == next.sender);
+        let mut later = senders.flat_map(|stakes| self.by_key_after(stakes, after));
         let mut orders: Vec<OpenOrder> = Vec::new();
         while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
-            && let Some(Reverse((order, list))) = heads.pop()
+            && let Some(order @ &Resting { market, side, price, remaining, reduce_only, .. }) = later.next()
         {
-            let Resting { market, side, price, remaining, reduce_only, location, .. } =
-                self.orders[slots[list]];
-            orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
-            if let Some(next) = head(some(location.link.next)) {
-                slots[list] = next;
-                heads.push(ranked((list, &next)));
-            }
+            orders.push(OpenOrder { order: order.name(), market, side, price, remaining, reduce_only });
         }
-        (orders, !heads.is_empty())
+        (orders, later.next().is_some())
     }
 
-    /// The initial margin that the account's tombstones and dead orders still hold.
+    /// Of one sender's stakes. Only those that are taken are sorted.
+    fn by_key_after(&self, stakes: &[&Stake], after: Option<OrderRef>) -> impl Iterator<Item = &Resting> {
+        let slots: Vec<Slot> = stakes.iter().flat_map(|stake| stake.orders.iter()).collect();
+        let later = self.orders.load_each(&slots).enumerate().filter(|(_, (_, it))| Some(it.name()) > after);
+        let mut heap: BinaryHeap<_> = later.map(|(at, (_, it))| Reverse((it.key.as_u128(), at))).collect();
+        iter::from_fn(move || heap.pop().map(|Reverse((_, at))| &self.orders[slots[at]]))
+    }
+
+    /// The initial margin that the account's overdue orders still hold.
     pub fn overstated_margin(
         &self,
         (markets, accounts, access): (&Markets, &Accounts, &Access),
         account: AccountId,
     ) -> i128 {
         let mut exact = BTreeMap::new();
-        for order in self.overstating(account).chain(self.ended_on(access, account)) {
-            let slot = self.lists.slab[order.list()].position;
-            let (_, position) = exact.entry(order.market).or_insert((slot, accounts.positions()[slot]));
-            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
+        for stake in self.overdue_on(access, account) {
+            let slot = stake.position;
+            let (_, position) = exact.entry(stake.market).or_insert((slot, accounts.positions()[slot]));
+            [Side::Buy, Side::Sell]
+                .into_iter()
+                .for_each(|it| position.open_lots[it as usize] -= stake.lots(it));
         }
         let initial = |position: &Position| position.standing(&markets[position.market]).initial;
         exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
     }
 
     pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
-        self.tombstones.open_orders(account) - self.ended_on(access, account).count() as u32
+        self.stakes.orders_on(account) - self.overdue_on(access, account).map(Stake::len).sum::<u32>()
     }
 
-    /// The account's orders that have ended, in no order.
-    fn ended_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let lists = if self.any_ended(access) { self.lists.of_account(account) } else { Vec::new() };
-        let is_covered = move |&list: &Slot| {
-            let id @ (_, sender, _) = self.lists.slab[list].id();
-            self.sweeps.covering(id).next().is_some() || access.is_overdue(account, sender)
-        };
-        let rows = lists.into_iter().filter(is_covered).flat_map(|list| self.rows_of(list));
-        rows.map(|slot| &self.orders[slot])
-            .filter(|order| !order.is_tombstone() && self.is_ended(access, order))
+    /// In no order.
+    fn overdue_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Stake> {
+        let stakes = if access.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
+        stakes.into_iter().filter(move |stake| access.is_overdue(account, stake.sender))
     }
 
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
-        let is_live =
-            |it: &&Resting| !self.sweeps.is_dead(it) && access.why_due(it.account, it.sender).is_none();
+        let is_live = |it: &&Resting| !self.is_dead(it) && access.why_due(it.account, it.sender).is_none();
         let mut lots = 0;
         for order in self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {
             lots += u64::from(order.remaining.0);

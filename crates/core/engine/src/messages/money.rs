@@ -5,6 +5,7 @@ use tidewater_types::{AccountId, HolderId, Money, Rejection, SenderId};
 
 use crate::Engine;
 use crate::limits::{MAX_ACCOUNTS, MAX_OWN_ACCOUNTS, in_range};
+use crate::scope::Scope;
 
 impl Engine {
     /// The operator opens a holder's first account. Minted keys open none, or else they would multiply the limit.
@@ -79,11 +80,10 @@ impl Engine {
         }
         self.ledger().pay_all_funding(account);
         let most = loop {
-            self.trading().reclaim_all(account);
             let free = self.accounts.standing(&self.markets, account).free();
             let held = self.accounts.balance(account).min(self.accounts.treasury().deposits());
-            // Dead orders are cleared only as far as their margin is in the way.
-            if free >= amount.0.min(held) || !self.trading().clear_some_on(account) {
+            // Overdue timers are fired only if their orders' margin is in the way.
+            if free >= amount.0.min(held) || !self.trading().fire_overdue_in(Scope::of_account(account)) {
                 break free.min(held);
             }
         };

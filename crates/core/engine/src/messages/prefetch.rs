@@ -28,11 +28,23 @@ impl Prefetch<Engine> for Routed {
             engine.keys.prefetch(sender, key);
         }
         if let Action::Cancel { order } = *action {
-            return engine.books.prefetch_cancel(&engine.keys, sender, order, stage, &mut notes.named);
+            return engine.books.prefetch_cancel(
+                (&engine.keys, &engine.accounts),
+                sender,
+                order,
+                stage,
+                &mut notes.named,
+            );
         }
         let Some(order) = Incoming::of(&self.entry) else { return };
         if let Some(&old) = order.after {
-            engine.books.prefetch_cancel(&engine.keys, sender, old, stage, &mut notes.named);
+            engine.books.prefetch_cancel(
+                (&engine.keys, &engine.accounts),
+                sender,
+                old,
+                stage,
+                &mut notes.named,
+            );
         }
         if stage < 2 {
             // Its cancel has most likely overtaken it, so it will not rest.
@@ -50,7 +62,13 @@ impl Prefetch<Engine> for OrderRef {
 
     #[inline(always)]
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
-        engine.books.prefetch_cancel(&engine.keys, self.sender, self.key, stage, &mut notes.named);
+        engine.books.prefetch_cancel(
+            (&engine.keys, &engine.accounts),
+            self.sender,
+            self.key,
+            stage,
+            &mut notes.named,
+        );
     }
 }
 

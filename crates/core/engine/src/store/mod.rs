@@ -1,5 +1,6 @@
 //! Containers that grow without pausing, keep a running hash, and can be frozen for a snapshot.
 
+mod bag;
 mod bits;
 mod change;
 mod heap;
@@ -12,6 +13,7 @@ mod slot;
 mod table;
 mod tally;
 
+pub use bag::{Bag, Cell};
 pub use bits::Bits;
 pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
@@ -21,7 +23,7 @@ pub use reads::READS;
 pub use reads::note_reads;
 pub use section::{FrozenSection, Reader, Section, Visit, Whole};
 pub use slab::{Cursor, Keyed, Sighting, Slab};
-pub use slot::{Address, NONE, Numbered, Slot, some};
+pub use slot::{Address, NONE, Numbered, Slot};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tally::Tally;
 pub use tidewater_types::cache::prefetch;

@@ -6,8 +6,8 @@ use std::ops::{Index as IndexOp, IndexMut};
 use super::index::Index;
 use super::{Address, NONE, Numbered, Pages, Slot};
 
-/// Abandoned slots, so that their cache misses overlap.
-const FREED_TOGETHER: usize = 32;
+/// Rows that a walk loads before it reaches them.
+const LOADED_AHEAD: usize = 16;
 
 pub trait Keyed: Clone {
     type Id: Copy + Eq + Hash;
@@ -34,20 +34,12 @@ pub struct Slab<T> {
     pub(super) rows: Pages<Option<T>>,
     pub(super) free: Vec<Slot>,
     pub(super) index: Index,
-    /// Empty slots that the index still points to, which are not free until it has forgotten them.
-    pub(super) abandoned: Vec<Sighting>,
     pub(super) len: usize,
 }
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        Self {
-            rows: Pages::default(),
-            free: Vec::new(),
-            index: Index::default(),
-            abandoned: Vec::new(),
-            len: 0,
-        }
+        Self { rows: Pages::default(), free: Vec::new(), index: Index::default(), len: 0 }
     }
 }
 
@@ -124,9 +116,6 @@ impl<T: Keyed> Slab<T> {
     #[inline(always)]
     pub fn insert(&mut self, row: T) -> Slot {
         let hash = self.hash(row.id());
-        if self.free.is_empty() && !self.abandoned.is_empty() {
-            self.free_some();
-        }
         let slot = self.free.pop().unwrap_or_else(|| Slot(self.rows.push(None)));
         self.rows[slot.0] = Some(row);
         self.index.insert(hash, slot.0);
@@ -134,26 +123,38 @@ impl<T: Keyed> Slab<T> {
         slot
     }
 
-    #[inline(never)]
-    fn free_some(&mut self) {
-        let kept = self.abandoned.len().saturating_sub(FREED_TOGETHER);
-        for &Sighting { slot, hash } in &self.abandoned[kept..] {
-            self.index.prefetch(hash);
-            self.rows.prefetch(slot.0);
-        }
-        for Sighting { slot, hash } in self.abandoned.drain(kept..) {
-            self.index.take(hash, |held| held == slot.0).expect("the index still points to it");
-            self.free.push(slot);
-        }
+    #[inline(always)]
+    pub fn remove(&mut self, slot: Slot) -> T {
+        self.hide(slot);
+        self.remove_hidden(slot)
+    }
+
+    /// The row keeps its slot, but is no longer found by its id, which another may have.
+    #[inline(always)]
+    pub fn hide(&mut self, slot: Slot) {
+        self.hide_found(Sighting { slot, hash: self.hash(self[slot].id()) });
     }
 
     #[inline(always)]
-    pub fn remove(&mut self, slot: Slot) -> T {
-        let row = self.rows[slot.0].take().expect("the slot holds a row");
-        self.index.take(self.hash(row.id()), |held| held == slot.0).expect("every row is in its index");
+    pub(super) fn hide_found(&mut self, Sighting { slot, hash }: Sighting) {
+        self.index.take(hash, |held| held == slot.0).expect("the row is in its index");
+    }
+
+    #[inline(always)]
+    pub fn remove_hidden(&mut self, slot: Slot) -> T {
         self.len -= 1;
         self.free.push(slot);
-        row
+        self.rows[slot.0].take().expect("the slot holds a row")
+    }
+
+    /// The rows in these slots, whose cache misses overlap.
+    pub fn load_each<'a>(&'a self, slots: &[Slot]) -> impl Iterator<Item = (Slot, &'a T)> {
+        let mut ahead = slots.iter().map(|&slot| self.prefetch_row(slot));
+        ahead.by_ref().take(LOADED_AHEAD).for_each(drop);
+        slots.iter().map(move |&slot| {
+            ahead.next();
+            (slot, &self[slot])
+        })
     }
 
     #[inline(always)]

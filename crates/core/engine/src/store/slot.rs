@@ -5,18 +5,13 @@
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Slot(pub(super) u32);
 
-/// The end of a list, or no guess.
+/// No row, or no guess.
 pub const NONE: Slot = Slot(u32::MAX);
 
 impl Default for Slot {
     fn default() -> Self {
         NONE
     }
-}
-
-#[inline(always)]
-pub fn some(slot: Slot) -> Option<Slot> {
-    (slot != NONE).then_some(slot)
 }
 
 /// Rows that are never removed, and are numbered from 0 as they are added. Every replica has them in that order.

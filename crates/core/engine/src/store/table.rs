@@ -109,44 +109,24 @@ impl<T: Row> Table<T> {
     /// The slot of the row with this id. With a good guess, nothing that follows waits for the index.
     #[inline(always)]
     pub fn locate(&self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<(Sighting, &T)> {
-        let guessed = self.get(slot).filter(|row| row.id() == id && !row.is_blank()).map(|row| (slot, row));
+        let guessed = self.get(slot).filter(|row| row.id() == id).map(|row| (slot, row));
         let (slot, row) = guessed.or_else(|| self.search(id))?;
         Some((Sighting { slot, hash }, row))
     }
 
-    /// Takes a row that was just located out of the state, but leaves it in its slot until
-    /// [`release`](Self::release). The caller must make it blank, so that no snapshot stores it.
+    /// Removes a row that was just located.
     #[inline(always)]
-    pub fn unlist(&mut self, Sighting { slot, hash }: Sighting) -> &T {
-        let Self { slab: Slab { rows, index, len, .. }, sum } = self;
-        index.take(hash, |held| held == slot.0).expect("every row is in its index");
-        *len -= 1;
-        let row = rows[slot.0].as_ref().expect("the slot holds a row");
-        sum.subtract(row.sum());
-        row
-    }
-
-    /// Removes a row, but leaves its cell of the index until the slot is needed again. In a large table that cell is a
-    /// cache miss, and a third of the work.
-    #[inline(always)]
-    pub fn abandon(&mut self, slot: Slot) {
-        let row = self.slab.rows[slot.0].take().expect("the slot holds a row");
+    pub fn remove_found(&mut self, found: Sighting) -> T {
+        self.slab.hide_found(found);
+        let row = self.slab.remove_hidden(found.slot);
         self.sum.subtract(row.sum());
-        self.slab.len -= 1;
-        self.slab.abandoned.push(Sighting { slot, hash: self.slab.hash(row.id()) });
+        row
     }
 
     /// For an id that has not been looked for yet.
     #[inline(always)]
     pub fn sight(&self, id: T::Id) -> Sighting {
         Sighting { slot: NONE, hash: self.hash(id) }
-    }
-
-    /// Frees the slot of a row that was unlisted.
-    #[inline(always)]
-    pub fn release(&mut self, slot: Slot) {
-        self.slab.rows[slot.0] = None;
-        self.slab.free.push(slot);
     }
 
     /// `change` must keep the row's id.

@@ -143,7 +143,7 @@ fn sweeps_that_share_orders_each_count_their_own_and_say_when_their_scope_is_cle
         venue.engine = restored(&venue.engine.snapshot());
     }
     assert_eq!([Removal::CancelAll, Removal::Revoked].map(|why| removals(&records, why)), [31_000, 500]);
-    assert_eq!(pending(&records), [30_000, 31_000, 31_500, 0, 0]);
+    assert_eq!(pending(&records), [30_000, 31_000, 500, 0, 0]);
 }
 
 #[test]
@@ -156,8 +156,7 @@ fn a_withdrawal_after_a_large_cancel_all_leaves_the_dead_that_are_not_in_its_way
 }
 
 #[test]
-#[should_panic(expected = "known issue: an order that lacks margin clears all of its account's dead")]
-fn known_issue_an_order_that_lacks_margin_leaves_the_dead_to_the_slices() {
+fn an_order_that_lacks_margin_leaves_the_dead_to_the_slices() {
     let mut venue = Venue::new();
     let (owner, account) = venue.open(1_000_000 * DOLLAR);
     venue.seal();
@@ -166,7 +165,40 @@ fn known_issue_an_order_that_lacks_margin_leaves_the_dead_to_the_slices() {
     let key = venue.send(owner, Action::Place(post_only(account, Side::Buy, 1_000_000, 9900)));
     let removed = removals(&venue.seal(), Removal::CancelAll);
     assert_eq!(venue.effect(owner, key), Effect::Rejected(Rejection::Margin));
-    assert!(removed <= 20_000, "known issue: an order that lacks margin clears all of its account's dead");
+    assert_eq!(removed, CLEARED_PER_BLOCK);
+}
+
+#[test]
+fn a_withdrawal_of_all_the_margin_that_the_dead_held_leaves_them_to_the_slices() {
+    let (mut venue, owner, account, agent) = bidding(30_000);
+    let withdrawal = Action::Withdraw { account, amount: Money(1 << 60) };
+    let early = venue.send(owner, withdrawal.clone());
+    venue.seal();
+    venue.send(agent, ALL);
+    let late = venue.send(owner, withdrawal);
+    assert_eq!(removals(&venue.seal(), Removal::CancelAll), CLEARED_PER_BLOCK);
+    assert_eq!(
+        [early, late].map(|key| venue.effect(owner, key)),
+        [Effect::Rejected(Rejection::Margin), Effect::Done]
+    );
+}
+
+#[test]
+fn a_reduce_only_order_takes_the_position_that_the_dead_would_have_closed_and_leaves_them_to_the_slices() {
+    let (mut venue, _, account, agent) = bidding(0);
+    let (seller, other) = venue.open(1 << 60);
+    venue.seal();
+    venue.send(seller, Action::Place(post_only(other, Side::Sell, 30_000, 10_000)));
+    venue.send(agent, Action::Place(order(account, Side::Buy, 30_000, 10_000)));
+    venue.seal();
+    let closing = |lots, price| {
+        Action::Place(Order { reduce_only: true, ..post_only(account, Side::Sell, lots, price) })
+    };
+    (0..30_000).for_each(|_| _ = venue.send(agent, closing(1, 10_100)));
+    venue.send(agent, ALL);
+    let key = venue.send(agent, closing(30_000, 10_200));
+    assert_eq!(removals(&venue.seal(), Removal::CancelAll), CLEARED_PER_BLOCK);
+    assert!(matches!(venue.effect(agent, key), Effect::Placed { resting: Size(30_000), .. }));
 }
 
 #[test]

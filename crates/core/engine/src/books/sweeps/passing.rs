@@ -59,7 +59,7 @@ impl Trading<'_> {
         let Some(last) = ended.last().map(|&slot| self.books.orders[slot]) else { return };
         let mut overdue = Vec::new();
         for slot in ended {
-            if self.access.any_overdue() && !self.books.sweeps.is_dead(&self.books.orders[slot]) {
+            if self.access.any_overdue() && !self.books.is_dead(&self.books.orders[slot]) {
                 overdue.push(self.books.orders[slot].id());
             } else {
                 self.take_off_book(slot);
@@ -101,8 +101,8 @@ impl Trading<'_> {
                 let order = &self.books.orders[slot];
                 let newest = steps.get(steps.partition_point(|&(_, reached)| reached < place(order)));
                 newest
-                    .zip(self.books.sweeps.killer(order))
-                    .is_some_and(|(step, killer)| killer.number <= step.0)
+                    .zip(self.books.stakes.slab[order.stake()].swept_by())
+                    .is_some_and(|(step, killer)| killer <= step.0)
             };
             let passed: Vec<Slot> =
                 levels.flat_map(|(_, level)| self.books.levels.orders_at(level)).filter(was_passed).collect();

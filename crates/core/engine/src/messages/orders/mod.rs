@@ -74,11 +74,11 @@ impl Engine {
         claim: Claim,
         ticket: Option<Ticket>,
     ) -> Result<Effect, Rejection> {
-        let list = self.check_standing(order, claim, ticket)?;
-        self.trading().place(order, Guesses { list, ..claim.guesses }, claim.priority, claim.filled)
+        let stake = self.check_standing(order, claim, ticket)?;
+        self.trading().place(order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)
     }
 
-    /// The order's order list, if its sender may trade there and nothing has stopped it.
+    /// The order's stake, if its sender may trade there and nothing has stopped it.
     #[inline(always)]
     pub(crate) fn check_standing(
         &mut self,
@@ -87,7 +87,7 @@ impl Engine {
         ticket: Option<Ticket>,
     ) -> Result<Slot, Rejection> {
         let (name, &Order { account, market, .. }, now) = (order.name, order.terms, self.clock.now());
-        let list = self.trading().authorise(name.sender, account, market, claim.guesses.list)?;
+        let stake = self.trading().authorise(name.sender, account, market, claim.guesses.stake)?;
         claim.veto.map_or(Ok(()), Err)?;
         self.check_uncancelled(Candidate { ticket, ..claim.candidate(name, account, market) })?;
         if order.is_post_only() {
@@ -95,7 +95,7 @@ impl Engine {
         }
         let is_late = order.deadline.is_some_and(|&deadline| deadline < now)
             || name.key.is_of_link_order() && self.access.links().has_expired(name, now);
-        if is_late { Err(Rejection::Late) } else { Ok(list) }
+        if is_late { Err(Rejection::Late) } else { Ok(stake) }
     }
 
     #[inline(always)]

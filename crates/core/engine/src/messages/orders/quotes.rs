@@ -24,7 +24,7 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         let (&Entry { sender, key, .. }, &Ladder { account, market, .. }) = (entry, ladder);
         in_range(!ladder.is_too_long())?;
-        let list = self.trading().authorise(sender, account, market, NONE)?;
+        let stake = self.trading().authorise(sender, account, market, NONE)?;
         self.fences.claim_ladder(name_of(entry), account, market)?;
         let mut wanted: BTreeMap<_, _> =
             ladder.quotes().map(|(slot, price, size)| (slot, (price, size))).collect();
@@ -42,7 +42,7 @@ impl Engine {
         let (mut resting, mut places) = ([0; 2], BTreeMap::new());
         let key_of = QuoteSlot::keys(key);
         wanted.keys().for_each(|&slot| self.books.prefetch_insertion(order_id(sender, key_of(slot))));
-        let olds = self.trading().quotes_of(list);
+        let olds = self.books.quotes_of((account, sender, market));
         olds.values().for_each(|old| self.books.prefetch_look_up(old.id()));
         for (slot, old) in olds {
             match wanted.get(&slot) {
@@ -67,7 +67,7 @@ impl Engine {
                 Some(_) => Some(Rejection::AlreadyExists),
                 None => self
                     .trading()
-                    .place(&Incoming::plain(name, &order), Guesses { list, level: NONE }, priority, Size(0))
+                    .place(&Incoming::plain(name, &order), Guesses { stake, level: NONE }, priority, Size(0))
                     .err(),
             };
             resting[side as usize] |= u32::from(rejection.is_none()) << slot.number;
