@@ -6,7 +6,7 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 use tidewater_types::client::{Reply, Verdict, append_frame};
-use tidewater_types::peer::Decline;
+use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::*;
 
 use crate::protocol::requests;
@@ -38,6 +38,10 @@ enum Step {
     /// A worker deals with one of the copies that it was sent, however long ago. `None` batches it.
     Work(Index, Option<Decline>),
     Run(Index),
+    /// The engine refuses an attempt that is in a batch.
+    Refuse(Index),
+    /// An executor tells of a refusal, maybe once more.
+    Tell(Index),
     Fault(NodeId, Option<Fault>),
     Sealing(bool),
     ClockStands(bool),
@@ -56,6 +60,8 @@ fn step() -> impl Strategy<Value = Step> {
         2 => any::<Index>().prop_map(Step::Retry),
         6 => (any::<Index>(), decline).prop_map(|(index, decline)| Step::Work(index, decline)),
         2 => any::<Index>().prop_map(Step::Run),
+        2 => any::<Index>().prop_map(Step::Refuse),
+        3 => any::<Index>().prop_map(Step::Tell),
         4 => (node, fault).prop_map(|(node, fault)| Step::Fault(node, fault)),
         1 => prop::bool::weighted(0.8).prop_map(Step::Sealing),
         1 => prop::bool::weighted(0.3).prop_map(Step::ClockStands),
@@ -99,7 +105,7 @@ proptest! {
         let mut copies: Vec<Entry> = Vec::new();
         // The tickets that a batch may hold. A key must have as many copies that were not refused.
         let mut may_run: BTreeMap<Key, BTreeSet<u64>> = BTreeMap::new();
-        let mut batched: Vec<Entry> = Vec::new();
+        let [mut batched, mut refused] = <[Vec<Submission>; 2]>::default();
         let mut sent_us = Vec::new();
         for step in steps.into_iter().chain([Step::Wait(PROMPT_US / 1000), Step::Wait(8_500)]) {
             match step {
@@ -119,31 +125,38 @@ proptest! {
                     if let Some(decline) = decline {
                         rig.decline(&sent, decline);
                     } else {
-                        may_run.entry(sent.1.entry.key).or_default().insert(sent.1.ticket);
-                        batched.push(sent.1.entry);
+                        batched.push(sent.1);
                     }
                 }
                 Step::Run(index) if !batched.is_empty() => {
-                    let entry = index.get(&batched);
+                    let entry = &index.get(&batched).entry;
                     if entry.key.deadline() >= rig.venue_ms() {
                         rig.notify(entry, Fate::Committed { content: entry.action.fingerprint() });
                         rig.notify(entry, ran(entry));
                     }
                 }
+                Step::Refuse(index) if !batched.is_empty() => {
+                    if !rig.fates.contains_key(&(ALICE, index.get(&batched).entry.key)) {
+                        refused.push(batched.remove(index.index(batched.len())));
+                    }
+                }
+                Step::Tell(index) if !refused.is_empty() => rig.refuse(executor(5), index.get(&refused)),
                 Step::Fault(node, Some(fault)) => _ = rig.faults.insert(node, fault),
                 Step::Fault(node, None) => _ = rig.faults.remove(&node),
                 Step::Sealing(sealing) => rig.sealing = sealing,
                 Step::ClockStands(stands) => rig.clock_stands = stands,
                 Step::Wait(span_ms) => rig.run_ms(span_ms),
-                Step::Retry(_) | Step::Work(..) | Step::Run(_) => {}
+                Step::Retry(_) | Step::Work(..) | Step::Run(_) | Step::Refuse(_) | Step::Tell(_) => {}
             }
+            // A trial is never declined, and never runs.
+            rig.submissions.retain(|(_, attempt)| !attempt.is_trial);
             sent_us.resize(copies.len(), rig.now.mono_us);
             for id in 0..sent_us.partition_point(|sent_us| sent_us + PROMPT_US <= rig.now.mono_us) as u32 {
                 let answers = |reply: &Reply| matches!(*reply, Reply::Copy { id: its, .. } if its == id);
                 prop_assert!(rig.replies.iter().any(|(_, reply)| answers(reply)), "copy {id} met silence");
             }
         }
-        for (_, copy) in &rig.submissions {
+        for copy in rig.submissions.iter().map(|(_, copy)| copy).chain(&batched) {
             may_run.entry(copy.entry.key).or_default().insert(copy.ticket);
         }
 
