@@ -44,8 +44,8 @@ Two more were missing from the first design, and its own model had passed withou
 
 - **A replica gives up its incarnation when it votes for its own strike,** not when that commits. After a power cut at the
   four, a cold start needs six votes, and the struck ones count for nothing until they have new names.
-- **No block is sealed while only three are caught up.** Anchors then commit, but receipts count only from those that are caught
-  up, so no cancel is certified. Blocks would have hidden an outage from the reopening.
+- **While only three are caught up, blocks go on and say an outage,** as when a shard has three workers. At first no block was
+  sealed. But a fourth with a damaged log may need a newer snapshot than any peer has, and peers take one only at a seal.
 - **8 s, not 10.** The promise is that a restart after 10 s needs no person, and the strike must have committed by then.
 - **Only time with exactly four counts.** Going by when each was last heard, the first four to meet after a long partition
   would strike the rest at once.

@@ -188,7 +188,7 @@ impl Leader {
             self.full_until_us = now_us + FULL_US;
         }
         let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
-        let is_starting = outage::is_starting(view) || outage::awaits_a_fourth(now_us, view);
+        let is_starting = outage::is_starting(view);
         self.starting_us = if is_starting { age_us } else { self.starting_us };
         let is_held = is_starting || outage::is_seal_stuck(now_us, view);
         let added_us = if is_held { age_us } else { self.starting_us };

@@ -115,10 +115,12 @@ impl Primary {
     }
 
     pub(crate) fn watch_shards(&mut self, now_us: Micros) {
+        // Three that are caught up commit anchors after a strike, but certify no batch.
+        let lacks_a_fourth = self.view.chain.committed().is_few && self.view.caught_up(now_us) < QUORUM;
         let View { outage, peers, chain, holdings, me, timers, .. } = &mut self.view;
         let own = holdings.incarnations(*me, &chain.tip().cut, now_us.saturating_sub(timers.absence_us));
         let (watermarks, cut) = (holdings.watermarks(), &chain.committed().cut);
-        let mut is_whole = outage.has_executor;
+        let mut is_whole = outage.has_executor && !lacks_a_fourth;
         outage.shards.resize(own.len(), Cancels::default());
         for (shard, cancels) in outage.shards.iter_mut().enumerate() {
             let others = peers.heard(now_us).map(|it| (it.author, it.workers[shard], it.watermarks[shard]));
@@ -179,11 +181,6 @@ fn limit_us(view: &View) -> Micros {
 /// Whether nobody could be served yet: no executor in reach has caught up, or a new venue lacks workers.
 pub fn is_starting(view: &View) -> bool {
     !view.outage.has_executor || view.chain.tip().height == Height(0) && !view.outage.has_been_whole
-}
-
-/// Whether anchors commit with only three that are caught up. Those certify no batch, so makers cannot cancel.
-pub fn awaits_a_fourth(now_us: Micros, view: &View) -> bool {
-    view.chain.committed().is_few && view.caught_up(now_us) < QUORUM
 }
 
 /// Whether the last seal is stuck on its way to a block. Those behind it would trade unseen by the makers, who would not
