@@ -214,10 +214,10 @@ impl Executor {
             }
         };
         if let Some(engine) = self.runner.engine.live_mut() {
-            self.notices.explain(engine.take_details(), out);
+            self.notices.explain(self.runner.anchor.time, engine.take_details(), out);
         }
         let replica = self.replica.filter(|_| self.feed.is_caught_up());
-        self.refusals.flush(self.runner.anchor.time, replica, self.layout.shards, out);
+        self.refusals.flush(replica, self.layout.shards, out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
         if let Some(engine) = self.runner.engine.live_mut() {
             crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);

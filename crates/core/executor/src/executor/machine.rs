@@ -4,7 +4,7 @@ use tidewater_archivist::{Errand, Question, Request};
 use tidewater_types::machine::{Context, Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, ToExecutor};
 use tidewater_types::query::Query;
-use tidewater_types::{Micros, NodeId};
+use tidewater_types::{Key, Micros, NodeId, SenderId};
 
 use super::Executor;
 
@@ -18,6 +18,16 @@ impl Drain for Executor {
     }
 }
 
+impl Executor {
+    /// Sends a gateway that asks about keys all that their fates will not show.
+    fn tell_again(&mut self, asker: NodeId, keys: &[(SenderId, Key)], out: &mut Outbox) {
+        if let NodeId::Gateway(gateway) = asker {
+            self.notices.explain_again(gateway, keys, out);
+            self.refusals.tell_again(gateway, keys, out);
+        }
+    }
+}
+
 impl Machine for Executor {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
         let Message::Executor(message) = message else { return };
@@ -26,10 +36,7 @@ impl Machine for Executor {
             ToExecutor::Attach(attached) => {
                 if let NodeId::Gateway(gateway) = from {
                     self.notices.attach(gateway, attached);
-                    self.refusals.attach(gateway, attached, out);
-                    if attached {
-                        self.notices.explain_again(gateway, |_| true, out);
-                    }
+                    self.refusals.attach(gateway, attached);
                 }
             }
             ToExecutor::Shadow(shadowing) => {
@@ -40,17 +47,17 @@ impl Machine for Executor {
             }
             ToExecutor::StoreSnapshot { base } => self.schedule.cover = base,
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
-            ToExecutor::Recheck(keys) => {
+            ToExecutor::Recheck(first) => {
                 if let Some(engine) = self.runner.engine.live() {
-                    crate::logouts::recheck(engine, from, keys, out);
+                    crate::logouts::recheck(engine, from, first, out);
                 }
             }
-            ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
+            ToExecutor::LookUp(keys) => {
+                self.tell_again(from, &keys, out);
+                self.requests.look_up(from, keys);
+            }
             ToExecutor::Probe { sender, key } => {
-                if let NodeId::Gateway(gateway) = from {
-                    self.notices.explain_again(gateway, |it| (it.sender, it.key) == (sender, key), out);
-                    self.refusals.tell_again(gateway, sender, key, out);
-                }
+                self.tell_again(from, &[(sender, key)], out);
                 out.send(from, self.runner.probe(sender, key));
             }
             ToExecutor::Query { id, asker, generation, connection, query } => {
@@ -126,10 +133,8 @@ impl Machine for Executor {
             self.block_streams.forget(peer);
             self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
-                self.notices.attach(gateway, false);
-                self.notices.shadow(gateway, false);
-                self.refusals.attach(gateway, false, out);
-                self.refusals.shadow(gateway, false);
+                self.notices.link_down(gateway);
+                self.refusals.link_down(gateway);
             }
         }
         self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });

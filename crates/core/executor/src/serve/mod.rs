@@ -12,6 +12,7 @@
 
 mod answer;
 mod heartbeats;
+mod kept;
 mod notices;
 mod queries;
 mod recent;

@@ -1,18 +1,17 @@
 //! Collects each attached or shadowed gateway's notices during one poll.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::mem;
 
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::{ANSWER_TIMEOUT_US, Notice, ToGateway};
-use tidewater_types::{Effect, Fate, GatewayId, Height, NodeId, Rejection, UnixMillis};
+use tidewater_types::peer::{Notice, ToGateway};
+use tidewater_types::{Effect, Fate, GatewayId, Height, Key, NodeId, Rejection, SenderId, UnixMillis};
 
-/// For each gateway: about 6 MB, and several times the takes that can run while it changes executor.
-const KEPT_DETAILS: usize = 1 << 16;
+use super::kept::Kept;
 
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Listener {
     attached: bool,
     shadowed: bool,
@@ -20,7 +19,7 @@ struct Listener {
     /// The newest block whose header it was sent.
     announced: Height,
     /// Of its recent messages, whether it was attached or not.
-    details: VecDeque<(OrderRef, Detail)>,
+    details: Kept<(OrderRef, Detail)>,
 }
 
 #[derive(Default)]
@@ -37,6 +36,12 @@ impl Notices {
 
     pub fn shadow(&mut self, gateway: GatewayId, shadowed: bool) {
         self.listener(gateway).shadowed = shadowed;
+    }
+
+    pub fn link_down(&mut self, gateway: GatewayId) {
+        let listener = self.listener(gateway);
+        (listener.attached, listener.shadowed) = (false, false);
+        listener.details.link_down();
     }
 
     fn listener(&mut self, gateway: GatewayId) -> &mut Listener {
@@ -59,6 +64,7 @@ impl Notices {
     /// Call it before [`Self::flush`], so that each detail comes ahead of its outcome.
     pub fn explain(
         &mut self,
+        time: UnixMillis,
         details: impl Iterator<Item = (GatewayId, OrderRef, Detail)>,
         out: &mut Outbox,
     ) {
@@ -70,30 +76,18 @@ impl Notices {
             if listener.attached || listener.shadowed && may_be_shadowed {
                 by_gateway.entry(gateway).or_default().push((message, detail));
             }
-            let is_full = listener.details.len() >= KEPT_DETAILS;
-            listener.details.pop_front_if(|_| is_full);
-            listener.details.push_back((message, detail));
+            listener.details.push(time, (message.sender, message.key), (message, detail));
         }
         for (gateway, details) in by_gateway {
             out.send(NodeId::Gateway(gateway), ToGateway::Details(details));
         }
     }
 
-    /// Sends the recent details that are `wanted`, to a gateway that is about to ask for outcomes which it has missed.
-    pub fn explain_again(&mut self, gateway: GatewayId, wanted: impl Fn(OrderRef) -> bool, out: &mut Outbox) {
-        let details: Vec<_> =
-            self.listener(gateway).details.iter().copied().filter(|it| wanted(it.0)).collect();
+    /// Sends the recent details of these keys, to a gateway that asks for outcomes which it has missed.
+    pub fn explain_again(&mut self, gateway: GatewayId, keys: &[(SenderId, Key)], out: &mut Outbox) {
+        let details = self.listener(gateway).details.answer(keys);
         if !details.is_empty() {
             out.send(NodeId::Gateway(gateway), ToGateway::Details(details));
-        }
-    }
-
-    /// Forgets the details of messages whose gateways no longer wait for them.
-    fn forget_details(&mut self, time: UnixMillis) {
-        let is_over =
-            |(message, _): &mut (OrderRef, _)| message.key.deadline() + ANSWER_TIMEOUT_US / 1_000 < time;
-        for listener in &mut self.gateways {
-            while listener.details.pop_front_if(is_over).is_some() {}
         }
     }
 
@@ -109,9 +103,6 @@ impl Notices {
     pub fn flush(&mut self, time: UnixMillis, sealed: Option<BlockHeader>, out: &mut Outbox) {
         if !mem::take(&mut self.waiting) && sealed.is_none() {
             return;
-        }
-        if sealed.is_some() {
-            self.forget_details(time);
         }
         for (number, Listener { attached, notices, announced, .. }) in self.gateways.iter_mut().enumerate() {
             let sealed = sealed.filter(|_| *attached);

@@ -3,34 +3,20 @@
 //! A refusal leaves nothing in the state, so no look-up finds it. Every executor therefore keeps the recent ones, for
 //! a gateway that turns to it.
 
-use std::collections::VecDeque;
 use std::mem;
 
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::{ANSWER_TIMEOUT_US, Refused, ToGateway, ToWorker};
+use tidewater_types::peer::{Refused, ToGateway, ToWorker};
 use tidewater_types::{Class, GatewayId, Key, NodeId, ReplicaId, SenderId, Shard, UnixMillis};
 
-/// For each gateway: about 4 MB, and a second of the refusals of a full one.
-const MOST_KEPT: usize = 1 << 16;
+use super::kept::Kept;
 
 #[derive(Default)]
 struct Listener {
     is_attached: bool,
     is_shadowed: bool,
-    /// With the time of each. The last `untold` of them have not been sent.
-    kept: VecDeque<(UnixMillis, Refused)>,
-    untold: usize,
-}
-
-impl Listener {
-    fn tell(&mut self, gateway: GatewayId, out: &mut Outbox) {
-        let first = self.kept.len().saturating_sub(mem::take(&mut self.untold));
-        if self.is_attached || self.is_shadowed {
-            // A trial must be timed like the cancels that it is compared with.
-            let is_wanted = |it: &Refused| self.is_attached || it.is_trial() && it.class == Class::Cancel;
-            send(gateway, self.kept.range(first..).map(|it| it.1).filter(is_wanted).collect(), out);
-        }
-    }
+    kept: Kept<Refused>,
+    untold: Vec<Refused>,
 }
 
 fn send(gateway: GatewayId, refusals: Vec<Refused>, out: &mut Outbox) {
@@ -54,34 +40,41 @@ impl Refusals {
         &mut self.gateways[place]
     }
 
-    /// A gateway that attaches may have missed any of those that are kept.
-    pub fn attach(&mut self, gateway: GatewayId, is_attached: bool, out: &mut Outbox) {
-        let listener = self.listener(gateway);
-        (listener.is_attached, listener.untold) = (is_attached, listener.kept.len());
-        listener.tell(gateway, out);
+    pub fn attach(&mut self, gateway: GatewayId, is_attached: bool) {
+        self.listener(gateway).is_attached = is_attached;
     }
 
     pub fn shadow(&mut self, gateway: GatewayId, is_shadowed: bool) {
         self.listener(gateway).is_shadowed = is_shadowed;
     }
 
-    /// Comes before the answer to a probe, or the gateway would think that its worker had lost the copy.
-    pub fn tell_again(&mut self, gateway: GatewayId, sender: SenderId, key: Key, out: &mut Outbox) {
-        let kept = self.listener(gateway).kept.iter().map(|it| it.1);
-        send(gateway, kept.filter(|it| it.sender == sender && it.key == key).collect(), out);
+    pub fn link_down(&mut self, gateway: GatewayId) {
+        let listener = self.listener(gateway);
+        (listener.is_attached, listener.is_shadowed) = (false, false);
+        listener.kept.link_down();
+    }
+
+    /// Comes before the answer to a probe or a look-up, or the gateway would think that its worker had lost the copy.
+    pub fn tell_again(&mut self, gateway: GatewayId, keys: &[(SenderId, Key)], out: &mut Outbox) {
+        send(gateway, self.listener(gateway).kept.answer(keys), out);
     }
 
     pub fn extend(&mut self, time: UnixMillis, refusals: impl Iterator<Item = Refused>) {
         for refused in refusals {
             self.new.push(refused);
             let listener = self.listener(refused.gateway);
-            listener.kept.push_back((time, refused));
-            listener.untold += 1;
+            listener.kept.push(time, (refused.sender, refused.key), refused);
+            // A trial must be timed like the cancels that it is compared with.
+            if listener.is_attached
+                || listener.is_shadowed && refused.is_trial() && refused.class == Class::Cancel
+            {
+                listener.untold.push(refused);
+            }
         }
     }
 
     /// Sends what has gathered, also to the workers of `replica`.
-    pub fn flush(&mut self, time: UnixMillis, replica: Option<ReplicaId>, shards: u8, out: &mut Outbox) {
+    pub fn flush(&mut self, replica: Option<ReplicaId>, shards: u8, out: &mut Outbox) {
         if self.new.is_empty() {
             return;
         }
@@ -95,9 +88,7 @@ impl Refusals {
             }
         }
         for (number, listener) in self.gateways.iter_mut().enumerate() {
-            listener.tell(GatewayId(number as u16), out);
-            let stale = listener.kept.partition_point(|it| it.0 + ANSWER_TIMEOUT_US / 1_000 < time);
-            listener.kept.drain(..stale.max(listener.kept.len().saturating_sub(MOST_KEPT)));
+            send(GatewayId(number as u16), mem::take(&mut listener.untold), out);
         }
     }
 }

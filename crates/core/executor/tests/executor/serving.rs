@@ -312,15 +312,21 @@ fn one_holders_old_keys_do_not_keep_anothers_waiting() {
 
 #[test]
 fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() {
-    let mut world = World::with_venue(1, Retention::default());
-    world.send(NODE, ToExecutor::Attach(false));
-    world.trade_ms(10, 1);
-    world.place(0, ALICE, Side::Buy);
-    world.run_ms(10);
-    let key = world.place(0, BOB, Side::Sell);
-    world.run_ms(10);
-    for message in [ToExecutor::Probe { sender: BOB, key }, ToExecutor::Attach(true)] {
-        let [ToGateway::Details(details), ..] = &world.ask(NODE, message)[..] else { panic!("no details") };
+    let questions =
+        [|key| ToExecutor::Probe { sender: BOB, key }, |key| ToExecutor::LookUp(vec![(BOB, key)])];
+    for question in questions {
+        let mut world = World::with_venue(1, Retention::default());
+        world.send(NODE, ToExecutor::Attach(false));
+        world.trade_ms(10, 1);
+        world.place(0, ALICE, Side::Buy);
+        world.run_ms(10);
+        let key = world.place(0, BOB, Side::Sell);
+        world.run_ms(10);
+        let is_detail = |message: &ToGateway| matches!(message, ToGateway::Details(_));
+        assert!(!world.ask(NODE, ToExecutor::Attach(true)).iter().any(is_detail), "it must ask for them");
+        let [ToGateway::Details(details), ..] = &world.ask(NODE, question(key))[..] else {
+            panic!("no details")
+        };
         assert!(matches!(details.last(), Some((order, Detail::Traded(_))) if order.key == key));
     }
 }
