@@ -12,6 +12,8 @@ mod hung_disks;
 #[cfg(test)]
 mod pages;
 #[cfg(test)]
+mod recovery;
+#[cfg(test)]
 mod short_shard;
 pub mod timings;
 #[cfg(test)]

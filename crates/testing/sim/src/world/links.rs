@@ -89,6 +89,7 @@ impl World<'_> {
         }
         let peer = self.index(to);
         let Some(session) = self.network.path(from, peer).session else { return };
+        self.efforts[from].note_sent(&message);
         tracing::trace!(%to, "sends {message:?}");
         if !self.witness.has_gone_back || self.nodes[from].lineage.epoch.0 > 0 {
             self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
@@ -116,6 +117,7 @@ impl World<'_> {
         let current = path.session == Some(session);
         match packet {
             Packet::Message(message) if current => {
+                self.efforts[to].note_received(sender, &message);
                 self.give(to, |machine, now, out| machine.handle_message(now, sender, message, out));
             }
             Packet::Down if current => {

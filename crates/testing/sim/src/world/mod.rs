@@ -1,6 +1,7 @@
 //! The event loop: it feeds each machine its inputs, and carries out what the machine asks for.
 
 mod duplicates;
+mod effort;
 mod epochs;
 mod links;
 
@@ -13,6 +14,7 @@ use tidewater_types::peer::ToPrimary;
 use tidewater_types::{GatewayId, Micros, NodeId};
 
 pub use self::duplicates::Unheard;
+use self::effort::Effort;
 use crate::agenda::Agenda;
 use crate::clients::{Call, Clients};
 use crate::network::{Network, Packet, Session};
@@ -45,6 +47,8 @@ pub struct World<'a> {
     pub witness: Witness,
     pub coverage: Coverage,
     pub diary: Vec<String>,
+    /// By node.
+    pub efforts: Vec<Effort>,
     has_duplicates: bool,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
@@ -60,6 +64,7 @@ impl<'a> World<'a> {
         Self {
             scenario,
             network: Network::new(nodes.len(), scenario.jitter_us, round_trip_us),
+            efforts: vec![Effort::default(); nodes.len()],
             nodes,
             clients: Clients::new(scenario, &mut random),
             random,
@@ -259,6 +264,9 @@ impl<'a> World<'a> {
         }
         self.poll_by(now_us.saturating_add(due_us.saturating_sub(now.mono_us).max(20)), index);
         self.carry_out(index);
+        if let busy_us @ 1.. = self.efforts[index].take_us() {
+            self.nodes[index].paused_until_us = now_us + busy_us;
+        }
         self.drive_disk(index);
         self.witness.verdict()
     }
