@@ -184,3 +184,38 @@ tests:
     promql_expr_test:
       - { eval_time: 3m, expr: 'count(ALERTS{alertname="ReplicaOutvoted", alertstate="firing"})' }
       - { eval_time: 6m, expr: 'count(ALERTS{alertname="ReplicaOutvoted", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_gateway_take_seconds_bucket{le="0.1"}', values: 0+98x10 1030+50x10 }
+      - { series: 'tidewater_gateway_take_seconds_bucket{le="0.25"}', values: 0+100x21 }
+      - { series: 'tidewater_gateway_take_seconds_bucket{le="+Inf"}', values: 0+100x21 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="SlowTakes", alertstate="firing"})' }
+      - { eval_time: 16m, expr: 'count(ALERTS{alertname="SlowTakes", alertstate="firing"})', exp_samples: [value: 1] }
+  # Busy, then idle, and then busy at 18 blocks a second.
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_committed_height{node="primary-0"}', values: 0+2400x10 24600+600x9 31080+1080x10 }
+      - { series: 'tidewater_gateway_copies_total{node="gateway-0"}', values: 0+60000x10 600000x9 660000+60000x10 }
+    promql_expr_test:
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})' }
+      - { eval_time: 13m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})' }
+      - { eval_time: 20m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})' }
+      - { eval_time: 25m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})', exp_samples: [value: 1] }
+  # A drift, a replica that catches up, and then a fall of 11%.
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_serving{node="executor-0"}', values: 1x20 }
+      - { series: 'tidewater_serving{node="executor-1"}', values: 0x4 1x15 }
+      - { series: 'tidewater_mark_ticks{node="executor-0",market="A"}', values: 1000+10x10 980x5 }
+      - { series: 'tidewater_mark_ticks{node="executor-1",market="A"}', values: 500x4 1050+10x5 980x5 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'count(ALERTS{alertname="MarkJumped", alertstate="firing"})' }
+      - { eval_time: 10m, expr: 'count(ALERTS{alertname="MarkJumped", alertstate="firing"})' }
+      - { eval_time: 11m, expr: 'count(ALERTS{alertname="MarkJumped", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_gateway_slow{node="gateway-3"}', values: 0x5 1x5 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'count(ALERTS{alertname="SlowGateway", alertstate="firing"})' }
+      - { eval_time: 8m, expr: 'count(ALERTS{alertname="SlowGateway", alertstate="firing"})', exp_samples: [value: 1] }

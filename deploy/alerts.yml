@@ -1,10 +1,12 @@
-# Prometheus alert rules. Scrape /metrics at each node's admin address, in a job named tidewater, at least
-# once a minute. `promtool test rules alerts.test.yml` tests them.
+# Prometheus alert rules. Scrape /metrics at each node's admin address, in a job named tidewater. With
+# `scrape_interval: 2s`, OrdersCannotRun fires within 10 s: route it with `group_wait: 0s`. Every alert also
+# works at one scrape a minute. `promtool test rules alerts.test.yml` tests them.
 #
 # Each tidewater:obstacle is one reason why an order cannot run. The lowest is the one that
 # `tidewater status` and the operator's page give.
 groups:
-  - name: tidewater-trading
+  - name: tidewater-orders
+    interval: 2s
     rules:
       - record: tidewater:obstacle
         labels: { cause: no_quorum }
@@ -43,13 +45,18 @@ groups:
         labels: { cause: reopening }
         expr: vector(8) and on () max(tidewater_trading_reopening and on (node) tidewater_serving == 1) == 1
 
+      # `for` would begin again whenever the cause changed.
       - alert: OrdersCannotRun
-        expr: bottomk(1, tidewater:obstacle)
-        for: 1m
+        expr: >
+          bottomk(1, tidewater:obstacle)
+          and on () tidewater:obstacle offset 2s and on () tidewater:obstacle offset 3s
         labels: { severity: page }
         annotations:
           summary: "Orders cannot run: {{ $labels.cause }}. `tidewater status` says more."
 
+  - name: tidewater-trading
+    interval: 10s
+    rules:
       - alert: NoBlocks
         expr: max(tidewater_committed_height) <= max(tidewater_committed_height offset 2m)
         labels: { severity: page }
@@ -92,6 +99,35 @@ groups:
         annotations:
           summary: More than 1% of cancels take over 100 ms.
 
+      - alert: SlowTakes
+        expr: histogram_quantile(0.9, sum by (le) (rate(tidewater_gateway_take_seconds_bucket[5m]))) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: More than 10% of takes wait over 100 ms for their outcome.
+
+      - record: tidewater:blocks_per_second
+        expr: (max(tidewater_committed_height) - max(tidewater_committed_height offset 1m)) / 60
+
+      # An idle venue makes fewer blocks by design.
+      - alert: SlowBlocks
+        expr: >
+          tidewater:blocks_per_second < 0.75 * quantile_over_time(0.9, tidewater:blocks_per_second[1d])
+          and on () sum(rate(tidewater_gateway_copies_total[2m])) > 200
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The venue is busy, and makes only {{ $value }} blocks a second: under three quarters of the usual."
+
+      - alert: MarkJumped
+        expr: >
+          min by (market) (max_over_time(tidewater_mark_ticks[2m]) / min_over_time(tidewater_mark_ticks[2m])
+            and on (node) min_over_time(tidewater_serving[2m]) == 1
+            and on (node) tidewater_serving and on (node) tidewater_serving offset 2m) > 1.05
+        labels: { severity: page }
+        annotations:
+          summary: "The mark of {{ $labels.market }} has moved by over 5% within 2 minutes. Check the oracle."
+
       - alert: LongOverload
         expr: sum by (class) (rate(tidewater_admission_throttled_total[5m])) > 0
         for: 15m
@@ -123,6 +159,13 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} is not ready. Its /ready endpoint says what it waits for."
+
+      - alert: SlowGateway
+        expr: tidewater_gateway_slow == 1
+        for: 1m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is slow. Blocks do not wait for it, and it sends its clients elsewhere."
 
       - alert: ExecutionBehind
         expr: quantile(0.5, tidewater_execution_backlog_seconds) > 0.1

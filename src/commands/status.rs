@@ -3,8 +3,8 @@ use std::process::ExitCode;
 use std::thread;
 use std::time::Duration;
 
-use tidewater_config::{ClusterFile, Folder};
-use tidewater_monitor::{Lanes, Overview, ReplicaView, Sample};
+use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_monitor::{Clearance, Lanes, Overview, ReplicaView, Sample};
 
 use super::table::{print, table};
 
@@ -20,11 +20,17 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
+    /// Only say whether trading would go on without these nodes, such as primary-3. Exits with 1 if not
+    #[arg(long, value_name = "NODE", num_args = 1..)]
+    ok_to_stop: Vec<NodeName>,
 }
 
 /// Exits with 1 unless every node is ready and has its whole archive, most clocks are right, and all hashes agree.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
+    if !args.ok_to_stop.is_empty() {
+        return ok_to_stop(&cluster, &args.ok_to_stop, args.json);
+    }
     let before = Sample::take(&cluster, PATIENCE);
     thread::sleep(INTERVAL);
     let overview = Overview::new(&cluster, &before, &Sample::take(&cluster, PATIENCE));
@@ -34,6 +40,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         describe(&overview)?;
     }
     Ok(if overview.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn ok_to_stop(cluster: &ClusterFile, names: &[NodeName], json: bool) -> anyhow::Result<ExitCode> {
+    let nodes = Vec::from_iter(names.iter().map(|name| name.0));
+    for node in &nodes {
+        anyhow::ensure!(cluster.nodes().any(|it| it == *node), "this venue has no {node}");
+    }
+    let clearance = Clearance::to_stop(&nodes, cluster, &Sample::take(cluster, PATIENCE));
+    if json {
+        print(serde_json::to_string_pretty(&clearance)?)?;
+    } else {
+        let names = Vec::from_iter(nodes.iter().map(ToString::to_string)).join(", ");
+        print(format_args!("It is {} to stop {names}.", if clearance.ok { "safe" } else { "NOT safe" }))?;
+        clearance.causes.iter().chain(&clearance.notes).try_for_each(print)?;
+    }
+    Ok(if clearance.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn describe(overview: &Overview) -> std::io::Result<()> {

@@ -2,10 +2,12 @@
 
 use serde_json::Value;
 use tidewater_cluster::{Direction, Disk, Harm, LocalCluster, Options, Target};
-use tidewater_config::Topology;
+use tidewater_config::{NodeName, Topology};
 use tidewater_types::NodeId;
 
-use crate::support::{BINARY, PATIENCE, all_agree, await_status, eventually, room_for_a_venue, succeed};
+use crate::support::{
+    BINARY, PATIENCE, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
+};
 
 type Undo = Box<dyn FnOnce(&LocalCluster)>;
 
@@ -70,4 +72,34 @@ fn on_sigterm_a_leader_hands_over_and_every_role_exits_cleanly() {
     });
     // Now nobody is left to take over.
     venue.stop(Target::All, PATIENCE).unwrap();
+}
+
+#[test]
+fn a_node_may_be_stopped_while_four_other_replicas_serve_whatever_becomes_of_a_gateway() {
+    let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
+    let options = Options { executable: Some(BINARY.into()), ..Options::default() };
+    let (venue, dir) = (LocalCluster::start(dir.path(), &options).unwrap(), dir.path());
+    venue.wait_ready(PATIENCE).unwrap();
+    let kill = |name: &str| venue.kill(Target::Node(name.parse::<NodeName>().unwrap().0)).unwrap();
+    let ask = |nodes: &str| {
+        let output = command(dir, &format!("status --ok-to-stop {nodes}")).output().unwrap();
+        (output.status.success(), String::from_utf8(output.stdout).unwrap())
+    };
+    assert!(fail(dir, "status --ok-to-stop gateway-99").contains("has no gateway-99"));
+    kill("gateway-6");
+    eventually("leave to stop a region", || ask("primary-0 primary-1 primary-2 gateway-0").0);
+    assert!(!ask("primary-0 primary-1 primary-2 worker-3-0").0);
+    eventually("the last gateways to be kept", || {
+        ask("gateway-0 gateway-1 gateway-2 gateway-3 gateway-4 gateway-5").1.contains("NOT safe")
+    });
+
+    ["primary-4", "worker-5-0"].into_iter().for_each(kill);
+    eventually(
+        "leave to stop the fifth",
+        || matches!(ask("primary-0"), (true, said) if said.contains("Just 4")),
+    );
+    kill("primary-6");
+    let (is_ok, said) = ask("worker-0-0");
+    assert!(!is_ok && said.contains("primary-6 does not answer"), "{said}");
+    eventually("leave to stop what does not count", || ask("primary-5 gateway-1").0);
 }

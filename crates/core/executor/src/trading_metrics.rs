@@ -1,8 +1,9 @@
 //! The state of trading, as metrics. The operator's page, `tidewater status` and the alerts all go by these.
 
 use tidewater_engine::Engine;
-use tidewater_types::Money;
 use tidewater_types::machine::Status;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{Money, SenderId};
 
 pub fn report(engine: &Engine, status: &mut Status) {
     let venue = engine.status();
@@ -25,5 +26,10 @@ pub fn report(engine: &Engine, status: &mut Status) {
         ("negative_equity_accounts", venue.negative_equity.into()),
     ] {
         status.add(name, &[], value);
+    }
+    if let Some(Answer::Markets(markets)) = engine.query(SenderId::OPERATOR, &Query::Markets) {
+        for market in markets {
+            status.add("mark_ticks", &[("market", &market.spec.symbol)], market.mark.0.into());
+        }
     }
 }

@@ -27,9 +27,34 @@ pub struct Tally {
     pub looked_up: u64,
     /// In the order of [`VERDICTS`].
     verdicts: [u64; VERDICTS.len()],
-    /// For cancels and for orders: outcomes by the first of [`WITHIN_MS`] that they met, or none.
-    latencies: [[u64; WITHIN_MS.len() + 1]; 2],
-    latency_sums_us: [Micros; 2],
+    /// For cancels and for orders.
+    latencies: [Latency; 2],
+    /// Takes count among the orders too.
+    takes: Latency,
+}
+
+#[derive(Default)]
+struct Latency {
+    /// Outcomes by the first of [`WITHIN_MS`] that they met, or none.
+    counts: [u64; WITHIN_MS.len() + 1],
+    sum_us: Micros,
+}
+
+impl Latency {
+    fn add(&mut self, took_us: Micros) {
+        self.counts[WITHIN_MS.partition_point(|&within_ms| within_ms * 1000 < took_us)] += 1;
+        self.sum_us += took_us;
+    }
+
+    fn report(&self, name: &str, class: &str, status: &mut Status) {
+        status.add(&format!("{name}_sum"), &[("class", class)], self.sum_us as f64 / 1e6);
+        let mut total = 0;
+        for (bucket, count) in self.counts.into_iter().enumerate() {
+            total += count;
+            let bound_s = WITHIN_MS.get(bucket).map_or(f64::INFINITY, |&ms| ms as f64 / 1e3).to_string();
+            status.add(&format!("{name}_bucket"), &[("class", class), ("le", &bound_s)], total as f64);
+        }
+    }
 }
 
 impl Tally {
@@ -52,10 +77,10 @@ impl Tally {
     /// Counts the time from a copy's arrival to its outcome.
     pub fn time(&mut self, class: Option<Class>, took_us: Micros) {
         if class.is_some() {
-            let bucket = WITHIN_MS.partition_point(|&within_ms| within_ms * 1000 < took_us);
-            let kind = usize::from(LaneKind::of(class) == LaneKind::Orders);
-            self.latencies[kind][bucket] += 1;
-            self.latency_sums_us[kind] += took_us;
+            self.latencies[usize::from(LaneKind::of(class) == LaneKind::Orders)].add(took_us);
+        }
+        if class == Some(Class::Take) {
+            self.takes.add(took_us);
         }
     }
 
@@ -67,22 +92,9 @@ impl Tally {
         for (verdict, count) in VERDICTS.into_iter().zip(self.verdicts) {
             status.add("gateway_verdicts_total", &[("verdict", verdict)], count as f64);
         }
-        for (kind, class) in ["cancel", "order"].into_iter().enumerate() {
-            status.add(
-                "gateway_latency_seconds_sum",
-                &[("class", class)],
-                self.latency_sums_us[kind] as f64 / 1e6,
-            );
-            let mut total = 0;
-            for (bucket, count) in self.latencies[kind].into_iter().enumerate() {
-                total += count;
-                let bound_s = WITHIN_MS.get(bucket).map_or(f64::INFINITY, |&ms| ms as f64 / 1e3).to_string();
-                status.add(
-                    "gateway_latency_seconds_bucket",
-                    &[("class", class), ("le", &bound_s)],
-                    total as f64,
-                );
-            }
+        for (latency, class) in self.latencies.iter().zip(["cancel", "order"]) {
+            latency.report("gateway_latency_seconds", class, status);
         }
+        self.takes.report("gateway_take_seconds", "take", status);
     }
 }

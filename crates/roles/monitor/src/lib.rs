@@ -8,6 +8,7 @@ mod overview;
 mod page;
 mod reader;
 mod sample;
+mod stopping;
 mod verdict;
 
 pub use finances::Finances;
@@ -15,4 +16,5 @@ pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};
 pub use page::Dashboard;
 pub use sample::Sample;
+pub use stopping::Clearance;
 pub use verdict::{Cause, Verdict};

@@ -1,3 +1,4 @@
+use std::collections::BTreeSet;
 use std::ops::Add;
 
 use serde::Serialize;
@@ -6,6 +7,7 @@ use tidewater_types::machine::HolderLoad;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
 use crate::hashes::Hashes;
+use crate::sample::label;
 use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
@@ -158,6 +160,9 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
         warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
     }
     warnings.extend(incomplete_past(cluster, now));
+    let slow: BTreeSet<_> =
+        now.metrics("slow_gateway", &[]).filter_map(|(_, it)| label(it, "gateway")).collect();
+    warnings.extend(slow.iter().map(|gateway| format!("{gateway} is slow, so blocks do not wait for it.")));
     let digest = f64::from(cluster.members_digest());
     let others: Vec<_> = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest).collect();
     if let Some((first, _)) = others.first() {

@@ -33,6 +33,35 @@ fn every_alert_fires_at_the_default_scrape_interval() {
     }
 }
 
+/// The last good scrape is at 18 s, and the next fails only after its timeout of 2 s.
+#[test]
+fn an_outage_pages_within_ten_seconds_though_its_cause_changes_and_a_blip_does_not() {
+    let series =
+        |name: &str, values: &str| json!({ "series": format!("tidewater_{name}"), "values": values });
+    let mut input = vec![series("taking_traders{node='gateway-0'}", "1x3 0 1x5 stale")];
+    for replica in 0..4 {
+        input.push(series(&format!("ready{{node='primary-{replica}'}}"), "1x11 0x9"));
+        input.push(series(&format!("serving{{node='executor-{replica}'}}"), "1x20"));
+        input.push(series(&format!("markets_open{{node='executor-{replica}'}}"), "1x20"));
+    }
+    let expr = "count(count_over_time(ALERTS{alertname='OrdersCannotRun', alertstate='firing'}[1m]))";
+    let checks = json!([
+        { "eval_time": "20s", "expr": expr },
+        { "eval_time": "26s", "expr": expr, "exp_samples": [{ "value": 1 }] },
+    ]);
+    run_rules("2s", json!([{ "interval": "2s", "input_series": input, "promql_expr_test": checks }]));
+}
+
+fn run_rules(every: &str, tests: Value) {
+    let (file, rules) = (tempfile::NamedTempFile::new().unwrap(), [format!("{DEPLOY}/alerts.yml")]);
+    serde_json::to_writer(
+        &file,
+        &json!({ "rule_files": rules, "evaluation_interval": every, "tests": tests }),
+    )
+    .unwrap();
+    promtool(file.path());
+}
+
 /// A venue whose first `replicas` serve with these metrics. The others are behind, and know nothing.
 fn venue(replicas: u8, gateway_is_ready: bool, metrics: &[(&str, f64)]) -> Sample {
     let mut reports = BTreeMap::new();
@@ -117,8 +146,5 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         let check = json!({ "eval_time": "3m", "expr": expr, "exp_samples": Vec::from_iter(firing) });
         json!({ "interval": "1m", "input_series": series, "promql_expr_test": [check] })
     });
-    let file = tempfile::NamedTempFile::new().unwrap();
-    serde_json::to_writer(&file, &json!({ "rule_files": [format!("{DEPLOY}/alerts.yml")], "tests": tests }))
-        .unwrap();
-    promtool(file.path());
+    run_rules("1m", json!(tests));
 }

@@ -25,7 +25,12 @@ pub(crate) fn encode(reports: &[Report]) -> String {
     for (index, report) in reports.iter().enumerate() {
         let node = [("node".to_owned(), report.node.0.to_string())];
         let mut add = |name: &str, labels: &[(String, String)], value| {
-            families.0.entry(name.to_owned()).or_default().push(([&node, labels].concat(), value));
+            // The library escapes nothing, and a market's symbol may hold any visible character.
+            let escaped = |(key, text): &(String, String)| {
+                (key.clone(), text.replace('\\', r"\\").replace('"', r#"\""#))
+            };
+            let labels = node.iter().chain(labels).map(escaped).collect();
+            families.0.entry(name.to_owned()).or_default().push((labels, value));
         };
         add("tidewater_ready", &[], f64::from(report.status.waiting_for.is_none()));
         for metric in &report.status.metrics {

@@ -61,6 +61,7 @@ gateway_pending_queries      Queries that await an answer
 gateway_resent               Copies sent again because their worker was left
 gateway_shed                 Copies throttled here, without asking a worker
 gateway_subscriptions        Open feed subscriptions
+gateway_take_seconds         Time from a take's arrival to its outcome
 gateway_using                1 for each worker, executor and follower in use
 gateway_verdicts             Final replies to copies
 height                       The newest block executed, or at a gateway published
@@ -85,6 +86,7 @@ log_whole                    0 if this node started with an empty or damaged log
 loop_busy_seconds            Time for which the node's thread has worked
 loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
 loop_turns                   Turns of its event loop
+mark_ticks                   A market's mark price, in ticks
 markets_halted               Markets that the operator has halted
 markets_open                 Markets that are not halted, and have a fresh price
 markets_stale                Markets that are not halted, and lack a fresh price
