@@ -13,7 +13,7 @@ const GATEWAY_MARGIN_US: Micros = 20_000;
 pub struct Timers {
     /// The batch interval: the least time between two batches of a lane, or two anchors.
     pub pace_us: Micros,
-    /// The longest round trip between regions.
+    /// The longest round trip between replicas.
     pub round_trip_us: Micros,
 
     /// The most time between two vertices of the leader.
@@ -43,6 +43,8 @@ pub struct Timers {
     pub full_patience_us: Micros,
     /// How long a worker's watermark waits for a gateway that trails the others.
     pub gateway_patience_us: Micros,
+    /// A gateway trails once its watermark is this far behind the others'.
+    pub trailing_us: Micros,
     /// A gateway that has sent nothing for this long is taken to have had nothing to send until then.
     pub quiet_gateway_us: Micros,
     /// A batch that has waited this long while others commit is lagging.
@@ -100,6 +102,7 @@ impl Timers {
             lane_patience_us,
             full_patience_us: lane_patience_us + 400_000,
             gateway_patience_us: lane_patience_us - GATEWAY_MARGIN_US,
+            trailing_us: 4_000 + (2 * pace_us).max(4_000),
             quiet_gateway_us: 6_000 + 2 * pace_us,
             lagging_us: 60_000 + 2 * round_trip_us + 10 * pace_us,
             silent_worker_us: heartbeat_us + 32_000,
@@ -119,7 +122,13 @@ impl Timers {
     /// Where the leader waits this long for workers, a worker waits nearly as long for its gateways.
     pub fn with_lane_patience(self, patience_us: Micros) -> Self {
         let lane_patience_us = self.lane_patience_us.max(patience_us);
-        Self { lane_patience_us, gateway_patience_us: lane_patience_us - GATEWAY_MARGIN_US, ..self }
+        let trailing_us = self.trailing_us + (lane_patience_us - self.lane_patience_us) / 4;
+        Self {
+            lane_patience_us,
+            gateway_patience_us: lane_patience_us - GATEWAY_MARGIN_US,
+            trailing_us,
+            ..self
+        }
     }
 
     /// Where links take `slow_us` longer than they should. TCP then delivers in lumps, as seldom as once a round

@@ -18,6 +18,10 @@ fn probation_us(patience_us: Micros, rules: Rules) -> Micros {
     (2 * patience_us).min(if rules >= Rules::V3 { LONGEST_PROBATION_US } else { Micros::MAX })
 }
 
+fn late_us(reached: &VecDeque<(Height, Micros)>, now_us: Micros, height: Height) -> Micros {
+    reached.iter().find(|&&(reached, _)| reached > height).map_or(0, |&(_, at_us)| now_us - at_us)
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
     height: Height,
@@ -57,8 +61,7 @@ impl<K: Ord> WatermarkTracker<K> {
             self.reached.pop_front();
         }
         for member in self.members.values_mut() {
-            let passed = self.reached.iter().find(|&&(height, _)| height > member.height);
-            let late_us = passed.map_or(0, |&(_, at_us)| now_us - at_us);
+            let late_us = late_us(&self.reached, now_us, member.height);
             member.last_late_us = match member.last_late_us {
                 None => (late_us > patience_us).then_some(now_us),
                 Some(_) if late_us > patience_us * 3 / 4 => Some(now_us),
@@ -66,6 +69,11 @@ impl<K: Ord> WatermarkTracker<K> {
             };
         }
         self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.height).min()
+    }
+
+    /// How long ago the leading half passed `height`, as of the last [`Self::lowest`].
+    pub fn late_us(&self, now_us: Micros, height: Height) -> Micros {
+        late_us(&self.reached, now_us, height)
     }
 
     pub fn waits_for(&self, member: &K) -> bool {

@@ -46,10 +46,11 @@ pub struct FollowerFeed {
 
 impl FollowerFeed {
     pub fn new(upstreams: Vec<NodeId>, layout: &Layout, runner: &Runner) -> Self {
+        let round_trip_us = layout.farthest_round_trip_us();
         Self {
-            upstreams: Upstreams::new(upstreams, &Timers::of(layout)),
+            upstreams: Upstreams::new(upstreams, &Timers::new(layout.pace_us, round_trip_us)),
             streaming: None,
-            wait: UsualWait::new(0, PATIENCE_US + 4 * layout.longest_round_trip_us()),
+            wait: UsualWait::new(0, PATIENCE_US + 4 * round_trip_us),
             is_fresh: false,
             heard_us: 0,
             replays: VecDeque::new(),

@@ -2,7 +2,7 @@
 //!
 //! Its pongs say so, and each client compares them with its second gateway's: the trouble may be the whole venue's.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -14,6 +14,8 @@ pub struct Ailments {
     block_us: [Micros; REPLICAS],
     /// When a copy was last committed, or none was waiting.
     served_us: Micros,
+    /// The workers that have stopped waiting for this gateway.
+    slow_at: BTreeSet<NodeId>,
 }
 
 impl Ailments {
@@ -25,8 +27,17 @@ impl Ailments {
         }
     }
 
+    pub fn set_slow(&mut self, worker: NodeId, is_slow: bool) {
+        _ = if is_slow { self.slow_at.insert(worker) } else { self.slow_at.remove(&worker) };
+    }
+
+    pub fn is_slow_at(&self, worker: NodeId) -> bool {
+        self.slow_at.contains(&worker)
+    }
+
     pub fn link_down(&mut self, peer: NodeId) {
         self.cut_off_us.remove(&peer);
+        self.slow_at.remove(&peer);
     }
 
     pub fn hear_block(&mut self, now_us: Micros, from: NodeId) {

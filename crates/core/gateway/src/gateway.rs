@@ -24,6 +24,7 @@ use crate::ailments::Ailments;
 use crate::copies::{Context, Copies};
 use crate::drain::Drain;
 use crate::feeds::{self, Feeds};
+use crate::gait::GaitTeller;
 use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
@@ -53,6 +54,7 @@ pub struct Gateway {
     logins: Logins,
     copies: Copies,
     watermarks: Watermarks,
+    gait: GaitTeller,
     queries: Queries,
     feeds: Feeds,
     jobs: Vec<Job>,
@@ -79,13 +81,14 @@ impl Gateway {
             pauses: Pauses::default(),
             ailments: Ailments::default(),
             venue: Venue::new(&Timers::of(&layout)),
-            routes: Routes::new(home, follower, &layout),
+            routes: Routes::new(id, home, follower, &layout),
             shadow: None,
             sessions: Sessions::default(),
             signatures: Signatures::default(),
             logins: Logins::default(),
             copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed), ticket_seed as u32),
             watermarks: Watermarks::new(layout.pace_us),
+            gait: GaitTeller::new(home, &layout),
             queries: Queries::new(query_seed),
             feeds: Feeds::default(),
             jobs: Vec::new(),
@@ -367,8 +370,15 @@ impl Gateway {
         copies.refuse(connection, id, refusal, &mut cx);
     }
 
+    /// Only the workers in use count. It may well trail at one that it is leaving.
+    fn is_slow(&self) -> bool {
+        self.routes.workers.iter().filter_map(|it| it.current()).any(|it| self.ailments.is_slow_at(it))
+    }
+
     fn ails(&self, now: Now) -> bool {
-        self.venue.is_out(now) || self.ailments.is_cut_off(now.mono_us, self.venue.patience_us)
+        self.venue.is_out(now)
+            || self.is_slow()
+            || self.ailments.is_cut_off(now.mono_us, self.venue.patience_us)
     }
 
     /// The time to tell clients. The local clock stands in only until a new block has been heard of, and the venue's

@@ -16,6 +16,7 @@ mod copies;
 mod dispatch;
 mod drain;
 mod feeds;
+mod gait;
 mod gateway;
 mod jobs;
 pub mod limits;

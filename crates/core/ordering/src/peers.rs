@@ -215,6 +215,14 @@ impl Peers {
         self.heard(now_us).filter(move |it| self.has_spoken_since(it.author, since_us))
     }
 
+    /// The watermark that more than half of the others' workers of `shard` have reached, of those that have one.
+    pub fn front(&self, now_us: Micros, shard: tidewater_types::Shard) -> tidewater_types::Height {
+        let mut heights =
+            Vec::from_iter(self.heard(now_us).filter_map(|it| it.watermarks[usize::from(shard.0)].height));
+        heights.sort_unstable_by(|a, b| b.cmp(a));
+        heights.get(heights.len() / 2).copied().unwrap_or_default()
+    }
+
     /// Whether too few for a quorum are heard, and say that they hear this one, as often as they should.
     pub fn is_cut_off(&self, now_us: Micros, woke_us: Micros) -> bool {
         let patience_us = self.timers.most_suspicion_us;

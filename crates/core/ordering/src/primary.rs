@@ -400,6 +400,7 @@ impl Primary {
                 capacity: view.chain.committed().seal.capacity,
                 active: view.standing == Standing::Active,
                 cut_off: self.is_cut_off,
+                front: view.peers.front(now_us, shard),
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));

@@ -8,6 +8,7 @@ mod author;
 mod batch_store;
 mod delayed_retries;
 mod filter;
+mod gateways;
 mod health;
 mod intake;
 mod missing_batches;

@@ -1,17 +1,15 @@
 //! How far this worker's gateways have forwarded their input, and the clock that stamps it.
 
-use std::collections::BTreeMap;
-
 use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::timers::Timers;
-use tidewater_policy::watermarks::WatermarkTracker;
 use tidewater_types::clock::Reading;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
-use tidewater_types::seal::Rules;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::vertex::Watermark;
-use tidewater_types::{GatewayId, Height, Micros, NodeId, UnixMillis};
+use tidewater_types::{Height, Micros, UnixMillis};
+
+use crate::gateways::Gateways;
 
 const TELL_CLOCK_EVERY_US: Micros = 200_000;
 
@@ -26,9 +24,7 @@ pub struct Arrivals {
     tell_clock_at_us: Micros,
     /// The last cold start that every gateway was told of.
     told_start: u64,
-    tracker: WatermarkTracker<GatewayId>,
-    /// When each gateway that uses this worker last sent to it.
-    heard_us: BTreeMap<GatewayId, Micros>,
+    pub gateways: Gateways,
     /// The height of the last watermark, and when it was reached.
     stamp: (Option<Height>, UnixMillis),
     /// The latest stamp that has been given since. The clock goes back in steps while the venue's is steered.
@@ -64,10 +60,10 @@ impl Arrivals {
     ) {
         if is_plausible(reached, committed_time, timers)
             && now_us >= self.tell_clock_at_us
-            && !self.heard_us.is_empty()
+            && self.gateways.ids().len() > 0
         {
             self.tell_clock_at_us = now_us + TELL_CLOCK_EVERY_US;
-            out.multicast(self.heard_us.keys().copied().map(NodeId::Gateway), ToGateway::Clock(reached));
+            out.multicast(self.gateways.ids(), ToGateway::Clock(reached));
         }
     }
 
@@ -77,30 +73,6 @@ impl Arrivals {
         reached.time_us > 0
             && is_plausible(reached, committed_time, timers)
             && std::mem::replace(&mut self.told_start, reached.start) != reached.start
-    }
-
-    /// The gateway has forwarded all that it has read. With no `height`, it has left.
-    pub fn note(&mut self, now_us: Micros, gateway: GatewayId, height: Option<Height>) {
-        self.tracker.set(gateway, height);
-        match height {
-            Some(_) => self.heard_us.insert(gateway, now_us),
-            None => self.heard_us.remove(&gateway),
-        };
-    }
-
-    /// The lowest watermark of the gateways that are waited for.
-    pub fn height(&mut self, now_us: Micros, timers: &Timers) -> Option<Height> {
-        self.tracker.lowest(now_us, timers.gateway_patience_us, Rules::CURRENT)
-    }
-
-    /// The gateways that use this worker.
-    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
-        self.heard_us.keys().copied().map(NodeId::Gateway)
-    }
-
-    /// How many gateways are no longer waited for.
-    pub fn late(&self) -> usize {
-        self.tracker.late()
     }
 
     /// Moves the watermark on. All that has been taken in so far is in the batches up to `seqs`, which is `None`
@@ -116,8 +88,7 @@ impl Arrivals {
             self.stamp = (height, self.time(now_us).max(std::mem::take(&mut self.latest_stamp)));
         }
         let Some(seqs) = seqs else { return };
-        let heard_us = self.heard_us.iter().filter(|(gateway, _)| self.tracker.waits_for(gateway));
-        let through_us = heard_us.map(|(_, &at_us)| at_us).min().unwrap_or(now_us);
+        let through_us = self.gateways.forwarded_us().unwrap_or(now_us);
         let time = self.time(through_us.max(now_us.saturating_sub(timers.quiet_gateway_us)));
         self.closed = Watermark { seqs, time, stamp: self.stamp.1, height };
     }
@@ -129,12 +100,14 @@ impl Arrivals {
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::{GatewayId, NodeId};
+
     use super::*;
 
     #[test]
     fn gateways_are_told_no_time_far_beyond_the_newest_commit() {
         let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
-        arrivals.note(0, GatewayId(0), Some(Height(1)));
+        arrivals.gateways.note(0, GatewayId(0), Some(Height(1)));
         let reached = Reading { time_us: 60_000_000, ..Reading::default() };
         for (committed_time, told) in [(57_000, 0), (59_950, 1)] {
             let mut out = Outbox::default();
@@ -148,7 +121,7 @@ mod tests {
         let (mut arrivals, mut out) = (Arrivals::default(), Outbox::default());
         let [reached, guess] =
             [60_000_000, 60_100_000].map(|time_us| Reading { time_us, ..Reading::default() });
-        arrivals.note(0, GatewayId(0), Some(Height(1)));
+        arrivals.gateways.note(0, GatewayId(0), Some(Height(1)));
         arrivals.clock.set(0, guess);
         arrivals.tell_clock(0, reached, 60_000, &Timers::new(2_000, 24_000), &mut out);
         let mut expected = Outbox::default();

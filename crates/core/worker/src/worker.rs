@@ -168,11 +168,14 @@ impl Worker {
                 let held_us = self.transits.entry(gateway).or_default().note(now_us, sent_us);
                 copies.iter_mut().for_each(|copy| copy.unread_us = copy.unread_us.saturating_add(held_us));
                 self.submit(now, gateway, &copies, out);
-                self.intake.arrivals.note(now_us, gateway, watermark);
+                self.intake.arrivals.gateways.note(now_us, gateway, watermark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
                 let rations = shed.into_iter().map(|shed| self.intake.admission.count_shed(now_us, shed));
                 out.send(from, ToGateway::Rations(rations.collect()));
+            }
+            (NodeId::Gateway(gateway), ToWorker::Gait(gait)) => {
+                self.intake.arrivals.gateways.note_gait(now_us, gateway, gait)
             }
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
@@ -269,7 +272,7 @@ impl Worker {
     fn free_keys(&mut self, now_us: Micros, from: NodeId, refusals: Vec<Refused>, out: &mut Outbox) {
         let freed: Vec<_> = refusals.iter().filter_map(|refused| self.intake.note_refused(refused)).collect();
         if !freed.is_empty() {
-            out.multicast(self.intake.arrivals.gateways(), ToGateway::Freed(freed));
+            out.multicast(self.intake.arrivals.gateways.ids(), ToGateway::Freed(freed));
         }
         for asker in self.settings.askers(now_us).filter(|_| matches!(from, NodeId::Executor(_))) {
             out.send(NodeId::Worker(asker, self.shard), ToWorker::Refused(refusals.clone()));
@@ -337,6 +340,7 @@ impl Worker {
         self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us)
             .with_lane_patience(progress.lane_patience_us);
         self.health.record(now_us, &progress, &self.timers);
+        self.intake.arrivals.gateways.note_front(now_us, progress.front);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.filter.advance(progress.time);
@@ -518,7 +522,7 @@ impl Machine for Worker {
             }
             NodeId::Gateway(gateway) => {
                 self.gateways.remove(&gateway);
-                self.intake.arrivals.note(now.mono_us, gateway, None);
+                self.intake.arrivals.gateways.note(now.mono_us, gateway, None);
             }
             NodeId::Executor(_) | NodeId::Follower(_) => {
                 self.streams.remove(&peer);
@@ -542,8 +546,11 @@ impl Machine for Worker {
         self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
         let heartbeat = now_us >= self.heartbeat_due_us;
         self.take_delayed_retries(now, out);
-        let watermark =
-            self.intake.delayed_retries.hold_back(self.intake.arrivals.height(now_us, &self.timers));
+        let watermark = self.intake.delayed_retries.hold_back(self.intake.arrivals.gateways.lowest(
+            now_us,
+            &self.timers,
+            out,
+        ));
         let batch_due_us = self.cut_batches(now_us, watermark, out)?;
         self.report(now_us, watermark, heartbeat, out)?;
         let sync_due_us = self.batch_store.sync(now_us, self.timers.pace_us);
@@ -601,7 +608,7 @@ impl Machine for Worker {
         );
         status.add("turn_lateness_seconds", &[], self.lateness.late_us() as f64 / 1e6);
         status.add("missing_batches", &[], missing as f64);
-        status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
+        self.intake.arrivals.gateways.report(&mut status);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
         status.add("refused_by_engine_total", &[], self.intake.refused as f64);
         let has_caught_up = self.since.is_some() && self.owed.is_empty();

@@ -60,6 +60,7 @@ fn first_committed(has_ended: bool) -> Progress {
         capacity: None,
         active: true,
         cut_off: false,
+        front: Default::default(),
         lanes,
     }
 }

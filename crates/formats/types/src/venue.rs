@@ -88,7 +88,14 @@ impl Layout {
         self.round_trips_us[usize::from(self.regions[a.index()])][usize::from(self.regions[b.index()])]
     }
 
+    /// Between two replicas. Nothing waits for a region that holds only followers.
     pub fn longest_round_trip_us(&self) -> Micros {
+        let pairs = ReplicaId::all().flat_map(|a| ReplicaId::all().map(move |b| (a, b)));
+        pairs.map(|(a, b)| self.round_trip_us(a, b)).max().unwrap_or(0)
+    }
+
+    /// Between any two regions, which is as far as a follower can be from its upstream.
+    pub fn farthest_round_trip_us(&self) -> Micros {
         self.round_trips_us.iter().flatten().copied().max().unwrap_or(0)
     }
 
@@ -100,6 +107,19 @@ impl Layout {
         replicas[1..].sort_by_key(|&other| self.round_trip_us(home, other));
         replicas
     }
+
+    /// The same for a gateway. Its number decides which of another region's replicas comes first, so that the
+    /// spare links, and a lost region's traffic, are spread over them all.
+    pub fn nearest_to_gateway(&self, gateway: crate::GatewayId, home: ReplicaId) -> Vec<ReplicaId> {
+        let region = |replica: ReplicaId| self.regions[replica.index()];
+        let turned = |replica: ReplicaId| {
+            let turns = if region(replica) == region(home) { 0 } else { gateway.0.into() };
+            let round =
+                ReplicaId::all().filter(|&other| region(other) == region(replica)).collect::<Vec<_>>();
+            round[(round.partition_point(|&other| other < replica) + turns) % round.len()]
+        };
+        self.nearest(home).into_iter().map(turned).collect()
+    }
 }
 
 impl Identity {
@@ -109,5 +129,35 @@ impl Identity {
     /// Its holder, and whether it is that one's own key. Minted keys must not use up what their owner needs to end them.
     pub fn party(self) -> (HolderId, bool) {
         (self.holder, self.sender.0 == self.holder.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn layout_with_a_far_follower() -> Layout {
+        let round_trips_us = [[0, 16, 20, 150], [16, 0, 24, 140], [20, 24, 0, 160], [150, 140, 160, 0]];
+        Layout {
+            shards: 1,
+            regions: [0, 0, 0, 1, 1, 2, 2],
+            round_trips_us: round_trips_us.map(Vec::from).into(),
+            pace_us: 2,
+        }
+    }
+
+    #[test]
+    fn a_region_with_no_replica_sets_only_the_followers_timers() {
+        let layout = layout_with_a_far_follower();
+        assert_eq!((layout.longest_round_trip_us(), layout.farthest_round_trip_us()), (24, 160));
+    }
+
+    #[test]
+    fn a_homes_gateways_spread_over_each_other_region() {
+        let order = |gateway| {
+            layout_with_a_far_follower().nearest_to_gateway(crate::GatewayId(gateway), ReplicaId(4))
+        };
+        let expected = [[4, 3, 0, 1, 2, 5, 6], [4, 3, 1, 2, 0, 6, 5], [4, 3, 2, 0, 1, 5, 6]];
+        assert_eq!([0, 1, 2].map(order), expected.map(|it| it.map(ReplicaId)));
     }
 }

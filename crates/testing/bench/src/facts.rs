@@ -142,8 +142,8 @@ fn takes_out(harm: Harm, node: NodeId) -> bool {
     match harm {
         Harm::Kill(_) | Harm::Restart | Harm::Pause | Harm::Isolate(_) | Harm::Partition => true,
         Harm::Lag { delay_us } => delay_us >= CRIPPLING_LAG_US,
-        Harm::Deafen => matches!(node, NodeId::Gateway(_)),
-        Harm::Limp(_) | Harm::SlowDisk { .. } => false,
+        Harm::Deafen | Harm::Limp(_) => matches!(node, NodeId::Gateway(_)),
+        Harm::SlowDisk { .. } => false,
     }
 }
 

@@ -17,7 +17,7 @@
 //!
 //! # A run
 //!
-//! 1. Start seven replicas, three gateways and sometimes a follower, and set up markets and accounts.
+//! 1. Start seven replicas, three or four gateways and sometimes a follower, and set up markets and accounts.
 //! 2. Trade while the faults strike. Clients retry, fail over as the SDKs do, reuse keys, cancel orders that are
 //!    still on their way, revoke agents and get liquidated.
 //! 3. Heal. Every node must catch up, and a new message must run through every gateway and shard. Some
@@ -97,7 +97,7 @@ pub use clients::Kind;
 pub use nemesis::{Ambush, Blow, Loss};
 pub use outcome::{Coverage, Outcome};
 pub use story::histories::run as run_history;
-pub use story::timings::{Timings, run as time};
+pub use story::timings::{Timings, run as time, time_beside_a_limper};
 pub use story::{describe, restart_between_continents, run, run_ambush};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;

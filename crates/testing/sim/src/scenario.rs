@@ -89,7 +89,7 @@ impl Scenario {
             topology,
             layout,
             retention,
-            homes: [0..3, 3..5, 5..7].map(|region| ReplicaId(random.random_range(region))).into(),
+            homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
             is_strict: seed % 7 == 6,
             strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
@@ -123,6 +123,12 @@ impl Display for Scenario {
             self.retention.snapshot_every_ms,
         )
     }
+}
+
+/// One in each region, and sometimes a fourth that shares its workers with another.
+fn homes(seed: u64, random: &mut Random) -> Vec<ReplicaId> {
+    let homes = [0..3, 3..5, 5..7].map(|region| ReplicaId(random.random_range(region)));
+    homes.into_iter().chain((seed % 4 == 3).then_some(homes[seed as usize % 3])).collect()
 }
 
 fn round_trips_us(topology: Topology) -> Vec<Vec<Micros>> {

@@ -1,6 +1,7 @@
 //! The figures of `workloads/calm.toml` and `workloads/takeover.toml`, in virtual time. Real machines add to each.
 
-use tidewater_sim::{Blow, Kind, Loss, time};
+use tidewater_sim::{Blow, Kind, Loss, time, time_beside_a_limper};
+use tidewater_types::GatewayId;
 
 /// The limits are for a quiet host and a crowded one.
 #[track_caller]
@@ -99,4 +100,21 @@ fn clients_leave_a_region_that_cannot_send() {
 #[test]
 fn clients_leave_a_region_that_cannot_hear() {
     assert_every_outcome_within_250_ms(0, Loss::Deaf);
+}
+
+#[track_caller]
+fn assert_harmless(limper: GatewayId) {
+    let seen @ [(usual_blocks, usual_us), (blocks, take_us)] = time_beside_a_limper(limper).unwrap();
+    println!("{seen:?}");
+    assert!(10 * blocks >= 9 * usual_blocks && 10 * take_us <= 11 * usual_us);
+}
+
+#[test]
+fn a_gateway_that_limps_beside_others_costs_them_under_a_tenth() {
+    assert_harmless(GatewayId(9));
+}
+
+#[test]
+fn a_gateway_that_limps_alone_at_its_workers_costs_the_others_under_a_tenth() {
+    assert_harmless(GatewayId(6));
 }

@@ -139,6 +139,7 @@ impl Machine for Gateway {
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
             ToGateway::Clock(reading) => self.venue.hear_clock(now, reading),
+            ToGateway::Slow(is_slow) => self.ailments.set_slow(from, is_slow),
             ToGateway::CutOff(is_cut_off) => {
                 self.ailments.set_cut_off(now.mono_us, from, is_cut_off);
                 if let Some(workers) = self.routes.shard_of(from) {
@@ -294,7 +295,8 @@ impl Machine for Gateway {
 
         let silent_us = self.routes.workers.iter().map(|workers| workers.due_us).min();
         let deadlines_us = [copies_us, silent_us, self.watermarks.due_us(), more.then_some(now_us)];
-        Ok(deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min))
+        let due_us = deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min);
+        Ok(self.gait.poll(now_us, due_us, watermark < self.venue.published(), &self.routes, out))
     }
 
     fn status(&self, now: Now) -> Status {
@@ -317,6 +319,7 @@ impl Machine for Gateway {
         status.add("gateway_subscriptions", &[], self.feeds.len() as f64);
         status.add("gateway_logins_total", &[], self.logins.logins_total as f64);
         status.add("gateway_goodbyes_total", &[], self.sessions.dismissed_total as f64);
+        status.add("gateway_slow", &[], self.is_slow().into());
         status.add("gateway_moves_total", &[], self.moves_total as f64);
         status.add("gateway_hedged_total", &[], self.copies.hedged_total() as f64);
         status.add("gateway_patience_seconds", &[], self.venue.outage_us as f64 / 1e6);

@@ -25,7 +25,9 @@ mod workers;
 use tidewater_policy::failover::{Executors, Peers};
 use tidewater_policy::timers::Timers;
 use tidewater_types::venue::Layout;
-use tidewater_types::{FollowerId, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{
+    FollowerId, GatewayId, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard,
+};
 pub use workers::Workers;
 
 use crate::seen::Seen;
@@ -49,8 +51,8 @@ fn warm(nearest: &[ReplicaId], layout: &Layout) -> Vec<ReplicaId> {
 }
 
 impl Routes {
-    pub fn new(home: ReplicaId, follower: Option<FollowerId>, layout: &Layout) -> Self {
-        let (timers, nearest) = (&Timers::of(layout), layout.nearest(home));
+    pub fn new(id: GatewayId, home: ReplicaId, follower: Option<FollowerId>, layout: &Layout) -> Self {
+        let (timers, nearest) = (&Timers::of(layout), layout.nearest_to_gateway(id, home));
         let warm = warm(&nearest, layout);
         let peers = |node: &dyn Fn(ReplicaId) -> NodeId| {
             Peers::new(nearest.iter().map(|&replica| (node(replica), warm.contains(&replica))), timers)

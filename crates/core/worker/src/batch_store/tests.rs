@@ -37,6 +37,7 @@ fn progress(base: u64) -> Progress {
         capacity: None,
         active: true,
         cut_off: false,
+        front: Default::default(),
         lanes,
     }
 }

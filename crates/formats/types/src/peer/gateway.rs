@@ -28,6 +28,8 @@ pub enum ToGateway {
     /// From a worker, on a change: whether its replica is out of touch with every quorum. It still takes
     /// messages, since every other replica may be too.
     CutOff(bool),
+    /// From a worker, on a change: whether this gateway has trailed for so long that it is not waited for.
+    Slow(bool),
     Usage {
         id: u64,
         usage: Usage,

@@ -47,9 +47,20 @@ pub enum ToWorker {
     AskSettings,
     /// From its executor, every [`SETTINGS_HOLD_US`]: those that it last sent hold as of the anchor of this time.
     SettingsHold(UnixMillis),
+    /// From a gateway, while its watermarks may be late. That it speaks at all shows that it holds one on purpose.
+    Gait(Gait),
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;
+
+/// What a gateway knows of why its watermarks come late.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Gait {
+    /// This worker, or the executor that it gets its blocks from, is in another region.
+    pub is_far: bool,
+    /// It has lately stood still for much of the time.
+    pub stalls: bool,
+}
 
 /// One copy on its way to admission. A worker answers it only if it does not enter a batch.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -116,6 +127,8 @@ pub struct Progress {
     pub active: bool,
     /// It is out of touch with every quorum.
     pub cut_off: bool,
+    /// The watermark that most of the shard's workers have reached.
+    pub front: Height,
     pub lanes: Vec<LaneProgress>,
 }
 

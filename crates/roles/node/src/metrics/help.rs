@@ -60,6 +60,8 @@ gateway_pending_copies       Copies that await a verdict
 gateway_pending_queries      Queries that await an answer
 gateway_resent               Copies sent again because their worker was left
 gateway_shed                 Copies throttled here, without asking a worker
+gateway_slow                 1 while a worker in use finds this gateway slow, and does not wait for it
+slow_gateway                 1 for each gateway that this worker finds slow
 gateway_subscriptions        Open feed subscriptions
 gateway_take_seconds         Time from a take's arrival to its outcome
 gateway_using                1 for each worker, executor and follower in use

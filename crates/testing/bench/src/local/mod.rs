@@ -195,7 +195,8 @@ fn processes_needed(workload: &Workload) -> Result<(usize, u16)> {
         Placement::Region(_) => wiring::connection_count(group) / 2,
         Placement::Spread | Placement::Everywhere => wiring::connection_count(group) / 6,
     });
-    let gateways = beside_busiest_replica.sum::<usize>().div_ceil(each).max(1);
+    let gateways =
+        beside_busiest_replica.sum::<usize>().div_ceil(each).max(workload.venue.gateways_each.into());
     Ok((connections.div_ceil(each), gateways.try_into()?))
 }
 

@@ -44,20 +44,54 @@ impl Timings {
     }
 }
 
-/// Measures the second after `blow`, at the gateways that outlive it. On a host that `is_crowded`, packets and
-/// syncs are uneven, and every primary has lately stalled, so that leaders get the longest patience.
-pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, Failure> {
-    let mut random = Random::seed_from_u64(seed);
+fn continental(is_crowded: bool, seed: u64, random: &mut Random) -> Scenario {
     let mut scenario = Scenario {
         retention: Retention::default(),
         homes: ReplicaId::all().collect(),
         followers: 0,
         is_strict: false,
         jitter_us: if is_crowded { 2 * MS } else { 300 },
-        ..Scenario::draw(seed, Profile::Calm, &mut random)
+        ..Scenario::draw(seed, Profile::Calm, random)
     };
     scenario.set_topology(Topology::Continental);
     (scenario.layout.shards, scenario.layout.pace_us) = (2, 2 * MS);
+    scenario
+}
+
+/// One gateway of ten stands still for 45 ms in every 55. Returns the blocks, and the median wait of the others' takes,
+/// in a second before that and in one from 2 s into it. The last three gateways share the workers of the first.
+pub fn time_beside_a_limper(limper: GatewayId) -> Result<[(u64, Micros); 2], Failure> {
+    let mut random = Random::seed_from_u64(0);
+    let mut scenario = continental(false, 0, &mut random);
+    scenario.homes.extend([ReplicaId(0); 3]);
+    let mut story = Story::new(&scenario, random);
+    story.found()?;
+    let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+    let mut measure = |periods, stop_us| -> Result<_, Failure> {
+        let (before, mut sent) = (story.world.witness.newest.height, Vec::new());
+        for _ in 0..periods {
+            let index = story.world.index(NodeId::Gateway(limper));
+            story.world.nodes[index].paused_until_us = story.world.now_us() + stop_us;
+            sent.extend(story.send_steadily(&mut traders, false, 55 * MS)?.0);
+        }
+        let takes = sent.iter().filter(|it| it.0 == Kind::Take && it.1 != limper);
+        let wait_us = |&(_, _, ticket, sent_us): &Sent| {
+            Some(story.world.clients.intents[ticket].answered_us? - sent_us)
+        };
+        let mut waits_us = Vec::from_iter(takes.map(|it| wait_us(it).unwrap_or(Micros::MAX)));
+        waits_us.sort_unstable();
+        Ok((story.world.witness.newest.height.0 - before.0, waits_us[waits_us.len() / 2]))
+    };
+    let [_, usual, _, beside] =
+        [measure(20, 0)?, measure(18, 0)?, measure(36, 45 * MS)?, measure(18, 45 * MS)?];
+    Ok([usual, beside])
+}
+
+/// Measures the second after `blow`, at the gateways that outlive it. On a host that `is_crowded`, packets and
+/// syncs are uneven, and every primary has lately stalled, so that leaders get the longest patience.
+pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, Failure> {
+    let mut random = Random::seed_from_u64(seed);
+    let scenario = continental(is_crowded, seed, &mut random);
     let mut story = Story::new(&scenario, random);
     story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
     story.found()?;
