@@ -114,6 +114,7 @@ pub struct Rig {
     /// Nodes whose index lacks blocks for good.
     pub forgetful: BTreeSet<NodeId>,
     pub submissions: Vec<(NodeId, Submission)>,
+    pub gaits: Vec<tidewater_types::peer::Gait>,
     pub shed: Vec<(NodeId, Shed)>,
     pub watermarks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
@@ -183,6 +184,7 @@ impl Rig {
             repairing: BTreeSet::new(),
             forgetful: BTreeSet::new(),
             submissions: Vec::new(),
+            gaits: Vec::new(),
             shed: Vec::new(),
             watermarks: BTreeMap::new(),
             queried: Vec::new(),
@@ -493,6 +495,7 @@ impl Rig {
             Message::Executor(ToExecutor::StreamBlocks(Some(from))) => _ = self.streams.insert(node, from),
             Message::Executor(ToExecutor::StreamBlocks(None)) => _ = self.streams.remove(&node),
             Message::Executor(ToExecutor::BlocksTaken(_)) => {}
+            Message::Worker(ToWorker::Gait(gait)) => self.gaits.push(gait),
             other => panic!("{node} did not expect {other:?}"),
         }
     }

@@ -201,3 +201,16 @@ fn a_probe_tells_of_a_cut_until_a_replica_beyond_it_shows_a_block() {
     rig.run_ms(60);
     assert!(!ails(&mut rig));
 }
+
+#[test]
+fn a_gateway_ails_while_the_worker_in_use_finds_it_slow_and_is_silent_on_its_gait_while_well() {
+    let mut rig = Rig::new();
+    for (replica, is_slow, ails) in [(3, true, false), (0, true, true), (0, false, false)] {
+        rig.hear(worker(replica), peer::ToGateway::Slow(is_slow));
+        rig.run_ms(200);
+        rig.send(CLIENT, client::Request::Probe { id: 1 });
+        assert_eq!(matches!(rig.take_replies().last(), Some(client::Reply::Ailing { .. })), ails);
+        assert_eq!(rig.metric("gateway_slow"), f64::from(ails));
+    }
+    assert_eq!(rig.gaits, []);
+}
