@@ -47,3 +47,4 @@
 | The page showed unknowns as 0, a delisted market was called halted, and `trace` counted a throttle twice | [unknowns-shown-as-values](unknowns-shown-as-values.md) |
 | A cluster file that was unreadable at first was never read | [unreadable-file-never-read](unreadable-file-never-read.md) |
 | A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |
+| A region with only a follower set the whole venue's timers | [far-follower-set-the-timers](far-follower-set-the-timers.md) |

@@ -3,7 +3,7 @@
 //!
 //! A gateway *trails* once its watermark is 8 ms behind that of the worker's median gateway, or a round trip and a half
 //! more if it is far. One that says that it stalls is also held against the other workers, since it may be the only
-//! gateway here.
+//! gateway here. That counts only towards the last row, since a long turn in a burst looks like a stall.
 //!
 //! | a gateway that trails | is waited for |
 //! |---|---|
@@ -107,10 +107,14 @@ impl Gateways {
         let (mut lowest, mut spent_us) = (None, 0);
         for (id, gateway) in &mut self.all {
             let gait = if now_us < gateway.gait.1 { gateway.gait.0 } else { Gait::default() };
-            let after_others_us = if gait.stalls { self.others.lag_us(now_us, gateway.height) } else { 0 };
-            let late_us = self.tracker.late_us(now_us, gateway.height).max(after_others_us);
+            let late_us = self.tracker.late_us(now_us, gateway.height);
+            let after_others_us = match gait.stalls.then(|| self.others.lag_us(now_us, gateway.height)) {
+                // Word of the others' watermarks has had to come from their regions.
+                Some(lag_us @ 1..) => lag_us + (timers.round_trip_us / 3).min(timers.trailing_us),
+                _ => 0,
+            };
             let grace_us = timers.trailing_us + if gait.is_far { timers.round_trip_us * 3 / 2 } else { 0 };
-            let trailed_us = late_us.saturating_sub(grace_us).min(elapsed_us);
+            let trailed_us = late_us.max(after_others_us).saturating_sub(grace_us).min(elapsed_us);
             gateway.trailed_us += trailed_us;
             if !self.tracker.waits_for(id) {
                 continue;

@@ -1,0 +1,35 @@
+# One slow gateway
+
+**Problem.** One gateway of eleven that stood still for 45 ms in every 55 cut the blocks from 40 to 18 a second, and the
+median take went from 34 to 89 ms. Its worker waited up to 100 ms for it, anew in each block, and no metric named it.
+
+These are blocks a second in a model of 900 gateways, where 40 is normal.
+
+| rule | one limps | another every 2 s | all stall once a minute | one is flooded |
+|---|---|---|---|---|
+| As it was | 27 | 27 | 29 | 20 |
+| Wait 8 ms at most. It passes over all of a sound gateway's burst | 35 | 35 | 36 | 34 |
+| Drop those that keep trailing | 40 | 33 | 29 | 40 |
+| One small allowance for the silent | 34 | 32 | 34 | 20 |
+| **The last two** | 40 | 35 | 34 | 40 |
+
+The model lacked three things.
+
+- **A worker's only gateway has no median to trail.** It is held against the other workers' watermarks, but only if it
+  says that it stalls, since the delay could as well be its replica's. A gateway that judged itself alone was not tried:
+  on a crowded host all would withdraw. At first the time that word of the others takes to arrive was left out, and the
+  simulator made 36 blocks of 41 in the third second.
+- **A gateway that has failed over to another region always trails.** It says so, and is allowed the distance.
+- **Two hiccups a second apart are no limp.** So a gateway is judged by how long it trailed in each of six slices.
+
+A gateway with no sender keeps its watermark. Withdrawing it would be one more rule, and no help where all have clients.
+
+**Measured** three times on 32 cores, with the rules together. `slow-gateway` limps for 10 s of its 18.
+
+| time that the host took | `slow-gateway`: blocks a second, median gap | `signal-burst-shared`: `late` |
+|---|---|---|
+| Under 1%, twice | 37.6 and 37.8, 25.3 ms | 0 and 0 |
+| 41% | 13.9, 67 ms | 310,254 |
+
+How much of the last figure is due to these rules is not known. In those runs, the allowance for silence also applied to a
+gateway that trailed only the other workers. It no longer does, since a long turn in a burst looks like a stall.
