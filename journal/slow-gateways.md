@@ -17,8 +17,9 @@ The model lacked three things.
 
 - **A worker's only gateway has no median to trail.** It is held against the other workers' watermarks, but only if it
   says that it stalls, since the delay could as well be its replica's. A gateway that judged itself alone was not tried:
-  on a crowded host all would withdraw. At first the time that word of the others takes to arrive was left out, and the
-  simulator made 36 blocks of 41 in the third second.
+  on a crowded host all would withdraw. **This is not yet enough:** the simulator makes 36 blocks where 41 are usual, with
+  takes 2% slower. That is two in each period of the limp. Allowing for the time that word of the others takes to arrive
+  changed nothing. A guess, not confirmed: that word comes later than the limper's own watermark.
 - **A gateway that has failed over to another region always trails.** It says so, and is allowed the distance.
 - **Two hiccups a second apart are no limp.** So a gateway is judged by how long it trailed in each of six slices.
 
