@@ -157,6 +157,12 @@ class History:
         return {name_of(record.message): record.detail.value for record in details}
 
     @cached_property
+    def cut(self) -> set[Name]:
+        """The takes that were cut short for their share."""
+        details = (r for _, r in self.records("Detail") if r.detail.kind == "Cost")
+        return {name_of(record.message) for record in details if record.detail.value == 0}
+
+    @cached_property
     def copies_of(self) -> dict[Name, list[Exchange]]:
         copies = defaultdict(list)
         for copy in self.copies:

@@ -23,6 +23,12 @@ def may_take(action: Value) -> bool:
     return order is not None and order.time_in_force.kind != "PostOnly"
 
 
+def is_closing(action: Value) -> bool:
+    order = order_of(action)
+    kinds = ("PostOnly", "FillOrKill")
+    return order is not None and bool(order.reduce_only) and order.time_in_force.kind not in kinds
+
+
 def predecessor_of(action: Value) -> bytes | None:
     """The key that it replaces or amends."""
     after = getattr(placement_of(action), "after", None)

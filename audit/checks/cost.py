@@ -2,7 +2,7 @@
 
 from collections.abc import Iterator
 
-from audit.checks.actions import list_price, may_take
+from audit.checks.actions import is_closing, list_price, may_take
 from audit.history import History, name_of, show
 
 FREE_STEPS, STEPS_PER_ORDER_TRADED = 32, 8
@@ -26,6 +26,9 @@ def cost(history: History) -> Iterator[str]:
                     max(0, STEPS_PER_ORDER_TRADED * n - FREE_STEPS) for n in (filled, met)
                 )
                 is_judged = record.effect.kind == "Placed" or not may_take(action)
-                if is_judged and not least <= extra <= most * may_take(action):
+                pays = may_take(action) and not is_closing(action)
+                if name in history.cut and not pays:
+                    yield f"{show(name)} was cut, and may never be"
+                if is_judged and not least * pays <= extra <= most * pays:
                     yield f"{show(name)} had {filled} fills, and cost {extra} over its list price"
                 filled, met = 0, 1

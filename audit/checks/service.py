@@ -56,7 +56,7 @@ def _was_left_to_expire(history: History, copy: Exchange) -> bool:
 
 class _Shares:
     def __init__(self, history: History) -> None:
-        self._costs = history.costs
+        self._costs, self._cut = history.costs, history.cut
         self.weights: dict[int, int] = {}
         self.holders: dict[int, int] = {}
         self.changes: list[tuple[float, int]] = []
@@ -85,6 +85,9 @@ class _Shares:
         shown = self._costs.get(copy.name) if copy.verdict.kind == "Outcome" else None
         return shown or list_price(copy.request.entry.action)
 
+    def is_cut(self, copy: Exchange) -> bool:
+        return copy.verdict.kind == "Outcome" and copy.name in self._cut
+
     def capacity(self, at_s: float) -> int:
         """The least in force within a second either side."""
         before = [capacity for when_s, capacity in self.changes if when_s < at_s - 1]
@@ -105,7 +108,8 @@ class _Shares:
         )
         rate = self.capacity(at_s) * BUDGETS[kind] * self.weights[holder] / active
         recent = reversed(self._between(holder, kind, at_s - 1, at_s))
-        return all(n <= rate * (at_s - sent_s + 0.1) for n, sent_s in enumerate(recent))
+        counted = enumerate(recent, start=self.is_cut(copy))
+        return all(n <= rate * (at_s - sent_s + 0.1) for n, sent_s in counted)
 
 
 def wrongly_throttled(history: History) -> Iterator[str]:
@@ -116,6 +120,7 @@ def wrongly_throttled(history: History) -> Iterator[str]:
         unserved = _is_refused(copy, "Unavailable") or expired
         wrong = (
             _is_throttled(copy)
+            or shares.is_cut(copy)
             or (is_fresh and _is_refused(copy, "KeyInFuture"))
             or (unserved and not is_excused(faults, copy))
         )

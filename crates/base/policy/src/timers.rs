@@ -4,6 +4,7 @@
 //! itself to be slower than its cluster file says, it makes the table again from the measured round trip.
 
 use tidewater_types::Micros;
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::Layout;
 
 /// A worker gives a gateway up this much sooner than a seal would give that worker up.
@@ -160,9 +161,14 @@ impl Timers {
         self.longest_block_us.saturating_sub(handover_us).max(2 * self.pace_us)
     }
 
+    /// With a quorum, no gap between two blocks is longer.
+    pub fn stall_us(&self) -> Micros {
+        (4 * self.round_trip_us).max(250_000)
+    }
+
     /// A longer gap between two blocks is an outage, after which the venue reopens for makers first.
     pub fn outage_us(&self) -> Micros {
-        (4 * self.round_trip_us).max(1_000_000)
+        self.stall_us().max(1_000 * Seal::LEAST_OUTAGE_MS)
     }
 }
 

@@ -11,7 +11,7 @@ use tidewater_types::{HolderId, Key, MarketId, Rejection, UnixMillis};
 
 use crate::block::OpenBlock;
 use crate::clock::Clock;
-use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_REOPENING_MS, MIN_OUTAGE_MS, MIN_REOPENING_MS};
+use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_REOPENING_MS, MIN_REOPENING_MS};
 
 /// Something that the operator sets. Of two messages that set it, the one with the greater key stands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -48,8 +48,7 @@ impl Controls {
     pub fn follow_seal(&mut self, seal: &Seal, now: UnixMillis, block: &mut OpenBlock) {
         // A cold start's block does not end the gap, but takes from before it may be waiting to run there.
         let traded_at = if seal.trading { self.traded_at.replace(now) } else { self.traded_at };
-        let gap_ms =
-            traded_at.map(|before| now - before).filter(|&it| it > MIN_OUTAGE_MS.max(seal.outage_ms.into()));
+        let gap_ms = traded_at.map(|before| now - before).filter(|&it| it > seal.outage_after_ms());
         let outage_ms = gap_ms.unwrap_or(0).max(seal.blocked_ms.into());
         if outage_ms > 0 {
             let until = now.saturating_add(outage_ms.clamp(MIN_REOPENING_MS, MAX_REOPENING_MS));

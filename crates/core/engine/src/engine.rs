@@ -1,5 +1,6 @@
 //! The engine: the owners of the state, side by side.
 
+use tidewater_shares::Figures;
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::epoch::EpochTag;
@@ -19,6 +20,7 @@ use crate::markets::Markets;
 use crate::messages::SealQueues;
 use crate::policy::VersionedPolicy;
 use crate::risk::{Risk, RiskPass};
+use crate::shares::FairShares;
 use crate::store::{Visit, Whole};
 
 /// The whole venue's replicated state.
@@ -31,6 +33,7 @@ pub struct Engine {
     pub(crate) block: OpenBlock,
     pub(crate) controls: Controls,
     pub(crate) policy: VersionedPolicy,
+    pub(crate) shares: FairShares,
     pub(crate) keys: Keys,
     pub(crate) markets: Markets,
     pub(crate) accounts: Accounts,
@@ -63,6 +66,7 @@ impl Engine {
             block: OpenBlock::after(header),
             controls: Controls::default(),
             policy: VersionedPolicy::default(),
+            shares: FairShares::default(),
             keys: Keys::default(),
             markets: Markets::default(),
             accounts: Accounts::default(),
@@ -82,6 +86,7 @@ impl Engine {
         self.block.sections(visit);
         visit("controls", &mut Whole(&mut self.controls));
         visit("policy", &mut self.policy);
+        visit("shares", &mut self.shares);
         self.markets.sections(visit);
         self.accounts.sections(visit);
         self.access.sections(visit);
@@ -158,6 +163,11 @@ impl Engine {
     /// Changes whenever the policy does. It is local to this engine, and starts again at a restore.
     pub fn policy_version(&self) -> u64 {
         self.policy.version()
+    }
+
+    /// How each class's shares stood at the last commit.
+    pub fn figures(&self) -> [Figures; 4] {
+        self.shares.ledger.figures()
     }
 
     /// The details of the outcomes since the last call, each for the gateway whose copy ran. Those that are not taken

@@ -9,7 +9,8 @@
 //!
 //! | owner | holds | split by |
 //! |---|---|---|
-//! | `clock`, `controls`, `policy` | The time, whether the venue trades, and the shares | |
+//! | `clock`, `controls`, `policy` | The time, whether the venue trades, and its capacity | |
+//! | `shares` | What each holder owes of its share | Holder |
 //! | `block` | The open block's records, and what its messages cost | |
 //! | `keys` | What became of each recent key | Sender |
 //! | `markets` | Terms, marks, and a lot's margin | Market |
@@ -64,6 +65,7 @@ mod queries;
 mod risk;
 mod scope;
 mod seal;
+mod shares;
 mod snapshot;
 mod store;
 

@@ -56,8 +56,8 @@ pub const FREE_STEPS: usize = sized(32, 0);
 pub const STEPS_PER_ORDER_MET: usize = 4;
 /// A sweep of only some of a sender's or an account's orders takes a step for this many of them.
 pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
-/// A take that has waited this long for its holder's turn is rejected.
-pub const LONGEST_TURN_WAIT_MS: u16 = 1_000;
+/// Once a seal's takes have made so many steps, the rest wait for the next seal, in their order.
+pub const STEPS_PER_SEAL: u64 = sized(1 << 20, 24) as u64;
 /// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
 pub const MAX_LIQUIDATION_STEPS: usize = sized(8192, 16);
 pub const MIN_LIQUIDATION_STEPS: usize = sized(1024, 8);
@@ -114,8 +114,6 @@ pub const IMPACT_LEVELS: usize = sized(256, 3);
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
 /// Prices that are replaced within one such period are remembered as one, until the last of them is forgotten.
 pub const PRICE_SLOT_MS: u64 = 100;
-/// A gap between blocks is an outage if it is longer than this, and than the seal says.
-pub const MIN_OUTAGE_MS: u64 = 1_000;
 pub const MIN_REOPENING_MS: u64 = 2_000;
 pub const MAX_REOPENING_MS: u64 = 60_000;
 /// The time for makers to fill the book again after a halt, a stale price, a stop or full disks.

@@ -1,7 +1,7 @@
 //! Engines that must agree, under seeded traffic.
 //!
 //! These are unit tests so that every threshold of size is [tiny](crate::limits::sized). A venue of eight accounts then
-//! has large sweeps, overdue timers, takes that wait their turn and rows that are dropped. `TWIN_SEEDS=100000` runs more.
+//! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more.
 
 mod copy;
 mod rough;

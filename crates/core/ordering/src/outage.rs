@@ -175,7 +175,7 @@ pub fn blocked_ms(length_us: Option<Micros>, time: UnixMillis, view: &View) -> u
 
 /// A longer time is an outage. A pause itself makes links seem slow, so this goes by the last seal.
 fn limit_us(view: &View) -> Micros {
-    1_000 * Micros::from(view.chain.committed().seal.outage_ms)
+    1_000 * view.chain.committed().seal.outage_after_ms()
 }
 
 /// Whether nobody could be served yet: no executor in reach has caught up, or a new venue lacks workers.

@@ -33,7 +33,7 @@ pub struct View {
     waits_for_disks: bool,
     has_slow_links: bool,
     pub timers: Timers,
-    /// A longer gap between blocks is an outage. Only slow links and disks at four replicas excuse one.
+    /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     pub outage: Outage,
     pub losses: Losses,
@@ -70,7 +70,7 @@ impl View {
             waits_for_disks: false,
             has_slow_links: false,
             timers,
-            outage_us: timers.outage_us(),
+            outage_us: timers.stall_us(),
             outage: Outage::default(),
             losses: Losses::default(),
             commits: Commits::new(0, &chain),
@@ -143,7 +143,7 @@ impl View {
             self.peers.quorum_delay_us(now_us, &self.layout).filter(|&us| us > SLACK_US).unwrap_or(0);
         self.has_slow_links = slow_us > 0;
         let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
-        self.outage_us = Timers::new(self.layout.pace_us, shared_us).outage_us();
+        self.outage_us = Timers::new(self.layout.pace_us, shared_us).stall_us();
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         self.timers = self.commits.timers(&self.layout, votes_us, syncs_us).with_slow_links(slow_us);

@@ -69,8 +69,8 @@ impl Details {
                     let (market, message) = (catalog.symbol(market).ok(), reason.to_string());
                     all.refused_prices.push(RefusedPrice { place, market, reason: reason.into(), message });
                 }
+                Detail::CUT => all.cut = Some(true),
                 Detail::Cost(cost) => all.cost = Some(cost),
-                Detail::Cut => all.cut = Some(true),
                 Detail::Unknown(_) => {}
             }
         }

@@ -17,12 +17,18 @@ pub enum Detail {
     Margin { lacking: Money },
     /// One of the oracle's prices was not taken. `place` is its place in the message.
     PriceRefused { place: u16, market: MarketId, reason: Rejection },
-    /// What the message used of its share, if that is more than its list price.
+    /// What the message used of its share, if that is more than its list price or it was cut. See also [`Self::CUT`].
     Cost(u32),
-    /// A take was cut short because its holder's share was spent. What it had not filled by then was dropped.
-    Cut,
     /// One that a [later release](crate::later) added.
     Unknown(crate::later::Skipped) = 255,
+}
+
+impl Detail {
+    /// A take was cut short because its holder's share was spent. What it had not filled by then was dropped. Its true
+    /// [`Cost`](Self::Cost) follows.
+    ///
+    /// Every reader of a block meets this, whoever's take it was, so it is no new variant.
+    pub const CUT: Self = Self::Cost(0);
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -50,7 +56,7 @@ impl Effect {
         matches!(
             self,
             Self::Placed { filled: Size(1..), .. }
-                | Self::Rejected(Rejection::Margin | Rejection::PriceBand)
+                | Self::Rejected(Rejection::Margin | Rejection::PriceBand | Rejection::Overloaded)
                 | Self::PartlyPriced { .. }
         )
     }

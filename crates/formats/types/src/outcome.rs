@@ -138,7 +138,9 @@ pub enum Rejection {
     Protected,
     #[error("the order is outside the limits of the agent's grant")]
     GrantLimit,
-    #[error("the order waited a second behind its holder's other costly orders, which were over its share")]
+    #[error(
+        "its holder's share ran out before the fill-or-kill order had met enough orders, so it changed nothing"
+    )]
     Overloaded,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]

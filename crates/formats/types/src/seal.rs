@@ -34,7 +34,7 @@ pub struct Seal {
     pub draw: u64,
     /// Whether four replicas were caught up. The blocks of a cold start hold nothing.
     pub trading: bool,
-    /// A gap between two blocks of a trading venue is an outage if it is longer than this.
+    /// The longest gap between blocks that the venue allows itself. See also [`Self::outage_after_ms`].
     pub outage_ms: u32,
     /// Too few replicas have room on their disks. Until a seal says otherwise, only cancels and exits run.
     pub disks_full: bool,
@@ -45,6 +45,15 @@ pub struct Seal {
     pub clock: ClockState,
     /// See [`EpochTag`](crate::epoch::EpochTag).
     pub tag: u32,
+}
+
+impl Seal {
+    pub const LEAST_OUTAGE_MS: u64 = 1_000;
+
+    /// A gap between two blocks of a trading venue is an outage if it is longer than this.
+    pub fn outage_after_ms(&self) -> u64 {
+        Self::LEAST_OUTAGE_MS.max(self.outage_ms.into())
+    }
 }
 
 impl Default for Seal {

@@ -20,7 +20,7 @@ impl Stamp {
     #[inline]
     pub fn time(self, near: UnixMillis) -> UnixMillis {
         let ahead = self.0.wrapping_sub(Self::at(near).0) as i16;
-        (near / TICK_MS).saturating_add_signed(ahead.into()) * TICK_MS
+        (near / TICK_MS).saturating_add_signed(ahead.into()).saturating_mul(TICK_MS)
     }
 }
 

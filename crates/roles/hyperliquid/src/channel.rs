@@ -10,7 +10,7 @@ use tidewater_bridge::{Bridge, Replies, Requests, Stopped};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Reply, Request, Verdict};
-use tidewater_types::detail::{Detail, Traded};
+use tidewater_types::detail::Detail;
 use tidewater_types::label::Label;
 use tidewater_types::login::LinkTerms;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -105,7 +105,7 @@ pub async fn connect(bridge: &Bridge, link: Option<PublicKey>) -> Result<Connect
 }
 
 /// What an order took at once comes just before its outcome.
-type Waiter = (oneshot::Sender<(Reply, Option<Traded>)>, Option<Traded>);
+type Waiter = (oneshot::Sender<(Reply, Vec<Detail>)>, Vec<Detail>);
 
 struct Shared {
     /// `None` once the gateway has closed the connection.
@@ -146,14 +146,14 @@ async fn deliver(mut replies: Replies, shared: Arc<Mutex<Shared>>) -> Failure {
             Reply::Copy { verdict: Verdict::Ack, .. } => {}
             Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
                 let waiter = lock(&shared).waiting.as_mut().and_then(|waiting| waiting.remove(&id));
-                if let Some((waiter, traded)) = waiter {
-                    _ = waiter.send((reply, traded));
+                if let Some((waiter, details)) = waiter {
+                    _ = waiter.send((reply, details));
                 }
             }
-            Reply::Detail { id, detail: Detail::Traded(traded) } => {
+            Reply::Detail { id, detail } => {
                 if let Some(waiter) = lock(&shared).waiting.as_mut().and_then(|waiting| waiting.get_mut(&id))
                 {
-                    waiter.1 = Some(traded);
+                    waiter.1.push(detail);
                 }
             }
             Reply::Goodbye { reason } => end = parting(&reason),
@@ -220,13 +220,13 @@ impl Channel {
     async fn call<F: Future<Output = Result<(), Stopped>>>(
         &self,
         send: impl FnOnce(u32) -> F,
-    ) -> Result<Option<(Reply, Option<Traded>)>, Stopped> {
+    ) -> Result<Option<(Reply, Vec<Detail>)>, Stopped> {
         let (waiter, reply) = oneshot::channel();
         let (id, is_ping_due) = {
             let mut shared = lock(&self.shared);
             let (id, is_ping_due) =
                 (shared.last_id.wrapping_add(1).max(1), shared.pinged.elapsed() >= PING_EVERY);
-            shared.waiting.as_mut().ok_or(Stopped)?.insert(id, (waiter, None));
+            shared.waiting.as_mut().ok_or(Stopped)?.insert(id, (waiter, Vec::new()));
             shared.last_id = id;
             if is_ping_due {
                 shared.pinged = Instant::now();
@@ -247,17 +247,17 @@ impl Channel {
         shared.answered = shared.answered.max(outcome.height);
     }
 
-    pub async fn submit(&self, key: Key, action: Action, terms: LinkTerms) -> (Verdict, Option<Traded>) {
+    pub async fn submit(&self, key: Key, action: Action, terms: LinkTerms) -> (Verdict, Vec<Detail>) {
         let entry = Entry { sender: self.identity.sender, key, action };
         match self.call(|id| self.requests.submit(id, entry, terms)).await {
-            Ok(Some((Reply::Copy { verdict, .. }, traded))) => {
+            Ok(Some((Reply::Copy { verdict, .. }, details))) => {
                 if let Verdict::Outcome { outcome, .. } = verdict {
                     self.note(outcome);
                 }
-                (verdict, traded)
+                (verdict, details)
             }
-            Ok(_) => (Verdict::InDoubt, None),
-            Err(Stopped) => (Verdict::Refused(Refusal::Unavailable), None),
+            Ok(_) => (Verdict::InDoubt, Vec::new()),
+            Err(Stopped) => (Verdict::Refused(Refusal::Unavailable), Vec::new()),
         }
     }
 

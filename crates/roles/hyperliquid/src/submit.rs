@@ -9,7 +9,7 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
-use tidewater_types::detail::Traded;
+use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::login::LinkTerms;
 use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
@@ -39,8 +39,8 @@ pub struct Signed<'a> {
 pub struct Ran {
     pub key: Key,
     pub effect: Effect,
-    /// It comes only to the copy that ran.
-    pub traded: Option<Traded>,
+    /// They come only to the copy that ran.
+    pub details: Vec<Detail>,
 }
 
 pub fn nonce_is_taken() -> Failure {
@@ -55,7 +55,7 @@ impl Signed<'_> {
     /// A client that is told that its order is in doubt asks for it by cloid, perhaps at another gateway, which cannot know
     /// of it. So it is told that only once the order can no longer run, and until then the order is sent again.
     /// A gateway that stops cannot wait that long.
-    async fn verdict(&self, key: Key, action: &Action) -> (Verdict, Option<Traded>) {
+    async fn verdict(&self, key: Key, action: &Action) -> (Verdict, Vec<Detail>) {
         let expires = self.expires_after.filter(|&time| time < key.deadline() + KEY_LIFETIME_MS);
         let terms = LinkTerms { agent: self.agent.map(|it| it.0), expires };
         let send = || self.channel.submit(key, action.clone(), terms);
@@ -87,8 +87,8 @@ impl Signed<'_> {
 
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
-        let (verdict, traded) = self.verdict(key, action).await;
-        let ran = |effect| Ran { key, effect, traded };
+        let (verdict, details) = self.verdict(key, action).await;
+        let ran = |effect| Ran { key, effect, details };
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),

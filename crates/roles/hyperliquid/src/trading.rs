@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::Serialize;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
-use tidewater_types::detail::{Detail, Traded};
+use tidewater_types::detail::Detail;
 use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
@@ -36,6 +36,9 @@ pub enum Status {
         cloid: Option<String>,
         total_sz: String,
         avg_px: Option<String>,
+        /// The rest was dropped, because its holder's share was spent.
+        #[serde(skip_serializing_if = "std::ops::Not::not")]
+        cut: bool,
     },
     Success,
     Error(String),
@@ -134,7 +137,7 @@ impl<'a> Trader<'a> {
         self.status(self.signed.send(keys, &self.action(asked, old)?).await?, asked).await
     }
 
-    async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
+    async fn status(&self, Ran { key, effect, mut details }: Ran, asked: &actions::Order) -> Result<Status> {
         let sender = self.signed.channel.identity.sender;
         let (oid, cloid) = (oid(OrderRef { sender, key }, sender), asked.cloid.map(|it| it.0.to_string()));
         match effect {
@@ -142,11 +145,19 @@ impl<'a> Trader<'a> {
             Effect::Placed { filled: filled @ Size(1..), .. } => {
                 let spec = &self.coins.asset(asked.asset)?.spec;
                 // The order has filled, so nothing that fails from here on may make it look as if it had not.
-                let traded =
-                    if traded.is_some() { traded } else { Box::pin(self.traded(key)).await.ok().flatten() };
-                let avg_px = traded.map(|it| spec.format_average(it.turnover, it.lots));
-                Ok(Status::Filled { oid, cloid, total_sz: spec.format_lots(filled.0), avg_px })
+                if details.is_empty() {
+                    details = Box::pin(self.details(key)).await.unwrap_or_default();
+                }
+                let avg_px = details.iter().find_map(|detail| match detail {
+                    Detail::Traded(it) => Some(spec.format_average(it.turnover, it.lots)),
+                    _ => None,
+                });
+                let cut = details.contains(&Detail::CUT);
+                Ok(Status::Filled { oid, cloid, total_sz: spec.format_lots(filled.0), avg_px, cut })
             }
+            _ if details.contains(&Detail::CUT) => Err(Failure::declined(
+                "the order was cut short before it had filled, because your share was spent",
+            )),
             Effect::Rejected(Rejection::AlreadyExists) => Err(Failure::declined(format!(
                 "duplicate cloid: an order that has it is open, or was placed in the last {} s and has traded",
                 LABEL_HOLD_MS / 1000
@@ -159,12 +170,11 @@ impl<'a> Trader<'a> {
         }
     }
 
-    async fn traded(&self, key: Key) -> Result<Option<Traded>> {
+    async fn details(&self, key: Key) -> Result<Vec<Detail>> {
         let _turn = self.queries.acquire().await;
-        let details = unpack!(self.signed.channel.query_patiently(Query::Details { key }).await?, Answer::Details(it) => it);
-        Ok(details
-            .into_iter()
-            .find_map(|it| if let Detail::Traded(traded) = it { Some(traded) } else { None }))
+        Ok(
+            unpack!(self.signed.channel.query_patiently(Query::Details { key }).await?, Answer::Details(it) => it),
+        )
     }
 
     pub async fn place(&self, item: usize, order: &actions::Order) -> Result<Status> {
@@ -227,7 +237,7 @@ impl<'a> Trader<'a> {
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
         if old.is_some() && self.action(asked, old)?.fingerprint() == content {
-            return Ok(Some(Ran { key, effect: outcome.effect, traded: None }));
+            return Ok(Some(Ran { key, effect: outcome.effect, details: Vec::new() }));
         }
         // One that came too late is in no account's history.
         Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })

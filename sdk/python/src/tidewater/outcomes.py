@@ -95,6 +95,8 @@ class Details(Plain):
     refused_prices: tuple[RefusedPrice, ...] = ()
     cost: int | None = None
     """What the message used of its share, if that is more than its list price."""
+    cut: bool = False
+    """The take ran out of its holder's share, and what it had not filled was dropped."""
 
 
 class Outcome(Plain):
@@ -112,7 +114,7 @@ class Outcome(Plain):
             case Placed(filled=filled):
                 return filled > 0
             case Rejected(reason):
-                return reason in ("margin", "price_band")
+                return reason in ("margin", "price_band", "overloaded")
         return isinstance(self.effect, PartlyPriced)
 
 

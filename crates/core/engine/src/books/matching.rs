@@ -36,6 +36,8 @@ pub struct Reach {
     pub orders_overdue: usize,
     /// It ended before the book did, so the taker's rest would cross the book.
     pub stopped: bool,
+    /// It stopped because no more orders were paid for.
+    pub is_cut: bool,
 }
 
 enum Step {
@@ -51,8 +53,9 @@ pub struct Plan {
 }
 
 impl Trading<'_> {
-    /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended.
-    pub fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
+    /// Works out what `taker` would do to at most `most` resting orders, and passes those that have ended. Of those
+    /// that cost something it meets at most `paid_for`.
+    pub fn plan(&mut self, taker: &Taker, most: usize, paid_for: usize) -> Reach {
         let mut plan = mem::take(&mut self.books.plan);
         let Plan { steps, makers } = &mut plan;
         steps.clear();
@@ -74,12 +77,17 @@ impl Trading<'_> {
                     reach.stopped = true;
                     break 'levels;
                 }
-                reach.orders_met += 1;
                 let order = &self.books.orders[slot];
+                let overdue = self.access.why_due(order.account, order.sender);
+                if overdue.is_none() && reach.orders_met - reach.orders_overdue == paid_for {
+                    (reach.stopped, reach.is_cut) = (true, true);
+                    break 'levels;
+                }
+                reach.orders_met += 1;
                 self.accounts.prefetch_account(order.account);
                 self.books.orders.prefetch_index(self.books.orders.hash(order.id()));
                 self.books.prefetch_removal(self.accounts, order, 0);
-                if let Some(cause) = self.access.why_due(order.account, order.sender) {
+                if let Some(cause) = overdue {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
                 } else if order.account == taker.account {

@@ -4,7 +4,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
-use super::matching::Taker;
+use super::matching::{Reach, Taker};
 use super::order::{Location, Resting};
 use super::prefetch::Guesses;
 use super::stakes::Stake;
@@ -55,25 +55,17 @@ impl Trading<'_> {
             if self.controls.is_reopening(self.now) {
                 return Err(Rejection::Reopening);
             }
-            let order = Some(name);
             let taker = Taker {
                 account,
                 position,
-                order,
+                order: Some(name),
                 market,
                 side,
                 limit: price,
                 lots: size.0.into(),
                 self_trade,
             };
-            let reach = self.plan(&taker, MAX_MATCHES);
-            let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
-            self.block.meter.steps += steps;
-            if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
-                return Err(Rejection::CannotFill);
-            }
-            self.check_open_interest(&taker, reach.lots)?;
-            self.block.meter.steps += steps;
+            let reach = self.plan_take(order, &taker)?;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;
@@ -119,6 +111,34 @@ impl Trading<'_> {
             }
         }
         Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
+    }
+
+    /// Plans an order's trades as far as its holder's share pays for them, and counts their steps.
+    #[inline]
+    fn plan_take(&mut self, order: &Order, taker: &Taker) -> Result<Reach, Rejection> {
+        let is_whole = order.time_in_force == TimeInForce::FillOrKill;
+        // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
+        let is_closing = order.reduce_only && !is_whole;
+        let paid_for = match () {
+            () if is_closing => usize::MAX,
+            // Once it is known to fill, it may overdraw for the trades.
+            () if is_whole => self.block.meter.orders_paid_for(STEPS_PER_ORDER_MET),
+            () => self.block.meter.orders_paid_for(2 * STEPS_PER_ORDER_MET),
+        };
+        let reach = self.plan(taker, MAX_MATCHES, paid_for);
+        let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
+        self.block.meter.steps += steps;
+        if is_whole && reach.lots < taker.lots {
+            self.block.meter.is_cut = reach.is_cut;
+            return Err(if reach.is_cut { Rejection::Overloaded } else { Rejection::CannotFill });
+        }
+        self.check_open_interest(taker, reach.lots)?;
+        self.block.meter.steps += steps;
+        self.block.meter.is_cut = reach.is_cut;
+        if is_closing {
+            self.block.meter.waive();
+        }
+        Ok(reach)
     }
 
     #[inline(always)]

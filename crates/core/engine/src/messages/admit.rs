@@ -1,11 +1,12 @@
 //! The engine's verdict on a committed entry: it runs, or is refused for its holder's share.
 
 use tidewater_policy::planted::{Bug, refuses_at_random};
+use tidewater_shares::{Offer, Throttle};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::peer::Refused;
-use tidewater_types::{Entry, Fate, HolderId};
+use tidewater_types::{Class, Entry, Fate, HolderId};
 
 use crate::Engine;
 use crate::books::Notes;
@@ -21,26 +22,41 @@ impl Engine {
     /// own answers and use no share. A trial is always refused.
     #[inline(always)]
     pub(super) fn admit(&mut self, routed: &Routed) -> Result<(), Refused> {
-        let Routed { gateway, attempt, entry: Entry { sender, key, ref action }, .. } = *routed;
-        let (Some(Attempt { serial, is_trial, .. }), Some(class)) = (attempt, action.class()) else {
+        let Routed { attempt, entry: Entry { key, ref action, .. }, .. } = *routed;
+        let (Some(attempt), Some(class)) = (attempt, action.class()) else { return Ok(()) };
+        let is_doomed = attempt.is_trial || refuses_at_random(key, attempt.serial, class);
+        if !is_doomed && self.shares.ledger.charge_anyone(action.cost()) {
             return Ok(());
-        };
-        if is_trial || refuses_at_random(key, serial, class) && self.fate(sender, key) == Fate::Unseen {
-            let holder = self.access.senders().holder(sender).unwrap_or(HolderId(sender.0));
-            let cost = if is_trial { 0 } else { action.cost() };
-            return Err(Refused {
-                gateway,
-                serial,
-                sender,
-                key,
-                holder,
-                class,
-                cost,
-                rate_per_s: 0,
-                retry_after_ms: 1,
-            });
         }
-        Ok(())
+        self.judge_share(routed, attempt, class, is_doomed)
+    }
+
+    #[inline(never)]
+    fn judge_share(
+        &mut self,
+        routed: &Routed,
+        attempt: Attempt,
+        class: Class,
+        is_doomed: bool,
+    ) -> Result<(), Refused> {
+        let Routed { gateway, stamp, entry: ref entry @ Entry { sender, key, .. }, .. } = *routed;
+        let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
+        if !is_trial && self.fate(sender, key) != Fate::Unseen {
+            return Ok(());
+        }
+        let offer = self.offer(entry, stamp);
+        let verdict = match offer {
+            _ if is_doomed => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
+            Some(offer) => {
+                self.shares.ledger.judge(Offer { waited_ms: waited_ms.into(), is_repeat, is_heavy, ..offer })
+            }
+            None => Ok(()),
+        };
+        verdict.map_err(|Throttle { rate_per_s, retry_after_ms }| {
+            let holder = offer.map_or(HolderId(sender.0), |offer| offer.holder);
+            let cost = if is_trial { 0 } else { entry.action.cost() };
+            Refused { gateway, serial, sender, key, holder, class, cost, rate_per_s, retry_after_ms }
+        })
     }
 
     /// A mass quote is judged again as its pull, and then gets an outcome or that refusal.

@@ -3,6 +3,7 @@
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::OrderRef;
 use tidewater_types::risk::Control;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::{AccountId, Action, GatewayId, MarketId, Order, Rejection, Size, TimeInForce};
 
 use crate::books::{Guesses, Priority};
@@ -79,8 +80,8 @@ pub struct Claim {
     pub guesses: Guesses,
     /// It was committed in an earlier block.
     pub has_waited: bool,
-    /// For its holder's turn to take.
-    pub waited_ms: u16,
+    /// The earliest that it can have reached its gateway. Its cost counts as of then.
+    pub arrived: Stamp,
     /// How the cancel half of a replace failed, or that it has waited too long.
     pub veto: Option<Rejection>,
     /// It will most likely be rejected before its price is looked at. This only spares prefetching.
@@ -99,7 +100,7 @@ impl Claim {
             filled: Size(0),
             guesses: Guesses::NONE,
             has_waited: false,
-            waited_ms: 0,
+            arrived: Stamp::default(),
             veto: None,
             is_doomed,
         }

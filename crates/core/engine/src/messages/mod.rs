@@ -6,6 +6,7 @@ mod admin;
 mod admit;
 mod cancels;
 mod claim;
+mod cost;
 mod grants;
 mod markets;
 mod money;
@@ -96,7 +97,7 @@ impl Engine {
             self.access.note_activity(self.block.height(), self.clock.now());
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
-        claim.committed = self.fences.moment();
+        (claim.committed, claim.arrived) = (self.fences.moment(), cost::arrival(routed));
         if let Some(rejection) = void {
             return tell(self.judge(entry, claim, (None, Err(rejection))));
         }

@@ -1,7 +1,6 @@
-//! How a message ends: its key's outcome, its bill and its records.
+//! How a message ends: its key's outcome, its cost and its records.
 
 use tidewater_types::detail::Detail;
-use tidewater_types::peer::Bill;
 use tidewater_types::{AccountId, Effect, Entry, Fate, GatewayId, Outcome, Rejection, Side};
 
 use super::claim::Claim;
@@ -32,7 +31,7 @@ impl Engine {
     ) -> Fate {
         let outcome = Outcome { height: self.block.height(), effect };
         self.keys.settle(claim.ticket, outcome);
-        self.charge(entry, claim.gateway);
+        self.charge(entry, claim.gateway, claim.arrived);
         if self.books.labels().any() {
             self.conclude_label(entry, account);
         }
@@ -52,23 +51,5 @@ impl Engine {
             _ => return,
         };
         self.block.explain(name_of(entry), gateway, detail);
-    }
-
-    /// Call it as a message ends, before its record.
-    #[inline(always)]
-    pub(super) fn charge(&mut self, entry: &Entry, gateway: GatewayId) {
-        if let Some(extra) = self.block.meter.take_extra() {
-            self.bill(entry, gateway, extra);
-        }
-    }
-
-    #[cold]
-    fn bill(&mut self, entry: &Entry, gateway: GatewayId, extra: u32) {
-        let (sender, listed) = (entry.sender, entry.action.cost());
-        let (Some(class), Some(holder)) = (entry.action.class(), self.access.senders().holder(sender)) else {
-            return;
-        };
-        self.block.explain(name_of(entry), gateway, Detail::Cost(listed + extra));
-        self.block.meter.bill(Bill { holder, sender, class, listed, extra });
     }
 }

@@ -6,6 +6,7 @@ use std::{io, mem};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::block::OrderRef;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::{Action, Entry, GatewayId, Order};
 
 use super::claim::{Claim, Phase};
@@ -39,7 +40,8 @@ pub struct SealQueues {
 struct Waiting {
     gateway: GatewayId,
     priority: Priority,
-    waited_ms: u16,
+    /// Rules 3 had another number here. A take that waited across the upgrade meets the reopening, and costs nothing.
+    arrived: Stamp,
     entry: Entry,
 }
 
@@ -83,10 +85,10 @@ impl SealQueues {
 
     fn waiting(&self) -> Vec<Waiting> {
         let takes = self.queues[Phase::Takes as usize].iter().cloned();
-        let takes = takes.map(|(entry, Claim { gateway, priority, waited_ms, .. })| Waiting {
+        let takes = takes.map(|(entry, Claim { gateway, priority, arrived, .. })| Waiting {
             gateway,
             priority,
-            waited_ms,
+            arrived,
             entry,
         });
         takes.chain(self.unclaimed.iter().cloned()).collect()
@@ -94,10 +96,10 @@ impl SealQueues {
 
     /// Queues the takes that were read. `None` if one of them has no queued key.
     pub fn derive(&mut self, keys: &Keys) -> Option<()> {
-        for Waiting { gateway, priority, waited_ms, entry } in mem::take(&mut self.unclaimed) {
+        for Waiting { gateway, priority, arrived, entry } in mem::take(&mut self.unclaimed) {
             let content = entry.action.fingerprint();
             let claim = Claim::new(gateway, content, keys.queued(entry.sender, entry.key, content)?, false);
-            self.push(Phase::Takes, &entry, Claim { priority, waited_ms, has_waited: true, ..claim });
+            self.push(Phase::Takes, &entry, Claim { priority, arrived, has_waited: true, ..claim });
         }
         Some(())
     }

@@ -231,7 +231,7 @@ impl RiskPass<'_> {
             self_trade: SelfTrade::CancelResting,
         };
         let mut trading = self.trading();
-        let reach = trading.plan(&taker, turn.orders_left);
+        let reach = trading.plan(&taker, turn.orders_left, usize::MAX);
         trading.carry_out(&taker);
         trading.follow_trades();
         turn.orders_left -= reach.orders_met;

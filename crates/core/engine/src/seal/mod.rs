@@ -1,6 +1,5 @@
 //! The life of a block: commits move the clock, and a seal runs all that waited for it, phase by phase.
 
-mod take_turns;
 mod takes;
 
 use std::mem;
@@ -23,6 +22,7 @@ impl Engine {
     pub fn advance(&mut self, time: UnixMillis) {
         self.refusals.clear();
         self.clock.advance(time);
+        self.shares.advance(self.clock.now(), self.policy.get());
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT);
@@ -51,6 +51,7 @@ impl Engine {
             self.keys.renumber(Height(self.block.parent().height.0 + 1), self.block.height());
         }
         self.controls.follow_seal(&terms, self.clock.now(), &mut self.block);
+        self.shares.follow_seal(&terms);
         self.run_phases(&terms, notify);
         self.answer_echoes(notify);
 

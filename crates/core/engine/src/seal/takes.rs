@@ -1,8 +1,10 @@
 //! The orders that may take liquidity. They run at a seal, in order of arrival.
 //!
 //! A take runs only once all that arrived before it has been committed, so that it can't pass a cancel. One that a
-//! seal does not cover *waits* for a later seal. So does one whose holder has had its [turn](super::take_turns). What
+//! seal does not cover *waits* for a later seal. So do those for which a seal has no steps left. What
 //! waits is state. Its key must outlast the seal, so a take that would wait past its key's deadline is rejected as late.
+//!
+//! A take buys its steps as it runs, and is *cut* when its holder's share is spent. So a costly one delays nobody.
 
 use std::collections::BTreeMap;
 use std::{cmp, mem};
@@ -11,12 +13,11 @@ use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
 use tidewater_types::{Entry, GatewayId, Rejection};
 
-use super::take_turns::TakeTurns;
 use crate::Engine;
 use crate::block::name_of;
 use crate::fences::Moment;
 use crate::incoming::Incoming;
-use crate::limits::LONGEST_TURN_WAIT_MS;
+use crate::limits::STEPS_PER_SEAL;
 use crate::messages::{Claim, Phase};
 use crate::pipeline::pipeline;
 
@@ -46,20 +47,16 @@ impl Engine {
             .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }))
             .collect();
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
-        let mut turns = TakeTurns::new(self, seal);
+        let most_steps = self.block.meter.steps_total() + STEPS_PER_SEAL;
         pipeline(self, &takes, |engine, _, &(ref entry, mut claim), _| {
-            if turns.is_over(engine, entry.sender, &takes) && !engine.is_hopeless(entry, claim) {
-                claim.waited_ms += if claim.has_waited { turns.span_ms } else { 0 };
-                let loses_key = entry.key.deadline() < engine.clock.now();
-                claim.veto = Some(match claim.waited_ms {
-                    LONGEST_TURN_WAIT_MS.. => Rejection::Overloaded,
-                    _ if loses_key => Rejection::Late,
-                    _ => return waiting.push((entry.clone(), Claim { has_waited: true, ..claim })),
-                });
+            if engine.block.meter.steps_total() >= most_steps && !engine.is_hopeless(entry, claim) {
+                if entry.key.deadline() >= engine.clock.now() {
+                    return waiting.push((entry.clone(), Claim { has_waited: true, ..claim }));
+                }
+                claim.veto = Some(Rejection::Late);
             }
-            let before = engine.block.meter.extra_total();
+            engine.block.meter.room = engine.room_for(entry, claim);
             engine.run_at_seal(entry, claim, notify);
-            turns.spend(engine, entry.sender, engine.block.meter.extra_total() - before);
         });
         takes.clear();
         takes.append(&mut waiting);

@@ -10,7 +10,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::*;
 
-use crate::generate::Traffic;
+use crate::generate::{Traffic, add_attempts};
 use crate::venue::post_only;
 
 /// All that leads to one block.
@@ -34,7 +34,9 @@ pub struct Rough {
 fn meets_a_budget(action: &Action, now: UnixMillis) -> bool {
     let is_stranger = |agent: SenderId| !(6..9).contains(&agent.0);
     match *action {
-        Action::Operate(ref operation) => matches!(**operation, Operation::Control(Control::Delist { .. })),
+        Action::Operate(ref operation) => {
+            matches!(**operation, Operation::Control(Control::Delist { .. }) | Operation::SetCapacity { .. })
+        }
         Action::Grant { agent, .. } | Action::Revoke { agent, .. } => is_stranger(agent),
         Action::GrantWithin(ref grant) => is_stranger(grant.agent),
         Action::DeadMan { at } => at.is_some_and(|at| at < now),
@@ -70,6 +72,9 @@ impl Rough {
             batch.extend(self.burst());
             batch
                 .retain(|routed| self.has_budgets || !meets_a_budget(&routed.entry.action, self.traffic.now));
+            if self.has_budgets && self.traffic.one_in(3) {
+                add_attempts(&mut batch);
+            }
             commits.push((time, batch));
         }
         if self.traffic.one_in(25) {

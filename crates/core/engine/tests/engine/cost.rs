@@ -1,6 +1,6 @@
-//! What messages cost, and the turns that costly takes get.
+//! What messages cost, and how a take is cut when its holder cannot pay.
 
-use tidewater_engine::limits::TIMER_STEPS_PER_BLOCK;
+use tidewater_engine::limits::{STEPS_PER_SEAL, TIMER_STEPS_PER_BLOCK};
 use tidewater_types::block::Record;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
@@ -10,7 +10,6 @@ use tidewater_types::*;
 use crate::venue::{Venue, order, post_only, restored};
 
 const RICH: i128 = 1 << 50;
-const CANNOT_FILL: Effect = Effect::Rejected(Rejection::CannotFill);
 
 fn costs(records: &[Record]) -> Vec<u32> {
     let cost = |record: &Record| match *record {
@@ -114,30 +113,110 @@ fn searches_are_paid_for() {
     assert_eq!(costs(&venue.seal()), [9]);
 }
 
+/// The terms of a venue whose regions are near each other.
+fn terms(capacity: u32) -> Seal {
+    Seal { capacity: Some(capacity), outage_ms: 250, ..Venue::SEAL }
+}
+
+/// From now on the venue admits so much a second, and a holder that is alone may owe a tenth of that.
+fn limit(venue: &mut Venue, capacity: u32) {
+    for _ in 0..20 {
+        venue.seal_on(terms(capacity));
+        venue.wait(100);
+    }
+}
+
+fn buy(venue: &mut Venue, (sender, account): (SenderId, AccountId), lots: u32, reduce_only: bool) -> Key {
+    venue.send(sender, Action::Place(Order { reduce_only, ..order(account, Side::Buy, lots, 10_000) }))
+}
+
+fn filled(lots: u32) -> Effect {
+    Effect::Placed { market: MarketId(0), filled: Size(lots), resting: Size(0) }
+}
+
 #[test]
-fn costly_takes_delay_only_their_own_holder_and_are_rejected_after_a_second() {
-    let (mut venue, [_, prober, quiet]) = book(258);
-    let terms = Seal { capacity: Some(1_000_000), ..Venue::SEAL };
-    let probes: Vec<Key> = (0..4_000).map(|_| take(&mut venue, prober, 2_000)).collect();
-    let quiets = [(); 2].map(|()| take(&mut venue, quiet, 2_000));
-    venue.wait(20);
-    let records = venue.seal_on(terms);
-    assert!(records.contains(&Record::Capacity { per_s: Some(1_000_000) }));
-    // The capacity allows 60,000 in this block, and the other holder has its quantum of 15,000 on top.
-    assert_eq!(costs(&records), [1_001; 62]);
-    assert_eq!(quiets.map(|key| venue.effect(quiet.0, key)), [CANNOT_FILL; 2]);
+fn a_take_is_cut_when_its_holders_share_is_spent_and_nobody_elses_is() {
+    let (mut venue, [_, greedy, quiet]) = book(1_000);
+    limit(&mut venue, 10_000);
+    let keys = [buy(&mut venue, greedy, 500, false), buy(&mut venue, greedy, 500, false)];
+    let (probe, quiets) = (take(&mut venue, greedy, 500), buy(&mut venue, quiet, 30, false));
+    let records = venue.seal_on(terms(10_000));
+    assert_eq!(costs(&records), [0, 1_009, 0, 1, 0, 1, 209]);
+    assert_eq!(keys.map(|key| venue.effect(greedy.0, key)), [filled(130), filled(4)]);
+    assert_eq!(venue.effect(greedy.0, probe), Effect::Rejected(Rejection::Overloaded));
+    assert_eq!(venue.effect(quiet.0, quiets), filled(30));
+    assert_eq!(venue.engine.resting_orders(), 1_000 - 164);
+
+    // The debt outlasts a restore, and is paid off with time.
+    venue.engine = restored(&venue.engine.snapshot());
+    for (wait_ms, lots) in [(0, 4), (300, 100)] {
+        venue.wait(wait_ms);
+        let key = buy(&mut venue, greedy, 100, false);
+        venue.seal_on(terms(10_000));
+        assert_eq!(venue.effect(greedy.0, key), filled(lots));
+    }
+}
+
+#[test]
+fn an_idle_venue_cuts_nothing_within_half_its_capacity() {
+    let (mut venue, [_, prober, _]) = book(4_000);
+    for _ in 0..30 {
+        venue.wait(100);
+        (0..6).for_each(|_| _ = take(&mut venue, prober, 5_000));
+        assert_eq!(costs(&venue.seal_on(terms(2_000_000))), [15_969; 6]);
+    }
+}
+
+#[test]
+fn a_thousand_holders_that_probe_at_once_cost_under_half_a_second_of_the_capacity() {
+    let (mut venue, _) = book(4_000);
+    let probers = Vec::from_iter((0..1_000).map(|_| venue.open(RICH)));
+    limit(&mut venue, 2_000_000);
+    probers.into_iter().for_each(|prober| _ = take(&mut venue, prober, 5_000));
+    let costs = costs(&venue.seal_on(terms(2_000_000)));
+    assert_eq!(costs.iter().filter(|&&cost| cost > 0).count(), 1_000);
+    assert!(costs.iter().sum::<u32>() < 1_000_000);
+}
+
+/// So many holders that are each short of so many lots, and a book of single lots from which all can buy them back.
+fn shorts(holders: u32, lots: u32) -> (Venue, Vec<(SenderId, AccountId)>) {
+    let (mut venue, _) = book(0);
+    let shorts = Vec::from_iter((0..holders).map(|_| venue.open(RICH)));
+    let makers = Vec::from_iter((0..10).map(|_| venue.open(RICH)));
+    venue.seal();
+    for (&(sender, account), &(maker, makers)) in shorts.iter().zip(makers.iter().cycle()) {
+        venue.send(maker, Action::Place(post_only(makers, Side::Buy, lots, 9_999)));
+        venue.send(sender, Action::Place(order(account, Side::Sell, lots, 9_999)));
+        (0..lots)
+            .for_each(|_| _ = venue.send(maker, Action::Place(post_only(makers, Side::Sell, 1, 10_000))));
+    }
+    limit(&mut venue, 100_000);
+    (venue, shorts)
+}
+
+#[test]
+fn twenty_thousand_closing_orders_go_through_dust_uncut_at_list_price_and_in_their_order() {
+    let (mut venue, shorts) = shorts(20_000, 20);
+    let keys = Vec::from_iter(shorts.into_iter().map(|short| (short.0, buy(&mut venue, short, 20, true))));
+    assert_eq!(costs(&venue.seal_on(terms(100_000))), []);
+    let has_run = |&(sender, key): &(_, _)| matches!(venue.engine.fate(sender, key), Fate::Ran { .. });
+    let (first, rest) = keys.split_at(STEPS_PER_SEAL as usize / (20 * 8 - 32));
+    assert!(first.iter().all(has_run) && !rest.iter().any(has_run));
 
     venue.engine = restored(&venue.engine.snapshot());
-    venue.send(prober.0, Action::Cancel { order: probes[3_999] });
-    for block in 1..=50 {
-        assert!(
-            matches!(venue.engine.fate(prober.0, probes[3_998]), Fate::Committed { .. }),
-            "in block {block}"
-        );
-        venue.wait(20);
-        venue.seal_on(terms);
+    for _ in 0..2 {
+        venue.wait(25);
+        assert_eq!(costs(&venue.seal_on(terms(100_000))), []);
     }
-    assert_eq!(venue.effect(prober.0, probes[3_000]), CANNOT_FILL);
-    assert_eq!(venue.effect(prober.0, probes[3_998]), Effect::Rejected(Rejection::Overloaded));
-    assert_eq!(venue.effect(prober.0, probes[3_999]), Effect::Rejected(Rejection::CancelledFirst));
+    assert!(keys.into_iter().all(|(sender, key)| venue.effect(sender, key) == filled(20)));
+}
+
+#[test]
+fn a_reduce_only_order_that_is_fill_or_kill_is_no_closing_order() {
+    let (mut venue, shorts) = shorts(1, 4_000);
+    let ((sender, account), time_in_force) = (shorts[0], TimeInForce::FillOrKill);
+    let order = Order { time_in_force, reduce_only: true, ..order(account, Side::Buy, 4_000, 10_000) };
+    let key = venue.send(sender, Action::Place(order));
+    venue.seal_on(terms(100_000));
+    assert_eq!(venue.effect(sender, key), Effect::Rejected(Rejection::Overloaded));
 }

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use rand::prelude::*;
 use tidewater_engine::Engine;
 use tidewater_types::batch::Routed;
-use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::block::{Block, OrderRef, Record};
 use tidewater_types::*;
 
-use crate::generate::Traffic;
+use crate::generate::{Traffic, add_attempts};
 use crate::reference::Reference;
 use crate::venue::{assert_conserved, audit, genesis, restored};
 
@@ -41,6 +41,7 @@ fn kind(record: &Record) -> String {
         Record::Fill(fill) if fill.taker.order.is_none() => "Liquidated".into(),
         Record::Insurance { amount, .. } if amount.0 < 0 => "Penalty".into(),
         Record::Detail { detail: detail::Detail::Margin { .. }, .. } => "Lacking".into(),
+        Record::Detail { detail: detail::Detail::CUT, .. } => "Cut".into(),
         Record::Detail { detail, .. } => variant(detail),
         Record::Balance(balance::BalanceChange { cause: balance::Cause::Transfer { .. }, .. }) => {
             "Transfer".into()
@@ -49,23 +50,63 @@ fn kind(record: &Record) -> String {
     }
 }
 
+/// What each take that was cut has cost.
+fn cuts(block: &Block) -> BTreeMap<OrderRef, u32> {
+    let mut cuts = BTreeMap::new();
+    for record in block.records() {
+        if let Record::Detail { message, detail: detail::Detail::Cost(cost) } = record.unwrap()
+            && (cost == 0 || cuts.contains_key(&message))
+        {
+            cuts.insert(message, cost);
+        }
+    }
+    cuts
+}
+
+/// A notice does not show that a mass quote became a pull, if it was rejected for another cause.
+fn as_sent(mut record: Record) -> Record {
+    if let Record::Ran {
+        entry: Entry { action: Action::Quote(ladder), .. },
+        effect: Effect::Rejected(_),
+        ..
+    } = &mut record
+    {
+        ladder.cancels_only = false;
+    }
+    record
+}
+
 impl Trial {
+    /// The reference keeps no ledger. It is given only what the engine admitted, so a refusal must change nothing else.
     fn commit(&mut self, time: u64, batch: &[Routed]) {
-        self.reference.advance(time);
-        let expected = self.reference.apply(batch);
-        for engine in [&mut self.engine, &mut self.twin] {
+        let [(notices, refused), twins] = [&mut self.engine, &mut self.twin].map(|engine| {
             let mut notices = Vec::new();
             engine.advance(time);
             engine.apply(batch, &mut |gateway, notice| notices.push((gateway, notice)));
-            assert_eq!(notices, expected, "seed {}", self.seed);
+            (notices, Vec::from_iter(engine.take_refusals()))
+        });
+        let is_admitted = |&(place, _): &(u32, _)| refused.iter().all(|it| it.serial != place);
+        let mut admitted: Vec<Routed> =
+            (0..).zip(batch).filter(is_admitted).map(|(_, it)| it.clone()).collect();
+        for (Routed { entry, .. }, (_, notice)) in admitted.iter_mut().zip(&notices) {
+            let pulled = Effect::Rejected(Rejection::CancelsOnly);
+            if matches!(notice.fate, Fate::Ran { outcome, .. } if outcome.effect == pulled)
+                && entry.action.keep_only_cancels()
+            {
+                self.seen.insert("Pulled".into());
+            }
         }
+        self.seen.extend(refused.first().map(variant));
+        self.reference.advance(time);
+        assert_eq!(notices, self.reference.apply(&admitted), "seed {}", self.seed);
+        assert_eq!((notices, refused), twins, "seed {}", self.seed);
     }
 
     fn seal(&mut self) {
         let (seed, mut notices) = (self.seed, Vec::new());
         let seal = self.traffic.seal();
         let block = self.engine.seal(seal, &mut |gateway, notice| notices.push((gateway, notice)));
-        let (expected_notices, expected) = self.reference.seal(seal);
+        let (expected_notices, expected) = self.reference.seal(seal, cuts(&block));
         let mut expected = expected.into_iter();
         for record in block.records().map(Result::unwrap) {
             self.seen.insert(kind(&record));
@@ -82,7 +123,12 @@ impl Trial {
                 // The rule is pinned in `cost.rs`. The twin shows that it depends on nothing but the state.
                 Record::Detail { detail: tidewater_types::detail::Detail::Cost(_), .. } => {}
                 record => {
-                    assert_eq!(Some(record), expected.next(), "seed {seed}, block {}", block.header.height)
+                    assert_eq!(
+                        Some(as_sent(record)),
+                        expected.next().map(as_sent),
+                        "seed {seed}, block {}",
+                        block.header.height
+                    )
                 }
             }
         }
@@ -149,7 +195,11 @@ fn run(seed: u64) -> BTreeSet<String> {
     for _ in 0..BLOCKS {
         trial.seal();
         for _ in 0..trial.traffic.rng.random_range(0..4) {
-            let (time, batch) = (trial.traffic.tick(), trial.traffic.batch());
+            let (time, mut batch) = (trial.traffic.tick(), trial.traffic.batch());
+            if seed % 8 == 7 {
+                batch.extend(trial.traffic.overload());
+                add_attempts(&mut batch);
+            }
             trial.commit(time, &batch);
         }
         trial.ask();
@@ -162,7 +212,7 @@ fn run(seed: u64) -> BTreeSet<String> {
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
-    let seeds = std::env::var("ENGINE_SEEDS").map_or(400, |seeds| seeds.parse().expect("a number of seeds"));
+    let seeds = std::env::var("ENGINE_SEEDS").map_or(460, |seeds| seeds.parse().expect("a number of seeds"));
     let seen: BTreeSet<String> = (0..seeds).flat_map(run).collect();
     let wanted = "Placed Cancelled Swept Registered Opened Listed Done Duplicate Expired Fill Level Funding \
         Liquidated Penalty Insurance Deleveraged NotAuthorised UnknownAccount UnknownMarket UnknownSender \
@@ -171,7 +221,7 @@ fn the_engine_agrees_with_the_reference_model() {
         RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
         RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
-        Labelled Band Lacking PriceRefused Transfer";
+        Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

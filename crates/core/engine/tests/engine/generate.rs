@@ -33,6 +33,16 @@ pub struct Traffic {
     delayed: Vec<Entry>,
 }
 
+/// Makes a batch one that the engine may refuse. Each entry's serial is its place.
+pub fn add_attempts(batch: &mut [Routed]) {
+    for (serial, routed) in (0..).zip(batch) {
+        let bits = routed.entry.key.0[15];
+        let (waited_ms, is_repeat, is_heavy) =
+            (u16::from(bits.saturating_sub(200)), bits % 8 == 0, bits % 3 == 0);
+        routed.attempt = Some(attempt::Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial: false });
+    }
+}
+
 impl Traffic {
     pub fn new(seed: u64) -> Self {
         let huge = seed % 4 == 3;
@@ -98,6 +108,31 @@ impl Traffic {
             action: Action::Operate(operation.into()),
         });
         entries.map(|entry| Routed::new(GatewayId(0), Default::default(), entry)).collect()
+    }
+
+    /// Now and then: a tiny capacity, and copies of a recent order with one from the other side that meets them all.
+    #[allow(dead_code, reason = "the unit tests do not call it")]
+    pub fn overload(&mut self) -> Vec<Routed> {
+        let recent = self.made.iter().rev().find_map(|entry| Some((entry.sender, *entry.action.order()?)));
+        let Some((maker, order)) = recent.filter(|_| self.one_in(6)) else { return Vec::new() };
+        let small = Order { time_in_force: TimeInForce::PostOnly, size: Size(2), ..order };
+        let take = Order {
+            account: AccountId(self.number(ACCOUNTS)),
+            side: order.side.opposite(),
+            time_in_force: self.pick(&[TimeInForce::FillOrKill, TimeInForce::GoodTillCancelled]),
+            reduce_only: self.one_in(4),
+            size: Size(22),
+            ..order
+        };
+        let limit = Action::Operate(Operation::SetCapacity { per_second: self.pick(&[10, 100]) }.into());
+        let mut actions = vec![(SenderId::OPERATOR, limit)];
+        actions.extend(vec![(maker, Action::Place(small)); 24]);
+        actions.extend(vec![(SenderId(2 + take.account.0 % OWNERS), Action::Place(take)); 2]);
+        let route = |(sender, action)| {
+            let entry = Entry { sender, key: Key::new(self.now, self.rng.random()), action };
+            Routed::new(GatewayId(0), Stamp::at(self.now), entry)
+        };
+        actions.into_iter().map(route).collect()
     }
 
     pub fn batch(&mut self) -> Vec<Routed> {

@@ -2,8 +2,6 @@
 
 use tidewater_engine::Engine;
 use tidewater_types::block::{Block, Record};
-
-use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::venue::{Venue, order, post_only, restored};
@@ -11,18 +9,19 @@ use crate::venue::{Venue, order, post_only, restored};
 const RICH: i128 = 1 << 50;
 const LATE: Effect = Effect::Rejected(Rejection::Late);
 
-/// Seals a block that retires the keys of more takes than their holder's turn allows.
+/// Seals a block that retires the keys of more takes than it has steps for.
 fn lose_keys() -> (Venue, Vec<Entry>, Vec<Record>) {
     let mut venue = Venue::new();
     let [(maker, book), (taker, account)] = [(); 2].map(|()| venue.open(RICH));
+    venue.operate(action::Operation::SetCapacity { per_second: u32::MAX });
     venue.seal();
     (0..1_000).for_each(|_| _ = venue.send(maker, Action::Place(post_only(book, Side::Sell, 1, 10_000))));
     venue.seal();
     let probe = Order { time_in_force: TimeInForce::FillOrKill, ..order(account, Side::Buy, 2_000, 10_000) };
-    let takes: Vec<Entry> = (0..200).map(|_| venue.entry(taker, Action::Place(probe))).collect();
+    let takes: Vec<Entry> = (0..300).map(|_| venue.entry(taker, Action::Place(probe))).collect();
     takes.iter().for_each(|take| _ = venue.commit(take.clone()));
     venue.wait(12_100);
-    let records = venue.seal_on(Seal { capacity: Some(1_000_000), ..Venue::SEAL });
+    let records = venue.seal();
     (venue, takes, records)
 }
 
@@ -39,7 +38,7 @@ fn a_take_does_not_wait_for_its_turn_once_its_key_is_over() {
     let (mut venue, takes, records) = lose_keys();
     let effects = effects(&records);
     assert_eq!(effects.len(), takes.len());
-    assert_eq!([effects[0].1, effects[199].1], [Effect::Rejected(Rejection::CannotFill), LATE]);
+    assert_eq!([effects[0].1, effects[299].1], [Effect::Rejected(Rejection::CannotFill), LATE]);
     venue.engine = restored(&venue.engine.snapshot());
     venue.seal();
 }

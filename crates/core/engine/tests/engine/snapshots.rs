@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "c29db54303a01b0572f2550c6142b9a8068498ec8b97357b5e718c3e825e26bc"
+        "b073802a332abfd47f0a2b0aa3960cfec7cdbb9935128dd7c2352785ad90eb2f"
     );
 }
 

@@ -208,7 +208,7 @@ fn the_protocol_has_grown_only_as_clients_can_follow() {
                 Reply Verdict Update Answer AdminAnswer PastAnswer MarketAnswer Fate";
     let delimited = "Effect Refusal Detail Record Removal Cause OrderStatus Action Operation Admin Control";
     // Every client that can skip a variant knows these.
-    let known = [("Admin", "FundInsurance"), ("Detail", "Cut")];
+    let known = [("Admin", "FundInsurance")];
     let today = layouts();
     for (kind, released) in parse(RELEASED) {
         let (Layout::Variants(released), Layout::Variants(variants)) = (&released, &today[&kind]) else {

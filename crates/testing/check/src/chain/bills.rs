@@ -28,8 +28,8 @@ impl Bills {
     /// A message's details come before its own record.
     pub(super) fn note_detail(&mut self, message: OrderRef, detail: Detail) {
         match detail {
+            Detail::CUT => _ = self.cut.insert(short_name(message)),
             Detail::Cost(cost) => _ = self.costs.insert(short_name(message), cost),
-            Detail::Cut => _ = self.cut.insert(short_name(message)),
             _ => {}
         }
     }

@@ -32,7 +32,7 @@ fn run_with(script: &mut Script, at_us: Micros, action: Action, details: &[Detai
 fn cut_at(cost: u32, action: Action, effect: Effect) -> Script {
     let mut script = Script::new();
     busy_at(&mut script, 5 * T);
-    run_with(&mut script, 5 * T, action, &[Detail::Cost(cost), Detail::Cut], effect);
+    run_with(&mut script, 5 * T, action, &[Detail::Cost(cost), Detail::CUT], effect);
     script
 }
 
@@ -81,7 +81,7 @@ fn a_refused_copy_of_a_take_that_was_later_cut_used_only_its_list_price() {
     busy_at(&mut script, 5 * T);
     let entry = script.entry(5 * T, TAKER, plain_take());
     script.answer(5 * T, &entry, THROTTLED);
-    for detail in [Detail::Cost(500), Detail::Cut] {
+    for detail in [Detail::Cost(500), Detail::CUT] {
         script.record(next(6 * T), Record::Detail { message: name(&entry), detail });
     }
     script.run_in(next(6 * T), 6 * T, &entry, UNFILLED);
@@ -91,7 +91,7 @@ fn a_refused_copy_of_a_take_that_was_later_cut_used_only_its_list_price() {
 #[test]
 fn an_idle_venue_cuts_nothing() {
     let mut script = Script::new();
-    run_with(&mut script, 5 * T, plain_take(), &[Detail::Cost(30), Detail::Cut], UNFILLED);
+    run_with(&mut script, 5 * T, plain_take(), &[Detail::Cost(30), Detail::CUT], UNFILLED);
     script.breaks(WronglyThrottled);
 }
 
@@ -102,7 +102,7 @@ fn a_cut_take_offered_all_that_a_take_can_cost() {
         let mut script = Script::new();
         script.facts.end_us = 6 * T;
         for at_us in (T..6 * T).step_by(100 * MS as usize) {
-            run_with(&mut script, at_us, plain_take(), &[Detail::Cost(cost), Detail::Cut], UNFILLED);
+            run_with(&mut script, at_us, plain_take(), &[Detail::Cost(cost), Detail::CUT], UNFILLED);
         }
         script
     };
@@ -124,10 +124,10 @@ fn a_flooder_whose_takes_are_cut_gets_no_room_for_being_near_its_floor() {
         script.facts.weights.push((HolderId(MAKER.0), 9));
         for number in 0..500 {
             let (at_us, cost) = (T + number * 10 * MS, (number + 1) * per_s / 100 - number * per_s / 100);
-            run_with(&mut script, at_us, plain_take(), &[Detail::Cost(cost as u32), Detail::Cut], UNFILLED);
+            run_with(&mut script, at_us, plain_take(), &[Detail::Cost(cost as u32), Detail::CUT], UNFILLED);
             let entry =
                 script.entry(at_us, MAKER, order(ACCOUNTS[0], Side::Buy, TimeInForce::ImmediateOrCancel));
-            for detail in [Detail::Cost(89), Detail::Cut] {
+            for detail in [Detail::Cost(89), Detail::CUT] {
                 script.record(next(at_us), Record::Detail { message: name(&entry), detail });
             }
             script.run_in(next(at_us), at_us, &entry, UNFILLED);
@@ -150,7 +150,7 @@ fn only_a_take_that_is_no_closing_order_may_be_cut() {
             run_with(&mut script, 5 * T - 500 * MS, action.clone(), &[], effect);
         }
         script.holds();
-        run_with(&mut script, 5 * T, action, &[Detail::Cut], effect);
+        run_with(&mut script, 5 * T, action, &[Detail::CUT], effect);
         script.breaks(WronglyThrottled);
     }
 }

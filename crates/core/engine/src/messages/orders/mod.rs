@@ -36,7 +36,7 @@ impl Engine {
     /// Has the order wait for the seal.
     #[inline(always)]
     pub(super) fn queue_order(&mut self, routed: &Routed, phase: Phase, claim: Claim) {
-        self.charge(&routed.entry, claim.gateway);
+        self.charge(&routed.entry, claim.gateway, claim.arrived);
         if claim.filled.0 > 0 {
             self.books.keep_inherited(name_of(&routed.entry), claim.filled);
         }

@@ -68,6 +68,8 @@ struct Exchange {
     filled: BTreeMap<OrderRef, u32>,
     /// The reduce-only orders that were made smaller.
     cut: BTreeSet<OrderRef>,
+    /// The cost at which each take ran out of its share. The model keeps no ledger, and is told.
+    cut_at: BTreeMap<OrderRef, u32>,
     /// What will run at the seal.
     queue: Vec<Routed>,
     deposits: i128,
@@ -214,7 +216,8 @@ impl Reference {
     }
 
     /// The records lack the levels, which tests compare through the books.
-    pub fn seal(&mut self, seal: Seal) -> (Notices, Vec<Record>) {
+    pub fn seal(&mut self, seal: Seal, cut_at: BTreeMap<OrderRef, u32>) -> (Notices, Vec<Record>) {
+        self.exchange.cut_at = cut_at;
         let mut notices = Vec::new();
         self.exchange.begin_seal(seal);
         self.exchange.draw = seal.draw;

@@ -28,6 +28,12 @@ pub struct Take {
     pub self_trade: SelfTrade,
 }
 
+#[derive(PartialEq)]
+pub enum Ending {
+    MetItself,
+    Cut,
+}
+
 impl Open {
     pub fn is_under(&self, (sender, account, market, key): &CancelAll) -> bool {
         [None, Some(self.name.sender)].contains(sender)
@@ -138,11 +144,17 @@ impl Exchange {
         ensure(has_margin || only_closes && may_close, Margin)?;
 
         let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
+        let paid_for = self.cut_at.get(&name).and_then(|cost| match time_in_force {
+            FillOrKill => Some((cost + 31) / 4),
+            _ => (!order.reduce_only).then_some((cost + 31) / 8),
+        });
         ensure(time_in_force != PostOnly || self.next_match(&take).is_none(), WouldTake)?;
         ensure(self.now >= self.controls.reopens || self.next_match(&take).is_none(), Reopening)?;
         if self.next_match(&take).is_some() || time_in_force == FillOrKill {
             let mut trial = self.clone();
-            ensure(trial.take(&take).0 == size || time_in_force != FillOrKill, CannotFill)?;
+            let (filled, ending) = trial.take_within(&take, paid_for);
+            let shortfall = if ending == Some(Ending::Cut) { Overloaded } else { CannotFill };
+            ensure(filled == size || time_in_force != FillOrKill, shortfall)?;
             let (open, terms) = (trial.open_interest(market), self.market(market));
             let winning =
                 |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
@@ -155,9 +167,10 @@ impl Exchange {
                 OpenInterest,
             )?;
         }
-        let (filled, met_itself) = self.take(&take);
+        let (filled, ending) = self.take_within(&take, paid_for);
+        assert_eq!(ending == Some(Ending::Cut), self.cut_at.contains_key(&name), "{name:?}");
         self.follow_trades();
-        let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && !met_itself;
+        let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && ending.is_none();
         order.size = Size(if rests { (size - filled) as u32 } else { 0 });
         if order.size.0 > 0 && order.reduce_only {
             let mut trial = self.clone();
@@ -175,20 +188,29 @@ impl Exchange {
         Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
     }
 
-    /// The size filled, and whether self-trade prevention ended the taker.
-    pub fn take(&mut self, take: &Take) -> (i128, bool) {
-        let mut filled = 0;
+    /// The size filled, and what ended the taker early.
+    pub fn take(&mut self, take: &Take) -> (i128, Option<Ending>) {
+        self.take_within(take, None)
+    }
+
+    /// It meets no more orders than are `paid_for`.
+    fn take_within(&mut self, take: &Take, paid_for: Option<u32>) -> (i128, Option<Ending>) {
+        let (mut filled, mut met) = (0, 0);
         while filled < take.size
             && let Some(at) = self.next_match(take)
         {
+            if paid_for == Some(met) {
+                return (filled, Some(Ending::Cut));
+            }
+            met += 1;
             let Open { name, order } = self.open[at].clone();
             if order.account == take.account {
                 match take.self_trade {
-                    SelfTrade::CancelIncoming => return (filled, true),
+                    SelfTrade::CancelIncoming => return (filled, Some(Ending::MetItself)),
                     SelfTrade::CancelResting => self.drop_order(at, Removal::SelfTrade),
                     SelfTrade::CancelBoth => {
                         self.drop_order(at, Removal::SelfTrade);
-                        return (filled, true);
+                        return (filled, Some(Ending::MetItself));
                     }
                 }
                 continue;
@@ -244,7 +266,7 @@ impl Exchange {
                 self.drop_order(at, Removal::ReduceOnly);
             }
         }
-        (filled, false)
+        (filled, None)
     }
 
     pub fn drop_order(&mut self, at: usize, cause: Removal) {

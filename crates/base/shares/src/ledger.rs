@@ -1,0 +1,328 @@
+//! The ledger while it is awake: its rows, and its verdicts.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{Class, HolderId, codec};
+use xxhash_rust::xxh3::xxh3_128;
+
+use crate::census::{Census, Period};
+use crate::counts::Counts;
+use crate::history::{History, MEMORY_MS};
+use crate::keys::{KeyRow, Part, Rivals};
+use crate::payment::{Debt, MOST_SPARE_MS, idle_figures, most_owed};
+use crate::table::{Id, Place, Table};
+use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, price};
+
+/// An older copy does not put its holder in the crowd, where it would stay for longer than the contract counts it.
+const CROWD_MS: u64 = 900;
+const LONGEST_RETRY_MS: i64 = 10_000;
+
+/// One holder in one class.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Row {
+    /// Its debt ends when [`Figures::paid`] reaches this, so a payment need not write to it.
+    pub due: Amount,
+    pub weight: u32,
+    /// When its largest recent message is paid for, at the level at which it ran.
+    large_until_ms: u64,
+    /// How long that takes if no other key goes ahead of it.
+    large_ms: u64,
+    /// The most credit that a recent copy had. It runs down as `due` does.
+    credit_due: Amount,
+    /// What it has used of that. It gets it back as it leaves its share unused.
+    drawn: Amount,
+    /// [`Figures::paid`] when it last owed nothing. It has left no later payment unused.
+    clear_at: Amount,
+    pub seen: Period,
+    counts: Counts,
+    rivals: Rivals,
+}
+
+impl Row {
+    /// For each unit of weight. If it is negative, the holder could have been paid so much more.
+    #[inline]
+    pub fn debt(&self, figures: &Figures) -> Amount {
+        self.due.wrapping_sub(figures.paid)
+    }
+
+    /// What is left to pay of its largest recent message.
+    #[inline]
+    pub fn large_debt(&self, now_ms: u64, figures: &Figures) -> Amount {
+        let left_ms = self.large_until_ms.saturating_sub(now_ms) as i64;
+        figures.level_per_ms.saturating_mul(left_ms).min(Amount::MAX / 4)
+    }
+}
+
+/// All but the rows.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Venue {
+    // These change only between commits.
+    pub now_ms: u64,
+    pub terms: Terms,
+    pub figures: [Figures; 4],
+    pub history: History,
+    /// When it last had cause to be awake.
+    pub busy_ms: u64,
+    /// To light copies while the arrears have room, and to heavy ones while some capacity has gone unused.
+    pub gives_credit: [bool; 2],
+
+    // Sums, which no verdict reads.
+    pub owed: [Amount; 4],
+    pub crowds: [Census; 4],
+    /// What copies have drawn on payments from before they were judged, less the capacity that went unused lately.
+    pub arrears: Amount,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[borsh(init = list_debtors)]
+pub struct Ledger {
+    pub venue: Venue,
+    pub holders: Table<Row>,
+    pub keys: Table<KeyRow>,
+    /// By class: just the rows whose debt is above 0.
+    #[borsh(skip)]
+    pub debtors: [Vec<Place>; 4],
+    #[borsh(skip)]
+    pub scratch: Vec<Debt>,
+}
+
+/// Where a copy's holder and key stand.
+struct Standing {
+    place: Place,
+    debt: Amount,
+    /// What the copy may use of the payments from while it waited.
+    credit: Amount,
+    key: Option<(Place, Part)>,
+}
+
+impl Venue {
+    /// The time that a copy is tested at.
+    #[inline]
+    fn stamp_ms(&self, offer: &Offer) -> u64 {
+        offer.stamp_ms.min(self.now_ms)
+    }
+
+    /// The earliest that it can have arrived. It is counted at this time, since that can only help its holder.
+    #[inline]
+    fn arrived_ms(&self, offer: &Offer) -> u64 {
+        self.stamp_ms(offer).saturating_sub(offer.waited_ms.into())
+    }
+
+    #[inline]
+    fn age_ms(&self, offer: &Offer) -> u64 {
+        self.now_ms - self.arrived_ms(offer)
+    }
+
+    /// What its holder could have been paid while it waited for longer than is usual. The heavy lanes also wait
+    /// because the machines are full, and such a backlog is just what must be refused.
+    #[inline]
+    fn credit(&self, offer: &Offer) -> Amount {
+        match self.age_ms(offer).min(MEMORY_MS).saturating_sub(self.terms.stall_ms() / 5) {
+            0 => 0,
+            _ if !self.gives_credit[usize::from(offer.is_heavy)] => 0,
+            late_ms => self.history.paid_since(offer.class, self.now_ms - late_ms),
+        }
+    }
+
+    /// The other half of the time for a cancel is for the refusal's way back.
+    #[inline]
+    fn is_too_old_to_refuse(&self, offer: &Offer) -> bool {
+        let is_urgent = matches!(offer.class, Class::Exit | Class::Cancel);
+        self.age_ms(offer) > if is_urgent { self.terms.stall_ms() / 2 } else { MEMORY_MS }
+    }
+
+    #[inline]
+    fn floor_room(&self, row: &Row, offer: &Offer, crowd: u64) -> i64 {
+        if offer.is_pull {
+            return -1;
+        }
+        let capacity_per_ms = self.history.capacity_per_ms(self.arrived_ms(offer));
+        let guarantee = self.terms.guarantee_of(offer.class, capacity_per_ms) as u64;
+        let weight = u64::from(offer.weight);
+        row.counts.room(self.stamp_ms(offer), (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount)
+    }
+}
+
+impl Ledger {
+    pub fn new(now_ms: u64, terms: Terms) -> Self {
+        let (owed, crowds, holders, keys, debtors, scratch) = Default::default();
+        let venue = Venue {
+            now_ms,
+            terms,
+            figures: idle_figures(&terms),
+            history: History::new(now_ms, terms.capacity_per_ms()),
+            busy_ms: now_ms,
+            gives_credit: [true; 2],
+            owed,
+            crowds,
+            arrears: -terms.capacity_per_ms() * MOST_SPARE_MS,
+        };
+        Self { venue, holders, keys, debtors, scratch }
+    }
+
+    fn list_debtors(&mut self) {
+        for (id, place, row) in self.holders.iter() {
+            if row.debt(&self.venue.figures[id.class()]) > 0 {
+                self.debtors[id.class()].push(place);
+            }
+        }
+    }
+
+    pub fn judge(&mut self, offer: &Offer) -> Result<(), Throttle> {
+        let standing = self.look_up(offer);
+        let uncounted = if offer.is_repeat { offer.cost } else { 0 };
+        self.count(&standing, offer, offer.cost - uncounted);
+        let (venue, room) = (&self.venue, self.share_room(&standing, offer));
+        let figures = &venue.figures[offer.class as usize];
+        if room > 0
+            || venue.is_too_old_to_refuse(offer)
+            || venue.floor_room(&self.holders[standing.place], offer, figures.crowd) >= uncounted.into()
+        {
+            self.count(&standing, offer, uncounted);
+            self.add_debt(&standing, offer, offer.cost);
+            return Ok(());
+        }
+        let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
+        Err(Throttle {
+            rate_per_s: (per_ms.min(venue.terms.capacity_per_ms()) * 1_000 / UNIT).max(1) as u32,
+            retry_after_ms: (1 - room / figures.level_per_ms).min(LONGEST_RETRY_MS) as u32,
+        })
+    }
+
+    pub fn charge(&mut self, offer: &Offer, cost: u32) {
+        let standing = self.look_up(offer);
+        self.count(&standing, offer, cost);
+        self.add_debt(&standing, offer, cost);
+    }
+
+    pub fn room(&mut self, offer: &Offer) -> u32 {
+        let (standing, class) = (self.look_up(offer), offer.class as usize);
+        let venue = &self.venue;
+        // Until the next payment, each of a crowd that comes at once has the allowance of a holder that is alone.
+        let left = most_owed(&venue.terms, offer.class, venue.figures[class].budget_per_ms)
+            - venue.owed[class]
+            - venue.arrears.max(0);
+        let share = self.share_room(&standing, offer).saturating_mul(offer.weight.into()).min(left) / UNIT;
+        let crowd = venue.crowds[class].total(Period::at(venue.now_ms));
+        share.max(venue.floor_room(&self.holders[standing.place], offer, crowd)).clamp(0, u32::MAX.into())
+            as u32
+    }
+
+    /// Finds the copy's rows, and notes that its holder and its key have been seen.
+    #[inline(always)]
+    fn look_up(&mut self, offer: &Offer) -> Standing {
+        let Self { venue, holders, keys, .. } = self;
+        let (figures, now) = (&venue.figures[offer.class as usize], Period::at(venue.now_ms));
+        let place = holders.find_or_add(Id::new(offer.holder.0, offer.class), venue.now_ms, || {
+            let (seen, counts, rivals) = Default::default();
+            let (due, weight) = (figures.paid, offer.weight);
+            Row {
+                due,
+                weight,
+                large_until_ms: 0,
+                large_ms: 0,
+                credit_due: due,
+                drawn: 0,
+                clear_at: due,
+                seen,
+                counts,
+                rivals,
+            }
+        });
+        let row = &mut holders[place];
+        if row.weight != offer.weight {
+            let owed = row.debt(figures).max(0) as u64 * u64::from(row.weight);
+            row.due = figures.paid.wrapping_add(owed.div_ceil(offer.weight.into()) as Amount);
+            row.weight = offer.weight;
+        }
+        if !offer.is_pull && venue.age_ms(offer) < CROWD_MS {
+            venue.crowds[offer.class as usize].note(now, &mut row.seen, offer.weight);
+        }
+        let (debt, unused) = (row.debt(figures).max(0), -row.debt(figures).min(0));
+        (row.due, row.drawn) = (figures.paid.wrapping_add(debt), (row.drawn - unused).max(0));
+        // The copies of a backlog come in any order, so each has the credit of the oldest.
+        let own_credit = venue.credit(offer);
+        let most_credit = row.credit_due.wrapping_sub(figures.paid).max(own_credit);
+        row.credit_due = figures.paid.wrapping_add(most_credit);
+        row.clear_at = if debt == 0 { figures.paid } else { row.clear_at };
+        let used = figures.paid.wrapping_sub(row.clear_at).clamp(0, most_credit) + row.drawn;
+        let credit = if own_credit > 0 { (most_credit - used).max(0) } else { 0 };
+        let is_owner = offer.sender.0 == offer.holder.0;
+        let mut key = None;
+        if debt > figures.allowance / 2 && (!is_owner || row.rivals.has_agents(now)) {
+            let at =
+                keys.find_or_add(Id::new(offer.sender.0, offer.class), venue.now_ms, || KeyRow::new(figures));
+            key = row.rivals.note(now, &mut keys[at], is_owner, figures).map(|part| (at, part));
+        }
+        Standing { place, debt, credit, key }
+    }
+
+    /// How far the holder's debt is below what this key may take it to.
+    #[inline(always)]
+    fn share_room(&self, standing: &Standing, offer: &Offer) -> Amount {
+        let (figures, one) = (&self.venue.figures[offer.class as usize], price(1, offer.weight));
+        let room = figures.allowance + one + standing.credit - standing.debt;
+        let Some((_, Part { steps: steps @ 1.., .. })) = standing.key else { return room };
+        // It need not wait for another key's large message to be paid off, unless it is as large itself.
+        let large = self.holders[standing.place].large_debt(self.venue.now_ms, figures);
+        room + steps * (one + figures.allowance / 10) + (large + one - price(offer.cost, offer.weight)).max(0)
+    }
+
+    #[inline(always)]
+    fn count(&mut self, standing: &Standing, offer: &Offer, cost: u32) {
+        if cost > 0 && !offer.is_pull {
+            self.holders[standing.place].counts.add(self.venue.arrived_ms(offer), cost);
+        }
+    }
+
+    #[inline(always)]
+    fn add_debt(&mut self, &Standing { place, debt, credit, key }: &Standing, offer: &Offer, cost: u32) {
+        let (venue, class, price) = (&mut self.venue, offer.class as usize, price(cost, offer.weight));
+        let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
+        // Credit keeps most of the allowance free for the copies that come in time.
+        let drawn = (debt + price - figures.allowance / 5).clamp(0, price.min(credit));
+        (row.due, row.drawn) = (row.due.wrapping_add(price - drawn), row.drawn + drawn);
+        venue.owed[class] += (price - drawn) * Amount::from(offer.weight);
+        venue.arrears += drawn * Amount::from(offer.weight);
+        if debt == 0 && price > drawn {
+            self.debtors[class].push(place);
+        }
+        let goes_ahead = key.is_some_and(|(_, part)| part.steps > 0) && row.large_until_ms > venue.now_ms;
+        if cost > 1 || goes_ahead {
+            let own_ms = (price as u64).div_ceil(figures.level_per_ms as u64);
+            let left_ms = row.large_until_ms.saturating_sub(venue.now_ms);
+            row.large_ms = if own_ms >= left_ms { own_ms } else { row.large_ms };
+            let left_ms = if goes_ahead { (left_ms + own_ms).min(row.large_ms) } else { left_ms.max(own_ms) };
+            row.large_until_ms = venue.now_ms.saturating_add(left_ms);
+        }
+        if let Some((at, part)) = key {
+            self.keys[at].charge(price, part, figures);
+        }
+    }
+
+    pub fn keeps_to(&self, offer: &Offer, per_ms: Amount) -> bool {
+        let per_ms = per_ms.saturating_mul(offer.weight.into()).min(Amount::MAX / 2_000);
+        let row = self.holders.get(Id::new(offer.holder.0, offer.class));
+        row.is_none_or(|row| row.counts.room(self.venue.stamp_ms(offer), per_ms) >= 0)
+    }
+
+    pub fn debt(&self, holder: HolderId, class: Class) -> Amount {
+        let row = self.holders.get(Id::new(holder.0, class));
+        row.map_or(0, |row| row.debt(&self.venue.figures[class as usize]).max(0))
+    }
+
+    pub fn figures(&self) -> [Figures; 4] {
+        self.venue.figures
+    }
+
+    pub fn calm_ms(&self) -> u64 {
+        self.venue.now_ms - self.venue.busy_ms
+    }
+
+    pub fn rows(&self) -> usize {
+        self.holders.len() + self.keys.len()
+    }
+
+    pub fn checksum(&mut self) -> u128 {
+        xxh3_128(&codec::encode(&(&self.venue, self.holders.checksum(), self.keys.checksum())))
+    }
+}

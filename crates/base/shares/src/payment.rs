@@ -1,0 +1,167 @@
+//! Pays the capacity towards the debts, bounds them, and works out the figures.
+//!
+//! A payment reads each debtor. It waits until it is worth a quarter of a message to each, so its work is in proportion to
+//! what the venue admits, however many holders there are.
+
+use tidewater_types::Class;
+
+use crate::census::Period;
+use crate::history::MEMORY_MS;
+use crate::keys::OWNERS_STEPS;
+use crate::ledger::Ledger;
+use crate::{Amount, Figures, Terms, UNIT, price};
+
+/// A holder may owe so much of the level.
+const ALLOWANCE_MS: u64 = 100;
+const LONGEST_WAIT_MS: u64 = 50;
+/// A class's budget follows what the others leave over about this time.
+const BUDGET_MS: i64 = 25;
+/// Arrears are paid over about this time, and unused capacity is forgotten over it.
+const ARREARS_MS: i64 = 500;
+/// More are forgiven, so that over half of the capacity is always left for the debts.
+const MOST_ARREARS_MS: i64 = ARREARS_MS * 2 / 5;
+pub const MOST_SPARE_MS: i64 = 1_000;
+/// A row that has not been seen for so many periods has nothing left that a verdict could read.
+const IDLE_PERIODS: u64 = 4;
+
+/// What a holder owes for each unit of its weight, and that weight.
+pub type Debt = (Amount, i64);
+
+/// Takes spend only at seals, so their allowance must last from one to the next.
+fn allowance_ms(terms: &Terms, class: Class) -> u64 {
+    if class == Class::Take { ALLOWANCE_MS.max(terms.stall_ms() / 4) } else { ALLOWANCE_MS }
+}
+
+/// A class may owe a quarter more than its holders' allowances add up to when all are busy.
+pub fn most_owed(terms: &Terms, class: Class, budget_per_ms: Amount) -> Amount {
+    budget_per_ms * allowance_ms(terms, class) as i64 / 4 * 5
+}
+
+pub fn idle_figures(terms: &Terms) -> [Figures; 4] {
+    let per_ms = terms.capacity_per_ms();
+    Class::ALL.map(|class| Figures {
+        level_per_ms: per_ms,
+        floor_per_ms: terms.guarantee_of(class, per_ms),
+        allowance: per_ms * allowance_ms(terms, class) as i64,
+        budget_per_ms: per_ms,
+        ..Figures::default()
+    })
+}
+
+impl Ledger {
+    pub fn advance(&mut self, now_ms: u64, terms: Terms) {
+        let (venue, now) = (&mut self.venue, Period::at(now_ms));
+        let (before_per_ms, per_ms) = (venue.terms.capacity_per_ms(), terms.capacity_per_ms());
+        (venue.now_ms, venue.terms) = (now_ms, terms);
+        venue.history.note_capacity(now_ms, before_per_ms, per_ms);
+        if per_ms < before_per_ms {
+            // The machines could not have run what went unused of the old capacity.
+            venue.arrears = venue.arrears.max(0);
+        }
+        for (class, figures) in Class::ALL.into_iter().zip(&mut venue.figures) {
+            figures.crowd = venue.crowds[class as usize].total(now);
+            figures.floor_per_ms = terms.guarantee_of(class, per_ms) / figures.crowd.max(1) as i64;
+            figures.budget_per_ms = figures.budget_per_ms.clamp(terms.guarantee_of(class, per_ms), per_ms);
+        }
+        if terms.is_cause_to_wake((venue.owed.iter().sum::<Amount>() / UNIT) as u64) {
+            venue.busy_ms = now_ms;
+        }
+        let span_ms = (now_ms - venue.history.paid_until_ms()).min(MEMORY_MS);
+        let debtors = self.debtors.iter().map(Vec::len).sum::<usize>() as i64;
+        if span_ms >= LONGEST_WAIT_MS || per_ms * span_ms as i64 > debtors * UNIT / 4 {
+            self.pay(span_ms as i64);
+        }
+        self.venue.gives_credit = [MOST_ARREARS_MS * 3 / 4, -1].map(|ms| self.venue.arrears < per_ms * ms);
+        let figures = &self.venue.figures;
+        self.holders.forget(now_ms, |id, row| {
+            now.since(row.seen) >= IDLE_PERIODS && row.debt(&figures[id.class()]) <= 0
+        });
+        self.keys.forget(now_ms, |_, key| now.since(key.seen) >= IDLE_PERIODS);
+    }
+
+    fn pay(&mut self, span_ms: i64) {
+        let venue = &mut self.venue;
+        let (per_ms, owed) = (venue.terms.capacity_per_ms(), venue.owed);
+        venue.arrears = venue.arrears.clamp(-per_ms * MOST_SPARE_MS, per_ms * MOST_ARREARS_MS);
+        let instalment = venue.arrears / ARREARS_MS * span_ms.min(ARREARS_MS);
+        let pot = per_ms * span_ms - instalment.max(0);
+        venue.arrears -= instalment + (pot - owed.iter().sum::<Amount>()).max(0);
+        for class in Class::ALL {
+            self.pay_class(class, span_ms, left_by_others(&self.venue.terms, class, pot, owed));
+        }
+        let venue = &mut self.venue;
+        venue.history.note_payment(venue.now_ms, venue.figures.map(|figures| figures.paid));
+    }
+
+    fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount) {
+        let Self { venue, holders, scratch: debts, .. } = self;
+        let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
+        debts.clear();
+        debts.extend(
+            debtors.iter().map(|&place| (holders[place].debt(figures), holders[place].weight.into())),
+        );
+        let (each, allowance_ms) = (fill(supply, debts), allowance_ms(&venue.terms, class) as i64);
+        figures.is_limiting = debts.iter().any(|&(debt, _)| debt >= figures.allowance);
+        figures.budget_per_ms +=
+            (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
+
+        // The largest debts are cut to the *mark*, at which the class owes the most that it may. Or else a crowd that joins
+        // would take the old level, and an old debt would shut its holder out at the new.
+        let mark = fill(most_owed(&venue.terms, class, figures.budget_per_ms), debts);
+        let lately = venue.history.paid_since(class, venue.now_ms.saturating_sub(allowance_ms as u64))
+            + each / span_ms * span_ms.min(allowance_ms);
+        figures.allowance = lately.min(mark);
+        figures.level_per_ms = (figures.allowance / allowance_ms).max(1);
+        let kept =
+            mark.clamp(figures.allowance + OWNERS_STEPS * (figures.allowance / 10), 2 * figures.allowance);
+
+        figures.paid = figures.paid.wrapping_add(each);
+        let (mut debts, mut owed) = (debts.iter(), 0);
+        debtors.retain(|&place| {
+            let &(mut debt, weight) = debts.next().expect("each debtor has a debt");
+            if debt > kept {
+                let row = &holders[place];
+                let overdraft =
+                    price(2 + OWNERS_STEPS as u32, row.weight) + row.large_debt(venue.now_ms, figures);
+                if debt > kept + overdraft {
+                    debt = kept + overdraft;
+                    holders[place].due = figures.paid.wrapping_add(debt - each);
+                }
+            }
+            owed += (debt - each).max(0) * weight;
+            debt > each
+        });
+        (figures.owed, venue.owed[class as usize]) = (owed, owed);
+    }
+}
+
+/// What a class could have of the pot, if each of the others takes no more than it owes.
+fn left_by_others(terms: &Terms, class: Class, mut pot: Amount, owed: [Amount; 4]) -> Amount {
+    let percent = |class: usize| i64::from(terms.budgets.0[class].max(1));
+    let mut others = [1, 2, 3].map(|step| (class as usize + step) % 4);
+    others.sort_by_key(|&other| owed[other] / percent(other));
+    let mut claims: i64 = (0..4).map(percent).sum();
+    for other in others {
+        pot -= owed[other].min(pot / claims * percent(other));
+        claims -= percent(other);
+    }
+    pot
+}
+
+/// The max-min level at which the debts use up `supply`. If they all fit, it is what the largest could rise to.
+fn fill(supply: Amount, debts: &[Debt]) -> Amount {
+    let mut level = 0;
+    loop {
+        let (mut left, mut above, mut largest) = (supply, 0, 0);
+        for &(debt, weight) in debts {
+            (left, above) =
+                if debt <= level { (left - debt * weight, above) } else { (left, above + weight) };
+            largest = debt.max(largest);
+        }
+        match left.checked_div(above) {
+            None => return largest + left,
+            Some(next) if next <= level => return level,
+            Some(next) => level = next,
+        }
+    }
+}

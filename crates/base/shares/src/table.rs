@@ -1,0 +1,174 @@
+//! Rows that are forgotten when they fall idle, with a running checksum. Their places reach neither it nor any result.
+
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
+use std::io;
+use std::ops::{Index, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use tidewater_types::{Class, codec};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// How often a row is looked at, to see whether it has fallen idle.
+const REVIEW_MS: u64 = 2_000;
+
+/// A holder or a sender, in a class.
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Id(u64);
+
+impl Id {
+    #[inline]
+    pub fn new(number: u32, class: Class) -> Self {
+        Self(u64::from(number) * 4 + class as u64)
+    }
+
+    pub fn class(self) -> usize {
+        (self.0 % 4) as usize
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Place(u32);
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Slot<R> {
+    id: Id,
+    reviewed_ms: u64,
+    row: R,
+    /// Its part of the checksum. It is 0 while it is listed as changed.
+    #[borsh(skip)]
+    hash: u64,
+}
+
+#[derive(Clone)]
+pub struct Table<R> {
+    slots: Vec<Slot<R>>,
+    free: Vec<Place>,
+    places: HashMap<Id, Place>,
+    /// Every row, in order of review.
+    reviews: VecDeque<Place>,
+    /// These may since have been freed.
+    changed: Vec<Place>,
+    checksum: u64,
+}
+
+/// What a free slot has for its time of review.
+const FREE: u64 = u64::MAX;
+
+impl<R> Default for Table<R> {
+    fn default() -> Self {
+        let (slots, free, places, reviews, changed) = Default::default();
+        Self { slots, free, places, reviews, changed, checksum: 0 }
+    }
+}
+
+impl<R> Table<R> {
+    pub fn len(&self) -> usize {
+        self.places.len()
+    }
+
+    #[inline]
+    pub fn get(&self, id: Id) -> Option<&R> {
+        self.places.get(&id).map(|&place| &self[place])
+    }
+
+    #[inline]
+    pub fn find_or_add(&mut self, id: Id, now_ms: u64, new: impl FnOnce() -> R) -> Place {
+        let vacancy = match self.places.entry(id) {
+            Entry::Occupied(found) => return *found.get(),
+            Entry::Vacant(vacancy) => vacancy,
+        };
+        let slot = Slot { id, reviewed_ms: now_ms.min(FREE - 1), row: new(), hash: 0 };
+        let place = *vacancy.insert(self.free.last().copied().unwrap_or(Place(self.slots.len() as u32)));
+        if self.free.pop().is_some() {
+            *self.change(place) = slot;
+        } else {
+            self.slots.push(slot);
+            self.changed.push(place);
+        }
+        self.reviews.push_back(place);
+        place
+    }
+
+    #[inline]
+    fn change(&mut self, place: Place) -> &mut Slot<R> {
+        let slot = &mut self.slots[place.0 as usize];
+        if slot.hash != 0 {
+            self.checksum = self.checksum.wrapping_sub(std::mem::take(&mut slot.hash));
+            self.changed.push(place);
+        }
+        slot
+    }
+
+    /// Reviews the rows that are due.
+    pub fn forget(&mut self, now_ms: u64, is_idle: impl Fn(Id, &R) -> bool) {
+        while let Some(place) =
+            self.reviews.pop_front_if(|it| now_ms - self.slots[it.0 as usize].reviewed_ms >= REVIEW_MS)
+        {
+            let slot = self.change(place);
+            let id = slot.id;
+            if is_idle(id, &slot.row) {
+                slot.reviewed_ms = FREE;
+                self.places.remove(&id);
+                self.free.push(place);
+            } else {
+                slot.reviewed_ms = now_ms.min(FREE - 1);
+                self.reviews.push_back(place);
+            }
+        }
+    }
+
+    /// In no order that a result may depend on.
+    pub fn iter(&self) -> impl Iterator<Item = (Id, Place, &R)> {
+        self.reviews.iter().map(|&place| (self.slots[place.0 as usize].id, place, &self[place]))
+    }
+
+    pub fn checksum(&mut self) -> u64
+    where
+        R: BorshSerialize,
+    {
+        for place in self.changed.drain(..) {
+            let slot = &mut self.slots[place.0 as usize];
+            // A free slot must not stay marked as listed, so it adds 1, which is taken off below.
+            slot.hash =
+                if slot.reviewed_ms == FREE { 1 } else { codec::with_encoding(&*slot, xxh3_64).max(1) };
+            self.checksum = self.checksum.wrapping_add(slot.hash);
+        }
+        self.checksum.wrapping_sub(self.free.len() as u64)
+    }
+}
+
+impl<R> Index<Place> for Table<R> {
+    type Output = R;
+
+    #[inline]
+    fn index(&self, place: Place) -> &R {
+        &self.slots[place.0 as usize].row
+    }
+}
+
+impl<R> IndexMut<Place> for Table<R> {
+    #[inline]
+    fn index_mut(&mut self, place: Place) -> &mut R {
+        &mut self.change(place).row
+    }
+}
+
+impl<R: BorshSerialize> BorshSerialize for Table<R> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.reviews.len() as u32).serialize(writer)?;
+        self.reviews.iter().try_for_each(|place| self.slots[place.0 as usize].serialize(writer))
+    }
+}
+
+impl<R: BorshDeserialize> BorshDeserialize for Table<R> {
+    fn deserialize_reader<S: io::Read>(reader: &mut S) -> io::Result<Self> {
+        let mut table = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let Slot { id, reviewed_ms, row, .. } = Slot::deserialize_reader(reader)?;
+            table.find_or_add(id, reviewed_ms, || row);
+        }
+        Ok(table)
+    }
+}

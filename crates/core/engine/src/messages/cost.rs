@@ -1,0 +1,67 @@
+//! What a message may spend beyond its list price, and the charge for what it has spent.
+
+use std::mem;
+
+use tidewater_shares::Offer;
+use tidewater_types::batch::Routed;
+use tidewater_types::detail::Detail;
+use tidewater_types::peer::Bill;
+use tidewater_types::stamp::{Stamp, TICK_MS};
+use tidewater_types::{Entry, GatewayId};
+
+use super::claim::Claim;
+use crate::Engine;
+use crate::block::name_of;
+
+/// See [`Claim::arrived`].
+#[inline(always)]
+pub(super) fn arrival(routed: &Routed) -> Stamp {
+    Stamp(routed.stamp.0.wrapping_sub(routed.attempt.map_or(0, |it| it.waited_ms / TICK_MS as u16)))
+}
+
+impl Engine {
+    /// `None` for a message that draws on no share.
+    #[inline]
+    pub(super) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
+        let (class, holder) = (entry.action.class()?, self.access.senders().holder(entry.sender)?);
+        Some(Offer {
+            holder,
+            sender: entry.sender,
+            weight: self.policy().weight(holder),
+            class,
+            cost: entry.action.cost(),
+            stamp_ms: stamp.time(self.clock.now()),
+            waited_ms: 0,
+            is_repeat: false,
+            is_heavy: false,
+            is_pull: entry.action.is_pull(),
+        })
+    }
+
+    #[inline]
+    pub(crate) fn room_for(&mut self, take: &Entry, claim: Claim) -> u32 {
+        let offer = self.shares.ledger.may_cut().then(|| self.offer(take, claim.arrived)).flatten();
+        offer.map_or(u32::MAX, |offer| self.shares.ledger.room(offer))
+    }
+
+    /// Call it as a message ends, before its record.
+    #[inline(always)]
+    pub(super) fn charge(&mut self, entry: &Entry, gateway: GatewayId, arrived: Stamp) {
+        if let Some(extra) = self.block.meter.take_extra() {
+            self.charge_extra(entry, gateway, arrived, extra);
+        }
+    }
+
+    #[cold]
+    fn charge_extra(&mut self, entry: &Entry, gateway: GatewayId, arrived: Stamp, extra: u32) {
+        if mem::take(&mut self.block.meter.is_cut) {
+            self.block.explain(name_of(entry), gateway, Detail::CUT);
+        }
+        let Some(offer @ Offer { holder, sender, class, cost, .. }) = self.offer(entry, arrived) else {
+            return;
+        };
+        self.block.explain(name_of(entry), gateway, Detail::Cost(cost + extra));
+        self.shares.ledger.charge(offer, extra);
+        self.block.meter.bill(Bill { holder, sender, class, listed: cost, extra });
+    }
+}

@@ -1,0 +1,82 @@
+# The engine keeps the ledger of fair shares
+
+## The problem
+
+Eleven tests of fairness failed, and a round of patches to the workers had not ended them. They had two roots. A take's
+cost was billed after it had been spent, so a flood of costly takes got up to 207 shares before its first bill. And seven
+workers spent one share on late gossip, so a burst at every replica got up to 2.2.
+
+All of a holder's copies meet in one place, with their real costs: the engine. So the exact decision moved there, and
+workers only thin a flood.
+
+## How it was tested
+
+A model plays seven sites, the lanes, the seals and one executor in steps of 1 ms, and judges some 60 scenarios by the
+contract. It first ran with a ledger in floating point. Then the real `tidewater-shares` was put in that ledger's place.
+Below, T counts wrongly throttled copies, L late ones, and U unfair windows. Each figure is from one seed, with a refusal
+priced at 0.4 of a message.
+
+## Paying the debts
+
+| option | verdict |
+|---|---|
+| Subtract from every debtor at each commit | Writes, and so hashes, every row at each commit |
+| One running `paid` figure, and a heap of the debtors by when they are paid off | Not built. The mark, to which the largest debts are cut, needs all the large debts and not only the least |
+| **One running figure, and a read of the debtors that waits until it is worth a quarter of a message to each** | Chosen. It waits 50 ms at most, and writes only the rows that it cuts |
+
+A holder that owes nothing is never read, but once, when its row is forgotten. While 40 ms of the capacity cover all that
+is owed and the costliest message too, there are no rows at all.
+
+## The venue's own delay
+
+After a stall, a holder's copies come together, and must not count as a burst.
+
+| option | result |
+|---|---|
+| Excuse a copy that is later than usual, if it keeps to the level by stamps | A holder on a path that is always 100 ms slow got 1.17 shares for good (U21). It also needs each link's usual delay in the anchor |
+| Start a late copy's debt from `paid` as it was on arrival, as fair queueing does | The slow path got 1.00. But one fresh copy that overtakes the backlog uses the credit up: 676 of a maker's copies were refused after a stall of 600 ms |
+| **A credit beside the debt: what was paid while the oldest recent copy waited, and the holder left unused** | 1.00 shares, and none refused |
+
+What is drawn on credit must still come out of the capacity, so it goes into the venue's *arrears*. Three wrong guesses:
+
+- Heavy lanes had credit too. As a tenfold overload began, their whole backlog ran on payments from when the venue was
+  idle, and the arrears then took three quarters of the capacity from quiet holders: T7,036, and U9 at 2.5 times. Now
+  they have credit only while capacity has gone unused, and a fall in the capacity ends that. Both figures became 0.
+- Arrears beyond a bound were forgiven. With half the traffic on slow paths the venue then admitted too much (U20). Now
+  credit stops at the bound.
+- A holder that always owed kept the credit of its first copies. On a path 1 s slow it got 1.10 shares for 4 s. Now
+  credit runs down while the holder is in debt.
+
+The tenfold overloads still have L5 to L13 in their first second, as they had with the ledger in floating point.
+
+## Takes spend only at seals
+
+Between continents a block lasts 220 ms, so an allowance of 100 ms is paid off long before the next seal. The level then
+races, and the first takes in each seal get all.
+
+| a take's allowance there | four costly flooders, two of them ten times as fast | two costly and two cheap | a costly holder that joins |
+|---|---|---|---|
+| 100 ms | U31 | U31 | ok |
+| 176 ms | U20 | ok | U1 |
+| 194 and 229 ms | ok | ok | U1 |
+| 352 ms | ok | ok | U5 |
+
+It is one round trip. The one window that still fails is the newcomer's first, in which its allowance adds 11% to its share.
+
+## Recording a cut
+
+A new variant of `Detail` would be in the block, where every reader from 0.3.0 would fail on it, whoever's take it was.
+Mapping bodies for old readers would break their check of the hash. Leaving it out of the block would hide it from a
+retry and from the checker. So a cut is a `Cost` of 0, which no message had, and its true cost follows.
+
+## Closing orders
+
+With the cut alone, 17,432 of 20,000 closing orders were cut in the model's crash, at about five fills each, and five
+orders of dust would have used those up. So a closing order costs its list price: all but the last of the orders that it
+meets leave the book, and their makers paid for that. A seal's million steps bound the stall.
+
+## Keys
+
+A key that has had less than its part may overdraw by a tenth of the allowance, and the owner by two. That was not enough
+behind a runaway agent's messages of 200 at a share of 200 a second: 9 of another agent's 15 were refused, since the
+large message filled the overdraft until it was paid off. Now a starved key goes ahead of it.
