@@ -121,11 +121,7 @@ impl Overlap {
         self.is_full |= pressure.executor_us > FULL_US;
         let fits = |watermark| self.heavy_bytes(watermark) as f64 <= OVERDUE_US * bytes_per_us(pressure);
         let overdue = overdue.filter(|&watermark| !self.is_overloaded && (!self.is_full || fits(watermark)));
-        if self.is_overloaded || self.is_full {
-            self.pacer.refill_in_overload(now_us, pressure, self.is_holding());
-        } else {
-            self.pacer.refill(now_us, pressure.executor_us.into(), self.is_holding());
-        }
+        self.pacer.refill(now_us, pressure, view.chain.committed().id.index, view.chain.tip().id.index + 1);
 
         // Light cancels sort first, and are never held back.
         while let Some(((kind, _), lane)) = (self.lanes.iter_mut())

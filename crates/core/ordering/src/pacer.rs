@@ -4,44 +4,55 @@
 //! heavy lanes no faster than the executors run them keeps that queue in the lanes, where a quiet
 //! holder's cancel passes it. Nothing is refused, and unless the venue is overloaded the seal waits for all of it.
 //!
-//! Primaries say how long commits wait at their executors, and the leader takes the heavy lanes at a rate
-//! that keeps the fourth shortest wait under 20 ms. The rate never falls below one and a half times what it
-//! took in the last second or so, since steady load cannot be smoothed. The seal waits for them, and what a
-//! block cannot be sealed without goes unpaced once it is half way to its limit. Once the executors are full, the
-//! rate is their measured speed, and only a little goes unpaced. In an overload nothing does, and seals pass what is held.
+//! Primaries say how fast their executors run, and how long commits wait there. That news is a commit old, so the
+//! leader works out how long its next anchor would wait, from what it has proposed since. Up to 20 ms, nothing is
+//! held back. Beyond that, heavy lanes go at the executors' speed, and slower while the wait is longer.
+
+use std::collections::VecDeque;
 
 use tidewater_types::Micros;
 use tidewater_types::vertex::Pressure;
 
-use crate::load::spare_factor;
-
-/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 2 million a second.
-const FIRST_RATE: f64 = 80.0;
-const LEAST_RATE: f64 = 4.0;
-const MOST_RATE: f64 = 400.0;
-/// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
-const ADAPT_US: f64 = 400_000.0;
-/// Pacing smooths a burst, but cannot name less than keeps coming. So the rate stays this far above what
-/// was named in about the last second, whatever the executors say.
-const HEADROOM: f64 = 1.5;
-const USUAL_US: f64 = 1_000_000.0;
-/// The wait at the executors to aim for. News of it takes a round trip to act, so a shorter one is mostly noise,
-/// and leaves them idle while heavy cancels wait (`journal/pacing-heavy-cancels.md`).
+/// The wait at the executors to aim for. A shorter one is mostly noise, and leaves them idle while heavy cancels wait
+/// (`journal/pacing-heavy-cancels.md`).
 const TARGET_US: f64 = 20_000.0;
-/// In an overload, a longer wait is worked off over about this time.
-const OVERLOAD_US: f64 = 80_000.0;
+/// A longer wait is worked off over about this time.
+const WORK_OFF_US: f64 = 80_000.0;
+/// In bytes of batches a microsecond. A cancel is about 45 bytes.
+const LEAST_SPEED: f64 = 4.0;
+/// Executors with time to spare are taken to be at least this fast, and this many times faster than they seem. Small
+/// commits find the caches cold, and each costs a wake-up.
+const LEAST_IDLE_SPEED: f64 = 50.0;
+const WARM_FACTOR: f64 = 2.0;
+/// How long a committed proposal is remembered.
+const KEPT_US: Micros = 500_000;
 
 /// The executors' measured speed.
 pub fn bytes_per_us(pressure: Pressure) -> f64 {
-    (f64::from(pressure.bytes_per_10_us) / 10.0 * spare_factor(pressure)).max(LEAST_RATE)
+    (f64::from(pressure.bytes_per_10_us) * 10.0 / f64::from(pressure.busy_percent.max(1))).max(LEAST_SPEED)
+}
+
+fn expected_bytes_per_us(pressure: Pressure) -> f64 {
+    let has_time = pressure.busy_percent < 50 && f64::from(pressure.executor_us) < TARGET_US / 4.0;
+    let measured = bytes_per_us(pressure);
+    if has_time { (WARM_FACTOR * measured).max(LEAST_IDLE_SPEED) } else { measured }
+}
+
+/// What was let through at one time, for the anchor with this index.
+struct Proposal {
+    index: u64,
+    at_us: Micros,
+    bytes: f64,
 }
 
 pub struct Pacer {
-    rate: f64,
-    /// What the executors ran when they were last behind in an overload, or more if they have kept up since.
+    /// Oldest first. It has all since `known_us`.
+    proposals: VecDeque<Proposal>,
+    known_us: Micros,
+    /// The anchor that is being made, and how long it would wait at the executors.
+    index: u64,
+    wait_us: f64,
     speed: f64,
-    /// A moving average of what was named.
-    usual_rate: f64,
     credit_bytes: f64,
     refilled_us: Micros,
     pace_us: Micros,
@@ -50,115 +61,132 @@ pub struct Pacer {
 impl Pacer {
     pub fn new(now_us: Micros, pace_us: Micros) -> Self {
         Self {
-            rate: FIRST_RATE,
-            speed: LEAST_RATE,
-            usual_rate: 0.0,
+            proposals: VecDeque::new(),
+            known_us: now_us,
+            index: 0,
+            wait_us: 0.0,
+            speed: LEAST_SPEED,
             credit_bytes: 0.0,
             refilled_us: now_us,
             pace_us,
         }
     }
 
-    /// `backlog_us` is how long commits wait at the executors, and `holding` says that batches were
-    /// left waiting last time. Only then does the backlog say anything about the rate.
-    pub fn refill(&mut self, now_us: Micros, backlog_us: Micros, holding: bool) {
-        let elapsed_us = self.elapse(now_us);
-        let excess = (backlog_us as f64 / TARGET_US - 1.0).min(1.0);
-        if holding {
-            self.rate = (self.rate * (1.0 - excess * elapsed_us / ADAPT_US)).clamp(LEAST_RATE, MOST_RATE);
-        }
-        // Ease off at once as well, so that a queue which has already formed drains.
-        let rate = self.rate * (TARGET_US / backlog_us.max(1) as f64).sqrt().clamp(0.4, 1.0);
-        self.add_credit(rate.max(HEADROOM * self.usual_rate), elapsed_us);
-    }
-
-    /// An overload may be many times what the executors run, and lasts. So the rate is their measured speed.
-    pub fn refill_in_overload(&mut self, now_us: Micros, pressure: Pressure, holding: bool) {
-        let (elapsed_us, excess_us) = (self.elapse(now_us), f64::from(pressure.executor_us) - TARGET_US);
-        let measured = bytes_per_us(pressure);
-        let growth = if holding { 1.0 + elapsed_us / ADAPT_US } else { 1.0 };
-        self.speed =
-            if excess_us > 0.0 { measured } else { (self.speed * growth).max(measured).min(MOST_RATE) };
-        self.add_credit(self.speed * (1.0 - excess_us / OVERLOAD_US).clamp(0.25, 1.0), elapsed_us);
-    }
-
-    fn elapse(&mut self, now_us: Micros) -> f64 {
-        (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us) as f64
-    }
-
-    fn add_credit(&mut self, rate: f64, elapsed_us: f64) {
-        self.usual_rate *= (-elapsed_us / USUAL_US).exp();
+    /// Call it before anything is let through for the anchor at `index`.
+    pub fn refill(&mut self, now_us: Micros, pressure: Pressure, committed: u64, index: u64) {
+        (self.index, self.speed) = (index, expected_bytes_per_us(pressure));
+        self.wait_us = self.predict_wait_us(now_us, committed, pressure.executor_us.into());
+        let rate = self.speed * (1.0 - (self.wait_us - TARGET_US) / WORK_OFF_US).clamp(0.25, 1.0);
+        let elapsed_us = (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us);
         let most_bytes = rate * 2.0 * self.pace_us as f64;
-        self.credit_bytes = (self.credit_bytes + rate * elapsed_us).clamp(-4.0 * most_bytes, most_bytes);
+        self.credit_bytes =
+            (self.credit_bytes + rate * elapsed_us as f64).clamp(-4.0 * most_bytes, most_bytes);
+    }
+
+    /// Plays the executors' queue forward, in times of proposal. They have reached what was proposed `waited_us` before
+    /// the oldest anchor that has yet to commit.
+    fn predict_wait_us(&mut self, now_us: Micros, committed: u64, waited_us: Micros) -> f64 {
+        let in_flight = self.proposals.partition_point(|it| it.index <= committed);
+        let front_us = self.proposals.get(in_flight).map_or(now_us, |it| it.at_us);
+        while let Some(old) = self.proposals.pop_front_if(|it| it.at_us + KEPT_US < front_us) {
+            self.known_us = old.at_us;
+        }
+        let reached_us = front_us.saturating_sub(waited_us);
+        let unknown_us = self.known_us.saturating_sub(reached_us);
+        let unrun = self.proposals.range(self.proposals.partition_point(|it| it.at_us < reached_us)..);
+        let run = |free_us: f64, it: &Proposal| free_us.max(it.at_us as f64) + it.bytes / self.speed;
+        (unrun.fold((front_us + unknown_us) as f64, run) - now_us as f64).max(0.0)
     }
 
     pub fn has_credit(&self) -> bool {
-        self.credit_bytes > 0.0
+        self.wait_us < TARGET_US || self.credit_bytes > 0.0
     }
 
     pub fn spend(&mut self, bytes: u32) {
-        self.credit_bytes -= f64::from(bytes);
-        self.usual_rate += f64::from(bytes) / USUAL_US;
+        let (index, at_us, bytes) = (self.index, self.refilled_us, f64::from(bytes));
+        self.credit_bytes -= bytes;
+        self.wait_us += bytes / self.speed;
+        match self.proposals.back_mut() {
+            Some(last) if (last.index, last.at_us) == (index, at_us) => last.bytes += bytes,
+            _ => self.proposals.push_back(Proposal { index, at_us, bytes }),
+        }
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::peer::Done;
+
     use super::*;
+    use crate::load::Load;
 
     const PACE_US: Micros = 2_000;
+    const STEP_US: Micros = 100;
+    const COMMIT_US: Micros = 20_000;
+    /// The leader hears of the executors this many paces late.
+    const NEWS_PACES: usize = 5;
+    const CALM_US: Micros = 1_000_000;
 
-    /// Offers `rate` for `span_us` while executors report long waits. What has waited 100 ms goes unpaced, as
-    /// the seal demands. Returns the bytes that are held at the end.
-    fn offer(pacer: &mut Pacer, rate: u64, span_us: Micros) -> u64 {
-        let (start_us, mut held) = (pacer.refilled_us, 0);
-        for turn in 1..=span_us / PACE_US {
-            held += rate * PACE_US;
-            pacer.refill(start_us + turn * PACE_US, 8 * TARGET_US as Micros, true);
-            while held > 0 && (pacer.has_credit() || held > rate * 100_000) {
-                pacer.spend(1_000);
-                held -= 1_000;
+    #[derive(Debug, Default)]
+    struct Run {
+        most_held_bytes: u64,
+        longest_wait_us: Micros,
+        last_wait_us: Micros,
+        idle_us: Micros,
+    }
+
+    /// A calm second, and then `offered` bytes a microsecond for `span_us`, to executors of this `speed`.
+    fn play(speed: u64, offered: u64, span_us: Micros) -> Run {
+        let (mut pacer, mut load, mut run) = (Pacer::new(0, PACE_US), Load::new(1), Run::default());
+        let mut news = VecDeque::from([Pressure::default(); NEWS_PACES]);
+        let (mut commits, mut held, mut done) = (VecDeque::<(Micros, u64)>::new(), 0, Done::default());
+        for now_us in (COMMIT_US..CALM_US + span_us).step_by(STEP_US as usize) {
+            if now_us % PACE_US == 0 {
+                news.push_back(load.pressure(now_us));
+                let committed = (now_us - COMMIT_US) / PACE_US;
+                pacer.refill(now_us, news.pop_front().unwrap(), committed, now_us / PACE_US);
+                held += PACE_US * if now_us < CALM_US { 4 } else { offered };
+                while held > 0 && pacer.has_credit() {
+                    pacer.spend(1_000);
+                    commits.push_back((now_us + COMMIT_US, 1_000));
+                    held -= 1_000;
+                }
+                run.most_held_bytes = run.most_held_bytes.max(held);
             }
-        }
-        held
-    }
-
-    #[test]
-    fn a_burst_is_held_back_from_slow_executors() {
-        let mut pacer = Pacer::new(0, PACE_US);
-        assert_eq!(offer(&mut pacer, 4, 100_000), 0);
-        assert!(offer(&mut pacer, 60, 200_000) > 60 * 200_000 / 3);
-    }
-
-    #[test]
-    fn in_an_overload_slow_executors_are_kept_busy_with_a_short_queue() {
-        const SPEED: f64 = 20.0;
-        let (mut pacer, mut queued, mut done) = (Pacer::new(0, PACE_US), 0.0_f64, 0.0);
-        // The leader hears of its anchors' wait 30 ms after it wrote them.
-        let mut waits_us = std::collections::VecDeque::from([0; 15]);
-        for turn in 1..=1_000 {
-            let executor_us = waits_us.pop_front().unwrap();
-            let pressure = Pressure {
-                executor_us,
-                bytes_per_10_us: (10.0 * SPEED) as u16,
-                busy_percent: 100,
-                ..Pressure::default()
-            };
-            pacer.refill_in_overload(turn * PACE_US, pressure, true);
-            while pacer.has_credit() {
-                pacer.spend(1_000);
-                queued += 1_000.0;
+            let wait_us = commits.front().and_then(|&(at_us, _)| now_us.checked_sub(at_us));
+            load.note_backlog(now_us, wait_us);
+            for _ in 0..speed * STEP_US / 1_000 {
+                done.bytes += commits.pop_front_if(|(at_us, _)| *at_us <= now_us).map_or(0, |it| it.1);
             }
-            let run = queued.min(SPEED * PACE_US as f64);
-            (queued, done) = (queued - run, done + run);
-            waits_us.push_back((queued / SPEED) as u32);
-            assert!(turn < 200 || queued / SPEED < 2.5 * TARGET_US, "{queued} bytes wait in turn {turn}");
+            load.note_done(now_us, done);
+            run.last_wait_us = wait_us.unwrap_or(0);
+            run.longest_wait_us = run.longest_wait_us.max(run.last_wait_us);
+            run.idle_us += STEP_US * u64::from(wait_us.is_none() && now_us > CALM_US + COMMIT_US);
         }
-        assert!(done > 0.98 * SPEED * 2e6);
+        run
     }
 
     #[test]
-    fn steady_load_is_not() {
-        assert_eq!(offer(&mut Pacer::new(0, PACE_US), 60, 5_000_000), 0);
+    fn a_burst_that_the_executors_can_run_is_not_held_back() {
+        for (speed, offered) in [(30, 25), (80, 70), (250, 225)] {
+            assert_eq!(play(speed, offered, 200_000).most_held_bytes, 0, "at a speed of {speed}");
+        }
+    }
+
+    #[test]
+    fn executors_far_faster_than_they_seem_lose_less_than_one_commits_time() {
+        assert!(play(1_000, 900, 200_000).most_held_bytes < 900 * COMMIT_US);
+    }
+
+    #[test]
+    fn in_an_overload_executors_are_kept_busy_with_a_short_queue() {
+        for (speed, times) in [(20, 2), (20, 10), (150, 2), (150, 10)] {
+            let run = play(speed, times * speed, 2_000_000);
+            assert!(run.idle_us < 20_000 && run.last_wait_us < 30_000, "{speed} {times} {run:?}");
+            assert!(
+                run.longest_wait_us < if times == 2 { 50_000 } else { 160_000 },
+                "{speed} {times} {run:?}"
+            );
+        }
     }
 }
