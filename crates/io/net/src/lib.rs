@@ -17,6 +17,7 @@ mod names;
 mod net;
 mod poller;
 mod priority;
+mod sibling;
 mod socket;
 mod stream;
 mod watch;

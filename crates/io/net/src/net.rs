@@ -18,6 +18,7 @@ use crate::emulation::{Distant, Emulation};
 use crate::handshake::{Finished, Handshakes};
 use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
+use crate::sibling::{End, Sibling};
 use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
 
 /// A wake-up costs far more than a message does, so a loop with many senders takes its input this many
@@ -41,6 +42,7 @@ pub struct Net {
     handshakes: Handshakes,
     links: Slab<Link>,
     slots: HashMap<NodeId, usize>,
+    sibling: Option<Sibling>,
     emulation: Emulation,
     distant: Distant,
     events: Vec<Event>,
@@ -65,6 +67,7 @@ impl Net {
             poller,
             links: Slab::new(),
             slots: HashMap::default(),
+            sibling: None,
             emulation: Emulation::new(cluster, me),
             distant: Distant::default(),
             events: Vec::new(),
@@ -84,6 +87,19 @@ impl Net {
         })
     }
 
+    /// Has two nodes of one process reach each other through memory. One must still dial the other.
+    pub fn join(&mut self, other: &mut Self) {
+        let ends = [&*self, &*other].map(|net| {
+            let Credentials { node, lineage, .. } = net.handshakes.admission.credentials(mono_us());
+            End::new(node, lineage, net.waker())
+        });
+        [self.sibling, other.sibling] = Sibling::pair(ends).map(Some);
+    }
+
+    fn sibling(&mut self, peer: NodeId) -> Option<&mut Sibling> {
+        self.sibling.as_mut().filter(|sibling| sibling.peer == peer)
+    }
+
     /// For the role's own sockets, with tokens below 2^62.
     pub fn registry(&self) -> &Registry {
         self.poller.registry()
@@ -99,7 +115,7 @@ impl Net {
     }
 
     pub fn link_count(&self) -> usize {
-        self.links.len()
+        self.links.len() + usize::from(self.sibling.as_ref().is_some_and(Sibling::is_up))
     }
 
     pub fn sent_bytes(&self) -> u64 {
@@ -125,6 +141,7 @@ impl Net {
     /// Ends the links to other epochs.
     pub fn set_lineage(&mut self, lineage: Lineage) {
         self.handshakes.admission.set_lineage(lineage);
+        self.sibling.iter().for_each(|sibling| sibling.set_lineage(lineage));
         self.review_links(mono_us());
     }
 
@@ -166,12 +183,18 @@ impl Net {
         let now_us = mono_us();
         for command in out.0.drain(..) {
             match command {
+                Command::Send(peer, message) if let Some(sibling) = self.sibling(peer) => {
+                    sibling.send(message)
+                }
+                Command::Dial(peer) if let Some(sibling) = self.sibling(peer) => sibling.set_wanted(true),
+                Command::HangUp(peer) if let Some(sibling) = self.sibling(peer) => sibling.set_wanted(false),
                 Command::Send(peer, message) => self.send(&[peer], &message, now_us),
                 Command::Multicast(peers, message) => self.send(&peers, &message, now_us),
                 Command::Dial(peer) => self.dialler.want(peer, self.slots.contains_key(&peer), now_us),
                 Command::HangUp(peer) => self.hang_up(peer, now_us),
             }
         }
+        self.sibling.iter_mut().for_each(Sibling::flush);
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
                 link.flush(channel, now_us);
@@ -218,6 +241,9 @@ impl Net {
         if std::mem::take(&mut self.handshakes.admission.has_new_members) {
             self.pass_members_on(now_us);
         }
+        if let Some(sibling) = &self.sibling {
+            sibling.receive(&mut self.events, &mut self.handshakes.admission.news);
+        }
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
                 link.receive(channel, now_us, &mut self.events);
@@ -245,6 +271,9 @@ impl Net {
         self.encoded.clear();
         codec::append(&mut self.encoded, message);
         for &peer in peers {
+            if let Some(sibling) = self.sibling(peer) {
+                sibling.send(message.clone());
+            }
             let Some(&slot) = self.slots.get(&peer) else { continue };
             match self.links[slot].send(channel, &self.encoded, now_us, wait_us) {
                 Ok(()) => self.sent_bytes += self.encoded.len() as u64,

@@ -105,7 +105,10 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
         .zip(epochs)
         .map(|(&node, epochs)| Driver::open(cluster, node, core(node), epochs))
         .collect::<Result<Vec<_>>>()?;
-    let (drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+    let (mut drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+    if let [primary, executor] = &mut drivers[..] {
+        primary.net.join(&mut executor.net);
+    }
     if options.launched {
         launcher::obey(remotes.clone())?;
     }
