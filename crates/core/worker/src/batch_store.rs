@@ -10,6 +10,7 @@ use tidewater_policy::reorder::{ReorderBuffer, weight};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
+use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{Progress, Receipt};
 use tidewater_types::{Height, Micros};
 
@@ -21,12 +22,14 @@ const READ_BATCHES: usize = 192;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
+    /// Only logs of versions before 6 have these.
     BatchV1(Batch),
     /// Without these, a lane that has lost its start to damage would look like one that was pruned.
     FloorsV1 {
         pruned: u64,
         floors: Vec<(LaneId, Tip)>,
     },
+    PackedV1(PackedBatch),
 }
 
 #[derive(Clone, Copy)]
@@ -44,6 +47,7 @@ struct Lane {
     slots: VecDeque<Slot>,
     /// The newest synced batch, and its watermark.
     synced: (Tip, Option<Height>),
+    /// These are packed.
     early: ReorderBuffer,
 }
 
@@ -61,7 +65,7 @@ impl Lane {
 pub struct BatchStore {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
-    unsynced: VecDeque<(Position, Batch)>,
+    unsynced: VecDeque<(Position, PackedBatch)>,
     /// Lanes whose receipts the primary has not had, and the bytes that those add.
     changed: BTreeMap<LaneId, u32>,
     early_bytes: usize,
@@ -82,7 +86,7 @@ struct Found {
 impl Found {
     fn add(&mut self, position: Position, record: Record) {
         match record {
-            Record::BatchV1(batch) => {
+            Record::BatchV1(batch) | Record::PackedV1(PackedBatch(batch)) => {
                 let (lane, slots) = self.lanes.entry(batch.lane).or_default();
                 lane.since = batch.since;
                 // A run that found a gap wrote the lane again from there. Trimming relies on what lay beyond
@@ -154,7 +158,7 @@ impl BatchStore {
     }
 
     /// Stores a batch, or keeps it until those before it come. Returns whether it was new.
-    pub fn store(&mut self, batch: &Batch) -> Result<bool, Halt> {
+    pub fn store(&mut self, PackedBatch(batch): &PackedBatch) -> Result<bool, Halt> {
         let lane = self.lanes.entry(batch.lane).or_default();
         let next = lane.tip().seq + 1;
         if batch.tip.seq < next || lane.early.contains(batch.tip.seq) {
@@ -175,13 +179,13 @@ impl BatchStore {
         while let Some(next) = lane.early.pop_after(lane.tip()) {
             let broken = |_| format!("batch {} of {id:?} does not follow the one stored", lane.tip().seq + 1);
             let batch = next.map_err(broken).map_err(Halt::Unsafe)?;
-            let position = self.log.append(&Record::BatchV1(batch.clone()));
+            let position = self.log.append(&Record::PackedV1(PackedBatch(batch.clone())));
             lane.slots.push_back(Slot { position, digest: batch.tip.digest, watermark: batch.watermark });
             if Bug::ReceiptBeforeSync.is_planted() {
                 lane.synced = (batch.tip, batch.watermark);
                 self.changed.entry(id).or_default();
             }
-            self.unsynced.push_back((position, batch));
+            self.unsynced.push_back((position, PackedBatch(batch)));
         }
         self.early_bytes += lane.early.bytes();
         Ok(())
@@ -193,9 +197,10 @@ impl BatchStore {
         let Some(lane) = self.lanes.get(&id) else { return Ok(batches) };
         for slot in (from..=to).map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
             let batch = match self.unsynced.binary_search_by_key(&slot.position, |(position, ..)| *position) {
-                Ok(index) => self.unsynced[index].1.clone(),
+                Ok(index) => self.unsynced[index].1.unpack()?,
                 Err(_) => match self.log.read(slot.position)? {
                     Some(Record::BatchV1(batch)) => batch,
+                    Some(Record::PackedV1(packed)) => packed.unpack()?,
                     _ => {
                         let cause = "a stored batch is damaged; a restart repairs it from peers";
                         return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
@@ -270,7 +275,8 @@ impl BatchStore {
     /// The receipts that have changed. A batch counts only once its sync has completed.
     pub fn take_receipts(&mut self) -> io::Result<Vec<Receipt>> {
         let durable = self.log.poll()?;
-        while let Some((_, batch)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable) {
+        while let Some((_, packed)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable) {
+            let PackedBatch(batch) = &packed;
             if let Some(lane) =
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
@@ -278,7 +284,7 @@ impl BatchStore {
                     lane.synced = (batch.tip, batch.watermark);
                 }
                 let bytes = self.changed.entry(batch.lane).or_default();
-                *bytes = bytes.saturating_add(batch.body.len() as u32);
+                *bytes = bytes.saturating_add(packed.unpacked_bytes() as u32);
             }
         }
         if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {

@@ -9,6 +9,7 @@ use tidewater_policy::timers::Timers;
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
+use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{
     Decline, LaneProgress, Message, Progress, Receipt, Refused, Submission, ToExecutor, ToGateway, ToPrimary,
     ToWorker,
@@ -180,7 +181,7 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
-            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(now_us, batch, true)?,
+            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(now_us, &batch, true)?,
             (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
                 self.repair.note_answer(now_us, lane, batches.is_empty());
                 let committed =
@@ -188,7 +189,7 @@ impl Worker {
                 // These have been through a disk. A batch from its author has only been through TLS.
                 for batch in batches.into_iter().take_while(Batch::is_intact) {
                     let current = Some(batch.tip.seq) > committed;
-                    self.receive(now_us, batch, current)?;
+                    self.receive(now_us, &PackedBatch::of(&batch), current)?;
                 }
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
@@ -243,7 +244,9 @@ impl Worker {
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
-            (NodeId::Primary(_), ToWorker::Returned(batch)) => self.receive(now_us, batch, false)?,
+            (NodeId::Primary(_), ToWorker::Returned(batch)) => {
+                self.receive(now_us, &PackedBatch::of(&batch), false)?
+            }
             (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
                 self.intake.admission.apply_demand(now_us, shard, &demand)
             }
@@ -292,10 +295,12 @@ impl Worker {
     }
 
     /// Stores another replica's batch. Only a `current` one matters to the filter and the executors.
-    fn receive(&mut self, now_us: Micros, batch: Batch, current: bool) -> Result<(), Halt> {
-        if batch.lane.shard != self.shard {
-            tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
-        } else if self.batch_store.store(&batch)? && current {
+    fn receive(&mut self, now_us: Micros, packed: &PackedBatch, current: bool) -> Result<(), Halt> {
+        let Batch { lane, tip, .. } = packed.0;
+        if lane.shard != self.shard {
+            tracing::warn!(?lane, seq = tip.seq, "dropped a batch of another shard");
+        } else if self.batch_store.store(packed)? && current {
+            let batch = packed.unpack()?;
             if !self.has_ended(batch.lane) {
                 self.intake.observe(now_us, &batch);
             }
@@ -388,9 +393,10 @@ impl Worker {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
                 let batch = author.cut(now_us, since, watermark);
-                assert!(self.batch_store.store(&batch)?, "a lane has one batch at each place");
-                self.pass_on(batch.clone());
-                out.multicast(self.peers(), ToWorker::Batch { batch });
+                let packed = PackedBatch::of(&batch);
+                assert!(self.batch_store.store(&packed)?, "a lane has one batch at each place");
+                self.pass_on(batch);
+                out.multicast(self.peers(), ToWorker::Batch { batch: packed });
                 if round {
                     self.cut_due_us = now_us + self.timers.pace_us;
                 }

@@ -3,6 +3,7 @@
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed, Tip};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
+use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{
     Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker,
 };
@@ -70,7 +71,7 @@ fn receive(worker: &mut Worker, parent: Tip) -> Tip {
     let mut body = Vec::new();
     Routed::write((GatewayId(0), Stamp(0), None), &cancel(parent.seq + 1), None, &mut body).unwrap();
     let batch = Batch::new(lane(PEER, LaneKind::Cancels), 0, parent, None, body.into());
-    give(worker, NodeId::Worker(PEER, Shard(0)), ToWorker::Batch { batch: batch.clone() });
+    give(worker, NodeId::Worker(PEER, Shard(0)), ToWorker::Batch { batch: PackedBatch::of(&batch) });
     batch.tip
 }
 

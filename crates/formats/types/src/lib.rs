@@ -27,6 +27,7 @@ pub mod login;
 pub mod machine;
 pub mod orders;
 pub mod outcome;
+pub mod packed;
 pub mod peer;
 pub mod query;
 pub mod quick;

@@ -15,8 +15,9 @@ use tidewater_types::{QUORUM, ReplicaId};
 
 use crate::world::Failure;
 
-/// The first byte of a worker's record of a batch.
+/// The first byte of a worker's record of a batch: as a release wrote it, and packed.
 const BATCH_RECORD: u8 = 0;
+const PACKED_RECORD: u8 = 2;
 
 /// Clones share one record.
 #[derive(Clone, Default)]
@@ -70,7 +71,7 @@ fn batches_in(bytes: &[u8]) -> Vec<(LaneId, u64)> {
         match rest.get(..length as usize).filter(|_| padding.iter().any(|&byte| byte != 0)) {
             Some(mut content) => {
                 offset = bytes.len() - rest.len() + content.len();
-                if let Ok((BATCH_RECORD, lane, tip)) = <(u8, LaneId, Tip)>::deserialize(&mut content) {
+                if let Ok((BATCH_RECORD | PACKED_RECORD, lane, tip)) = <(u8, LaneId, Tip)>::deserialize(&mut content) {
                     batches.push((lane, tip.seq));
                 }
             }

@@ -3,6 +3,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::disk::SECTOR_BYTES;
 use tidewater_types::machine::Halt;
+use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{LaneProgress, Progress};
 use tidewater_types::{Incarnation, ReplicaId, Shard};
 
@@ -76,7 +77,9 @@ fn batches_that_a_gap_cut_off_do_not_rejoin_a_lane_that_was_written_again() {
 fn a_damaged_batch_is_a_failure_of_the_disk_which_a_restart_mends() {
     let (lane, disk) = (progress(0).lanes[0].lane, FakeDisk::default());
     let mut batch_store = BatchStore::open(disk.handle()).unwrap();
-    batch_store.store(&Batch::new(lane, 0, Tip::default(), None, Default::default())).unwrap();
+    batch_store
+        .store(&PackedBatch::of(&Batch::new(lane, 0, Tip::default(), None, Default::default())))
+        .unwrap();
     batch_store.sync(0, 0);
     disk.settle();
     batch_store.take_receipts().unwrap();

@@ -14,6 +14,7 @@ pub use self::primary::*;
 pub use self::refused::Refused;
 pub use self::worker::*;
 use crate::batch::LaneKind;
+use crate::packed::PackedBatch;
 pub use crate::replay::{Replay, Step};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,7 +41,7 @@ impl Message {
     /// Order holds within each connection only.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Worker(ToWorker::Batch { batch, .. }) => {
+            Self::Worker(ToWorker::Batch { batch: PackedBatch(batch), .. }) => {
                 batch.lane.kind != LaneKind::Cancels && batch.body.len() > SMALL_BATCH_BYTES
             }
             // The last, short run must not be overtaken by the vertices that follow on from it.

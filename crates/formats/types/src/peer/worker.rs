@@ -7,6 +7,7 @@ use super::Refused;
 use crate::batch::{Batch, LaneId, Tip};
 use crate::clock::Reading;
 use crate::login::Signatory;
+use crate::packed::PackedBatch;
 use crate::venue::Policy;
 use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
 
@@ -20,7 +21,7 @@ pub enum ToWorker {
     /// From a gateway.
     AskUsage { id: u64, holder: HolderId },
     /// From the batch's author, as it is made.
-    Batch { batch: Batch },
+    Batch { batch: PackedBatch },
     /// From its primary, after an upgrade: a batch that the release kept in the primary's log.
     Returned(Batch),
     /// From the same shard on another replica: what its holders were admitted and refused.
