@@ -127,7 +127,7 @@ fn play(per_s: u64, cancels_only: bool) -> [f64; 5] {
         }
         bytes.clear();
         answered += timed(&mut costs[3], || {
-            gateway.replies().map(|(_, reply)| append_frame(&mut bytes, &reply)).fold(0, |n, ()| n + 1)
+            gateway.replies().map(|(_, reply)| reply.append_frame(&mut bytes)).fold(0, |n, ()| n + 1)
         });
     }
     let owed: usize = commits.iter().map(Vec::len).sum();

@@ -39,7 +39,7 @@ use crate::tally::Tally;
 use crate::venue::Venue;
 use crate::{ConnectionId, shape};
 
-const PREFETCHED_NOTICES: usize = 32;
+const PREFETCHED_NOTICES: usize = 64;
 
 pub struct Copies {
     pub pending: Pending,
@@ -233,12 +233,16 @@ impl Copies {
 
     pub fn noticed(&mut self, from: Word, notices: &[Notice], cx: &mut Context) {
         for group in notices.chunks(PREFETCHED_NOTICES) {
-            group.iter().for_each(|notice| self.pending.prefetch(notice.sender, notice.key));
-            group.iter().for_each(|&notice| self.settle(from, notice, cx));
+            self.pending.prefetch_chains(group.iter().map(|notice| (notice.sender, notice.key)));
+            // Of two executors, the slower one's notices find nothing.
+            if group.iter().filter(|notice| self.pending.prefetch(notice.sender, notice.key)).count() > 0 {
+                group.iter().for_each(|&notice| self.settle(from, notice, cx));
+            }
         }
     }
 
     /// Settles the copies of one key.
+    #[inline]
     fn settle(&mut self, from: Word, Notice { sender, key, fate }: Notice, cx: &mut Context) {
         let mut tickets = mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
@@ -330,14 +334,14 @@ impl Copies {
     /// `source` is the node whose word the verdict is.
     #[inline]
     fn finish_from(&mut self, source: Option<NodeId>, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
-        let copy = self.pending.remove(ticket).expect("the caller found it");
+        let copy = self.pending.get(ticket).expect("the caller found it");
         let may_run = copy.in_doubt && !Bug::RefuseWhatIsInDoubt.is_planted();
         assert!(!(may_run && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
         if let Some(retry) = copy.retry {
             self.retries.leave(copy.holder, retry);
         }
         if copy.answered {
-            return;
+            return self.pending.remove(ticket);
         }
         self.tally.count(&verdict);
         if let Verdict::Outcome { duplicate: false, .. } = verdict {
@@ -348,6 +352,7 @@ impl Copies {
             source,
             Reply::Copy { id: copy.id, arrived: copy.arrived, verdict },
         );
+        self.pending.remove(ticket);
     }
 
     pub fn block_published(&mut self) {

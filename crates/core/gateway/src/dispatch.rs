@@ -30,6 +30,7 @@ pub struct Dispatch {
     tell_time_at_us: Micros,
 }
 
+#[inline(always)]
 fn submission(now_us: Micros, ticket: Ticket, serial: u32, copy: &mut Copy) -> Submission {
     Submission {
         ticket: ticket.0,

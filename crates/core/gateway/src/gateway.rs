@@ -3,7 +3,7 @@
 mod cluster;
 
 use std::sync::Arc;
-use std::vec;
+use std::{iter, vec};
 
 use tidewater_policy::timers::Timers;
 use tidewater_types::client::{
@@ -140,9 +140,14 @@ impl Gateway {
     /// Handles every whole frame in `bytes`, and returns how many bytes it used.
     pub fn handle_bytes(&mut self, now: Now, connection: ConnectionId, bytes: &[u8]) -> usize {
         let mut rest = bytes;
+        let frames = iter::from_fn(move || split_frame(&mut rest, MAX_REQUEST_BYTES).ok()?);
+        self.copies.pending.prefetch_chains(frames.filter_map(Request::submitted_key));
         let fault = loop {
             match split_frame(&mut rest, MAX_REQUEST_BYTES) {
                 Ok(None) => return bytes.len() - rest.len(),
+                Ok(Some(frame)) if let Some((id, entry)) = Request::common_submit(frame) => {
+                    self.handle_request(now, connection, Request::Submit { id, entry })
+                }
                 Ok(Some(frame)) => match borsh::from_slice(frame) {
                     Ok(request) => self.handle_request(now, connection, request),
                     Err(error) => break format!("invalid: a frame is not a request: {error}"),
@@ -311,8 +316,9 @@ impl Gateway {
         self.venue.published()
     }
 
-    pub fn replies(&mut self) -> vec::Drain<'_, (ConnectionId, Reply)> {
-        self.sessions.replies.drain(..)
+    #[inline]
+    pub fn replies(&mut self) -> impl Iterator<Item = (ConnectionId, Reply)> {
+        self.sessions.replies.drain()
     }
 
     /// Every job must be run. Only a few are out at any time.

@@ -25,6 +25,7 @@ mod pauses;
 mod pending;
 mod places;
 mod queries;
+mod replies;
 mod retries;
 mod routes;
 mod seen;

@@ -3,7 +3,6 @@
 use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
-use hashbrown::HashTable;
 use tidewater_types::detail::Detail;
 use tidewater_types::login::Signatory;
 use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
@@ -14,7 +13,12 @@ use crate::retries::Retry;
 
 const SLOT_BITS: u32 = MAX_PENDING.ilog2();
 /// Room for a burst, taken at the start so that little is moved in the middle of one.
-const RESERVED: usize = 28_000;
+const RESERVED: usize = 1 << 17;
+const LEAST_CHAINS: usize = 1 << 15;
+/// After so many copies the chains are counted again, so that a calm gateway's stay in the cache.
+const RECHAIN_EVERY: u64 = 1 << 20;
+const NO_SLOT: u32 = u32::MAX;
+const FREE: Ticket = Ticket(u64::MAX);
 
 /// Names a copy: a serial number above its slot. Later copies have higher tickets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -109,24 +113,23 @@ impl Copy {
 /// In a burst it outgrows the processor's cache. Copies are answered in about the order that they came,
 /// so slots are taken round a ring, and the index can be searched and grown without reading them.
 pub struct Pending {
-    slots: Vec<Option<(Ticket, Copy)>>,
+    slots: Vec<Option<Copy>>,
+    /// One for each slot.
+    tags: Vec<Tag>,
     /// Where the search for a free slot goes on.
     next: usize,
-    /// One entry for each copy, so a key may have several.
-    by_key: HashTable<Indexed>,
+    len: usize,
+    /// By the hash of a key: the first slot of a chain. Their number is a power of two.
+    chains: Vec<u32>,
     hasher: FixedState,
     serial: u64,
 }
 
-#[derive(Clone, Copy, Debug)]
-struct Indexed {
+#[derive(Clone, Copy)]
+struct Tag {
+    ticket: Ticket,
     hash: u32,
-    slot: u32,
-}
-
-/// The table uses the lowest and the highest bits of a hash.
-fn widen(hash: u32) -> u64 {
-    u64::from(hash) << 32 | u64::from(hash)
+    next_in_chain: u32,
 }
 
 impl Pending {
@@ -134,88 +137,150 @@ impl Pending {
     /// this gateway sent cannot be taken for one of this run's.
     pub fn new(hash_seed: u64, serial_seed: u64) -> Self {
         Self {
-            slots: Vec::with_capacity(4 * RESERVED),
+            slots: Vec::with_capacity(RESERVED),
+            tags: Vec::with_capacity(RESERVED),
             next: 0,
-            by_key: HashTable::with_capacity(RESERVED),
+            len: 0,
+            chains: vec![NO_SLOT; LEAST_CHAINS],
             hasher: FixedState::with_seed(hash_seed),
             serial: serial_seed >> (SLOT_BITS + 1),
         }
     }
 
     pub fn len(&self) -> usize {
-        self.by_key.len()
+        self.len
     }
 
+    #[inline]
     fn hash(&self, sender: SenderId, key: Key) -> u32 {
         self.hasher.hash_one((sender, key.as_u128())) as u32
     }
 
-    /// The ring grows while it is over half full, which keeps the search short.
+    #[inline]
+    fn chain(&self, hash: u32) -> usize {
+        hash as usize & (self.chains.len() - 1)
+    }
+
+    /// The ring is twice as long as there are copies, which keeps the search short.
+    #[inline]
     fn free_slot(&mut self) -> usize {
         loop {
+            if self.next > 2 * self.len || self.next == MAX_PENDING {
+                self.next = 0;
+            }
             if self.next == self.slots.len() {
-                if self.slots.len() <= 2 * self.len() && self.slots.len() < MAX_PENDING {
-                    self.slots.push(None);
-                } else {
-                    self.next = 0;
-                }
+                self.slots.push(None);
+                self.tags.push(Tag { ticket: FREE, hash: 0, next_in_chain: NO_SLOT });
             }
             self.next += 1;
-            if self.slots[self.next - 1].is_none() {
+            if self.tags[self.next - 1].ticket == FREE {
                 return self.next - 1;
             }
         }
     }
 
-    pub fn insert(&mut self, copy: Copy) -> Ticket {
-        assert!(self.len() < MAX_PENDING, "the caller checks for room");
-        let (slot, hash) = (self.free_slot(), self.hash(copy.entry.sender, copy.entry.key));
+    #[inline]
+    fn link(&mut self, ticket: Ticket, hash: u32) {
+        let chain = self.chain(hash);
+        let next_in_chain = std::mem::replace(&mut self.chains[chain], ticket.slot() as u32);
+        self.tags[ticket.slot()] = Tag { ticket, hash, next_in_chain };
+    }
+
+    #[cold]
+    fn rechain(&mut self) {
+        self.chains.clear();
+        self.chains.resize((4 * self.len).next_power_of_two().max(LEAST_CHAINS), NO_SLOT);
+        for slot in 0..self.tags.len() {
+            let Tag { ticket, hash, .. } = self.tags[slot];
+            if ticket != FREE {
+                self.link(ticket, hash);
+            }
+        }
+    }
+
+    fn issue(&mut self, sender: SenderId, key: Key) -> Ticket {
+        assert!(self.len < MAX_PENDING, "the caller checks for room");
         self.serial += 1;
-        let ticket = Ticket(self.serial << SLOT_BITS | slot as u64);
-        self.slots[slot] = Some((ticket, copy));
-        self.by_key.insert_unique(widen(hash), Indexed { hash, slot: slot as u32 }, |held| widen(held.hash));
+        if 2 * self.len > self.chains.len() || self.serial.is_multiple_of(RECHAIN_EVERY) {
+            self.rechain();
+        }
+        let ticket = Ticket(self.serial << SLOT_BITS | self.free_slot() as u64);
+        self.slots.get(ticket.slot() + 4).inspect(|later| cache::prefetch_all(*later));
+        self.link(ticket, self.hash(sender, key));
+        self.len += 1;
         ticket
     }
 
+    #[inline(always)]
+    pub fn insert(&mut self, copy: Copy) -> Ticket {
+        let ticket = self.issue(copy.entry.sender, copy.entry.key);
+        self.slots[ticket.slot()] = Some(copy);
+        ticket
+    }
+
+    #[inline]
     pub fn get(&mut self, ticket: Ticket) -> Option<&mut Copy> {
-        let (held, copy) = self.slots.get_mut(ticket.slot())?.as_mut()?;
-        (*held == ticket).then_some(copy)
+        self.tags.get(ticket.slot()).filter(|tag| tag.ticket == ticket)?;
+        self.slots[ticket.slot()].as_mut()
     }
 
-    pub fn remove(&mut self, ticket: Ticket) -> Option<Copy> {
-        let slot = ticket.slot() as u32;
-        let (_, copy) = self.slots.get_mut(ticket.slot())?.take_if(|(held, _)| *held == ticket)?;
-        let hash = widen(self.hash(copy.entry.sender, copy.entry.key));
-        self.by_key.find_entry(hash, |held| held.slot == slot).expect("every copy is indexed").remove();
-        Some(copy)
-    }
-
-    /// The slots whose keys have the same hash as this one.
     #[inline]
-    fn candidates(&self, sender: SenderId, key: Key) -> impl Iterator<Item = &Option<(Ticket, Copy)>> {
-        let hash = self.hash(sender, key);
-        let indexed = self.by_key.iter_hash(widen(hash)).filter(move |held| held.hash == hash);
-        indexed.map(|held| &self.slots[held.slot as usize])
+    pub fn remove(&mut self, ticket: Ticket) {
+        let Tag { ticket: held, hash, next_in_chain } = self.tags[ticket.slot()];
+        assert!(held == ticket, "the caller found it");
+        let chain = self.chain(hash);
+        let mut link = &mut self.chains[chain];
+        while *link as usize != ticket.slot() {
+            let slot = *link as usize;
+            link = &mut self.tags[slot].next_in_chain;
+        }
+        *link = next_in_chain;
+        self.tags[ticket.slot()].ticket = FREE;
+        self.slots[ticket.slot()] = None;
+        self.len -= 1;
     }
 
-    /// Starts loading a key's copies, so that the waits for many keys overlap.
+    /// The copies whose keys have the same hash as this one.
     #[inline]
-    pub fn prefetch(&self, sender: SenderId, key: Key) {
-        self.candidates(sender, key).take(1).for_each(cache::prefetch_all);
+    fn candidates(&self, sender: SenderId, key: Key) -> impl Iterator<Item = Ticket> {
+        let (hash, tag) = (self.hash(sender, key), |slot: u32| self.tags.get(slot as usize));
+        let chain =
+            std::iter::successors(tag(self.chains[self.chain(hash)]), move |it| tag(it.next_in_chain));
+        chain.filter(move |tag| tag.hash == hash).map(|tag| tag.ticket)
+    }
+
+    /// Starts loading what a search for each of these keys reads first, so that the waits overlap.
+    #[inline]
+    pub fn prefetch_chains(&self, keys: impl Iterator<Item = (SenderId, Key)> + Clone) {
+        let chains = keys.map(|(sender, key)| &self.chains[self.chain(self.hash(sender, key))]);
+        chains.clone().for_each(|first| cache::prefetch(first));
+        // An empty chain loads the last tag, which costs less than a branch that nobody can predict.
+        chains.for_each(|&first| {
+            cache::prefetch(self.tags.as_ptr().wrapping_add(self.tags.len().min(first as usize)))
+        });
+    }
+
+    /// Starts loading a key's copies. Says whether it may have any.
+    #[inline]
+    pub fn prefetch(&self, sender: SenderId, key: Key) -> bool {
+        self.candidates(sender, key)
+            .next()
+            .inspect(|it| cache::prefetch_all(&self.slots[it.slot()]))
+            .is_some()
     }
 
     /// The copies of one key, in no particular order.
     #[inline]
     pub fn of_key(&self, sender: SenderId, key: Key) -> impl Iterator<Item = Ticket> {
-        let copies = self.candidates(sender, key).flatten();
-        copies.filter(move |(_, copy)| copy.entry.key == key && copy.entry.sender == sender).map(|it| it.0)
+        let is_its = move |copy: &Copy| copy.entry.key == key && copy.entry.sender == sender;
+        self.candidates(sender, key).filter(move |it| self.slots[it.slot()].as_ref().is_some_and(is_its))
     }
 
     /// The copies that `wanted` picks, oldest first. It reads the whole table, so it is for faults only.
     pub fn select(&self, wanted: impl Fn(&Copy) -> bool) -> Vec<Ticket> {
-        let copies = self.by_key.iter().filter_map(|held| self.slots[held.slot as usize].as_ref());
+        let held = self.tags.iter().map(|tag| tag.ticket).filter(|&ticket| ticket != FREE).take(self.len);
         let mut tickets: Vec<_> =
-            copies.filter(|(_, copy)| wanted(copy)).map(|(ticket, _)| *ticket).collect();
+            held.filter(|it| self.slots[it.slot()].as_ref().is_some_and(&wanted)).collect();
         tickets.sort_unstable();
         tickets
     }

@@ -20,6 +20,7 @@ use crate::limits::{
     MAX_LOGINS, PUBLIC_QUERIES_PER_S,
 };
 use crate::places::Places;
+use crate::replies::Replies;
 use crate::seen::Seen;
 
 /// Connections closed for silence in one turn.
@@ -79,7 +80,7 @@ pub struct Sessions {
     logged_in: BTreeSet<(PublicKey, ConnectionId)>,
     pub logouts: Logouts,
     places: Places<ConnectionId>,
-    pub replies: Vec<(ConnectionId, Reply)>,
+    pub replies: Replies,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
     pub dismissed_total: u64,
@@ -215,7 +216,7 @@ impl Sessions {
     /// Closes a connection and tells the client why.
     pub fn dismiss(&mut self, connection: ConnectionId, reason: impl ToString) {
         if self.open.contains_key(&connection) {
-            self.replies.push((connection, Reply::Goodbye { reason: reason.to_string() }));
+            self.replies.push(connection, Reply::Goodbye { reason: reason.to_string() });
             self.dismissed_total += 1;
             self.close(connection);
         }
@@ -259,12 +260,12 @@ impl Sessions {
     /// Does nothing if the connection has closed.
     pub fn reply(&mut self, connection: ConnectionId, reply: Reply) {
         if self.open.contains_key(&connection) {
-            self.replies.push((connection, reply));
+            self.replies.push(connection, reply);
         }
     }
 
     /// Gives one of a connection's waiting copies its final verdict, which is the word of `source`.
-    #[inline]
+    #[inline(always)]
     pub fn settle(&mut self, connection: ConnectionId, source: Option<NodeId>, reply: Reply) {
         let Some(session) = self.open.get_mut(&connection) else { return };
         session.pending -= 1;
@@ -273,7 +274,7 @@ impl Sessions {
         {
             session.seen.note(source, outcome.height);
         }
-        self.replies.push((connection, reply));
+        self.replies.push(connection, reply);
     }
 
     /// Gives a query its answer, which is the word of `source`. A look-up gives an outcome as a verdict does.

@@ -261,7 +261,7 @@ impl Action {
 pub struct Fingerprint(pub u32);
 
 /// An authenticated message.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub sender: SenderId,
     pub key: Key,

@@ -3,6 +3,10 @@
 //! Every replica reads and writes them millions of times a second, and the derived code takes several
 //! times as long. Tests compare the two.
 
+mod entries;
+mod frames;
+pub(crate) mod notices;
+
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -124,6 +128,13 @@ impl Routed {
 #[inline(always)]
 fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
     bytes.split_off(..N)?.try_into().ok()
+}
+
+#[inline(always)]
+fn read<const N: usize>(reader: &mut impl io::Read) -> io::Result<[u8; N]> {
+    let mut bytes = [0; N];
+    reader.read_exact(&mut bytes)?;
+    Ok(bytes)
 }
 
 #[inline(always)]
@@ -291,6 +302,11 @@ impl<'a> Cursor<'a> {
             .put([side as u8, time_in_force as u8, reduce_only.into(), self_trade as u8])
             .put(price.0.to_le_bytes())
             .put(size.0.to_le_bytes())
+    }
+
+    #[inline(always)]
+    fn write_to(self, writer: &mut impl io::Write) -> io::Result<()> {
+        writer.write_all(&self.bytes[..self.len])
     }
 
     #[inline(always)]

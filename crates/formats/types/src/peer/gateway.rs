@@ -10,6 +10,7 @@ use crate::detail::Detail;
 use crate::login::Login;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
+use crate::quick::notices::{read_notices, write_notices};
 use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -38,6 +39,7 @@ pub enum ToGateway {
     /// this gateway, and the block that they sealed, if any.
     Executed {
         time: UnixMillis,
+        #[borsh(serialize_with = "write_notices", deserialize_with = "read_notices")]
         notices: Vec<Notice>,
         sealed: Option<BlockHeader>,
     },

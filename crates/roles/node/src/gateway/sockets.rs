@@ -12,7 +12,7 @@ use mio::{Interest, Registry, Token};
 use rustls::ServerConfig;
 use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_net::{Readiness, TlsStream, Wake};
-use tidewater_types::client::{Reply, Update, Verdict, append_frame};
+use tidewater_types::client::{Reply, Update, Verdict};
 use tidewater_types::machine::Now;
 use tidewater_types::{Micros, Refusal};
 
@@ -254,7 +254,7 @@ impl Sockets {
         let Some(client) = self.clients.get_mut(&id) else { return };
         tidewater_api::login_log::note_reply(reply, || client.stream.peer_address());
         let before_bytes = client.stream.backlog_bytes();
-        append_frame(client.stream.outbound(), reply);
+        reply.append_frame(client.stream.outbound());
         client.largest_bytes = client.largest_bytes.max(client.stream.backlog_bytes() - before_bytes);
         if let Reply::Goodbye { .. } = reply {
             (client.close_at_us, client.ending) = (Some(now.mono_us + LINGER_US), true);

@@ -54,7 +54,7 @@ impl Link {
 fn decode_frames(stream: &mut TlsStream, replies: &mut Vec<Reply>) -> io::Result<()> {
     let mut unread = stream.received();
     while let Some(frame) = split_frame(&mut unread, LONGEST_REPLY_BYTES).map_err(io::Error::other)? {
-        replies.push(borsh::from_slice(frame)?);
+        replies.push(Reply::from_frame(frame)?);
     }
     stream.consume(stream.received().len() - unread.len());
     Ok(())
