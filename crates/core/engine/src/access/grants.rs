@@ -8,6 +8,7 @@ use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
+use super::versions::Versions;
 use crate::clock::Timers;
 use crate::limits::MAX_GRANTS_PER_OWNER;
 use crate::store::{Bits, Keyed, Row, Table};
@@ -64,7 +65,7 @@ pub struct Grants {
     agents: BTreeMap<(SenderId, SenderId), u32>,
     /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
     owners: Bits,
-    version: u64,
+    pub versions: Versions,
 }
 
 impl Grants {
@@ -76,15 +77,10 @@ impl Grants {
         grants
     }
 
-    /// Changes whenever an agent may have lost authority. Never 0.
+    /// That of a check of authority which is made now.
     #[inline]
     pub fn version(&self) -> u64 {
-        self.version + 1
-    }
-
-    /// Makes every sender's authority be checked again.
-    pub fn invalidate(&mut self) {
-        self.version += 1;
+        self.versions.newest()
     }
 
     /// Of the grant in force.
@@ -162,8 +158,11 @@ impl Grants {
 
     /// Takes the force out of every grant whose expiry is before `now`.
     pub fn lapse(&mut self, now: UnixMillis) {
-        self.expiries.advance(now);
-        self.version += u64::from(self.expiries.any_due());
+        let before = self.expiries.advance(now);
+        match self.expiries.passed_since((before, (AccountId(0), SenderId(0)))) {
+            Some(lapsed) => lapsed.for_each(|(account, _)| self.versions.outdate(account)),
+            None => self.versions.outdate_all(),
+        }
     }
 
     /// Ends and returns the lapsed grant whose turn it is.
@@ -209,7 +208,7 @@ impl Grants {
             }
             self.in_force.remove(&(account, agent));
             self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
-            self.version += 1;
+            self.versions.outdate(account);
         } else {
             self.ended.remove(&(grant.latest.deadline(), account, agent));
         }

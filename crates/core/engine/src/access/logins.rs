@@ -164,7 +164,7 @@ impl Access {
             let credential = Credential { public_key, retired: true, next_from: Key::default() };
             self.registry.put(Fact::Credential(agent, credential));
             self.registry.log_out(LoggedOut::Key(public_key));
-            self.grants.invalidate();
+            self.grants.versions.outdate_all();
         }
         Ok(())
     }

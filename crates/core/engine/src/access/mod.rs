@@ -7,6 +7,7 @@ mod logins;
 mod protection;
 mod registry;
 mod senders;
+mod versions;
 
 use std::collections::BTreeSet;
 use std::mem;
@@ -138,7 +139,7 @@ impl Access {
         self.registry.check_newest(Subject::Freeze(account), by)?;
         self.registry.put(Fact::Freeze { account, frozen, by });
         if frozen {
-            self.grants.invalidate();
+            self.grants.versions.outdate(account);
         }
         Ok(())
     }

@@ -19,7 +19,7 @@ impl Trading<'_> {
         guess: Slot,
     ) -> Result<Slot, Rejection> {
         if let Some((slot, stake)) = self.books.stakes.slab.find_near((account, sender, market), guess)
-            && stake.is_authorised_at(self.access.grants().version())
+            && stake.is_authorised_at(self.access.grants().versions.oldest_that_holds(account))
             && (stake.len() > 0
                 || self
                     .accounts

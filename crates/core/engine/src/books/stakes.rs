@@ -69,7 +69,7 @@ impl Stake {
 
     #[inline(always)]
     pub fn is_authorised_at(&self, version: u64) -> bool {
-        self.since == version && !self.is_dead
+        self.since >= version && !self.is_dead
     }
 
     pub fn authorise(&mut self, version: u64, is_limited: bool) {
