@@ -84,7 +84,7 @@ fn happening(table: Table, workload: &Workload) -> Result<Happening> {
             Ok(Happening::Reconnect { group: group(table, workload)? })
         }
         "kill" => {
-            allow(&["target", "for_ms", "disk"])?;
+            allow(&["target", "for_ms", "disk", "ready_within_ms"])?;
             fault(Harm::Kill(table.get("disk")?.unwrap_or(Disk::Kept)))
         }
         "restart" => {
@@ -144,7 +144,9 @@ fn fault(table: Table, harm: Harm, workers: u8) -> Result<Fault> {
     if !matches!(harm, Harm::Kill(_)) {
         table.present("for_ms", lasts_us)?;
     }
-    Ok(Fault { harm, target, lasts_us })
+    let ready_within_us = span_us(table, "ready_within_ms", 0.0)?;
+    table.ensure(ready_within_us.is_none() || lasts_us.is_some(), "ready_within_ms", "needs `for_ms`")?;
+    Ok(Fault { harm, target, lasts_us, ready_within_us })
 }
 
 fn target(table: Table, harm: Harm) -> Result<Target> {

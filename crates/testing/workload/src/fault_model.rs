@@ -26,7 +26,7 @@ struct Kill {
 pub(crate) fn first_breach(events: &[Event], workers: u8) -> Option<Breach> {
     let mut down: Vec<Kill> = Vec::new();
     for (event, Event { at_us, happening }) in events.iter().enumerate() {
-        let Happening::Fault(Fault { harm: Harm::Kill(disk), target, lasts_us }) = *happening else {
+        let Happening::Fault(Fault { harm: Harm::Kill(disk), target, lasts_us, .. }) = *happening else {
             continue;
         };
         down.retain(|kill| kill.restart_us.is_none_or(|restart_us| restart_us > *at_us));

@@ -113,7 +113,12 @@ impl FaultInjector<'_> {
         let end_us = Some(clock::now_us());
         let has_restarted = record.killed && !record.primaries.is_empty();
         let caught_up_us = has_restarted.then(|| self.await_a_quorum(ending_us + CATCHING_UP_US));
-        Ok(history::Fault { end_us, catching_up_us: caught_up_us.map(|it| ending_us..it), ..record })
+        let ready_by_us = fault.ready_within_us.map(|within_us| ending_us + within_us);
+        let is_ready =
+            ready_by_us.is_some_and(|by_us| self.cluster.wait_for(target, clock::until(by_us)).is_ok());
+        let ready_us = is_ready.then(clock::now_us).inspect(|_| self.announce(&format!("{target} is ready")));
+        let catching_up_us = caught_up_us.map(|it| ending_us..it);
+        Ok(history::Fault { end_us, catching_up_us, ready_by_us, ready_us, ..record })
     }
 
     /// When four replicas had said that they had caught up, or else `until_us`. Each is asked apart, since one may be paused.

@@ -106,6 +106,11 @@ pub struct Fault {
     /// From when its killed primaries began to be started until [four had caught up](super::CatchingUp), if that was seen.
     #[serde(default)]
     pub catching_up_us: Option<Range<Micros>>,
+    /// When the workload wants its nodes to be ready again, and when they said so, if that was in time.
+    #[serde(default)]
+    pub ready_by_us: Option<Micros>,
+    #[serde(default)]
+    pub ready_us: Option<Micros>,
     /// It was a restart by SIGTERM, which clients should not notice.
     #[serde(default)]
     pub planned: bool,

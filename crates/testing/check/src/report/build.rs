@@ -101,6 +101,7 @@ impl Report {
             timeline: figures.series(Scope::step_us(run)),
         };
         findings.unmet.extend(super::steadiness::unmet(run, &report, &figures.cancel_p99s_ms()));
+        findings.unmet.extend(super::steadiness::unmet_returns(run, &figures.cancel_p99s_ms()));
         report.add_unmet(findings.unmet);
         report
     }
@@ -204,6 +205,7 @@ impl Figures<'_> {
             label: fault.label.clone(),
             start_s: self.run.clock_s(fault.start_us),
             end_s: fault.end_us.map(|end_us| self.run.clock_s(end_us)),
+            ready_s: fault.ready_us.map(|ready_us| self.run.clock_s(ready_us)),
             block_gap_ms: near.map(|gap| gap.end - gap.start).max().map(|gap_us| gap_us as f64 / 1e3),
             latency: self.latency(groups.map(|group| Scope::GroupAfterFault(group, number))),
             gateway_lived: self.cancels(Scope::AfterFault(number, Senders::GatewayLived)),

@@ -43,6 +43,7 @@
 //! | `faults[].gateway_lived_orders`, `.gateway_failed_orders` | Its orders in the same way: `order_ms`, `sent` and `missed` |
 //! | `faults[].affected` | Those of senders whose gateway was struck, or is beside a replica that was |
 //! | `faults[].settled`, `.settled_affected` | Cancels from 2 s after it began until it ended: all, and those senders' |
+//! | `faults[].ready_s` | When its nodes were ready again, if that was within its `ready_within_ms` |
 //! | `faults[].last_takeover_s` | How far into the fault the last takeover was seen, to half a second |
 //! | `per_second[]` | The committed `capacity`; copies `offered`, `admitted`, `refused` and answered as `duplicates`; keys `executed`; service violations; each group's latencies |
 
@@ -203,6 +204,7 @@ pub struct FaultReport {
     pub label: String,
     pub start_s: f64,
     pub end_s: Option<f64>,
+    pub ready_s: Option<f64>,
     /// The longest gap between blocks that overlaps the second after it started.
     pub block_gap_ms: Option<f64>,
     /// Of all the keys due in that second.

@@ -235,3 +235,20 @@ fn a_lost_regions_orders_are_reported_and_held_to_a_quarter_of_a_second() {
         assert_eq!(report.violations[&tidewater_check::Promise::SlowFailover], broken, "{report}");
     }
 }
+
+#[test]
+fn a_killed_replica_must_be_ready_in_time_and_leave_cancels_as_quick_as_before() {
+    let unmet = |ready_us, slow_us| {
+        let mut script = Script::new();
+        script.run(T, MAKER, junk_cancel(), Effect::Rejected(Rejection::OrderGone));
+        script.run(slow_us, MAKER, junk_cancel(), Effect::Rejected(Rejection::OrderGone));
+        let Some(Event::Replied { at_us, .. }) = script.events.last_mut() else { panic!("no reply") };
+        *at_us += 20 * MS;
+        let (start_us, end_us, ready_by_us) = (2 * T, Some(3 * T), Some(6 * T));
+        script.facts.faults.push(Fault { start_us, end_us, ready_by_us, ready_us, ..fault(&[4]) });
+        script.report().unmet.concat()
+    };
+    assert_eq!(unmet(Some(5 * T), 4 * T), "");
+    assert!(unmet(None, 4 * T).ends_with("were not ready at 6.0 s"));
+    assert!(unmet(Some(5 * T), 7 * T).ends_with("40 ms in second 7"));
+}
