@@ -20,6 +20,7 @@ use tidewater_types::codec;
 use zstd::bulk;
 
 use crate::table::invalid;
+use crate::transpose::transpose;
 
 pub const LEVEL: i32 = 1;
 /// A group with fewer rows would not pay for its columns' tables.
@@ -48,14 +49,17 @@ struct Packed {
 }
 
 /// Keeps zstd's tables from one call to the next.
-pub struct Compressor(bulk::Compressor<'static>);
+pub struct Compressor {
+    zstd: bulk::Compressor<'static>,
+    columns: Vec<u8>,
+}
 
 impl Compressor {
     pub fn new() -> io::Result<Self> {
         let mut zstd = bulk::Compressor::new(LEVEL)?;
         // Short matches in a column are chance. They take time to find, and more room than Huffman codes.
         zstd.set_parameter(zstd::zstd_safe::CParameter::MinMatch(7))?;
-        Ok(Self(zstd))
+        Ok(Self { zstd, columns: Vec::new() })
     }
 
     pub fn compress(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u8>> {
@@ -66,30 +70,25 @@ impl Compressor {
             group_of[length] = groups.len() as u8;
             groups.push((length as u32, count));
         }
-        let mut members: Vec<Vec<u8>> = groups
-            .iter()
-            .map(|&(length, count)| Vec::with_capacity(length as usize * count as usize))
-            .collect();
-        let (mut order, mut rare_lengths) = (Vec::with_capacity(rows.len()), Vec::new());
-        for row in rows {
-            let group = group_of.get(row.len()).copied().unwrap_or(0);
-            if group == 0 {
-                rare_lengths.push(row.len() as u32);
-            }
-            order.push(group);
-            members[usize::from(group)].extend_from_slice(row);
-        }
+        let mut members: Vec<Vec<&[u8]>> =
+            groups.iter().map(|&(_, count)| Vec::with_capacity(count as usize)).collect();
+        let order: Vec<u8> = rows.iter().map(|row| group_of.get(row.len()).copied().unwrap_or(0)).collect();
+        order.iter().zip(rows).for_each(|(&group, row)| members[usize::from(group)].push(row));
+        let rare_lengths: Vec<u32> = members[0].iter().map(|row| row.len() as u32).collect();
         groups[0].1 = rare_lengths.len() as u32;
 
         let mut packed = Packed { shared: codec::encode(&(&groups, rare_lengths)), ..Packed::default() };
-        packed.shared.extend_from_slice(&members[0]);
+        members[0].iter().for_each(|row| packed.shared.extend_from_slice(row));
         self.add(&order, &mut packed)?;
-        for (&(length, count), rows) in groups.iter().zip(&members).skip(1) {
-            for column in transpose(rows, length as usize).chunks(count as usize) {
-                self.add(column, &mut packed)?;
-            }
+        let mut columns = std::mem::take(&mut self.columns);
+        for rows in &members[1..] {
+            let length = rows.len() * rows[0].len();
+            columns.resize(columns.len().max(length), 0);
+            transpose(rows, &mut columns[..length]);
+            columns[..length].chunks(rows.len()).try_for_each(|column| self.add(column, &mut packed))?;
         }
-        packed.shared = self.0.compress(&packed.shared)?;
+        self.columns = columns;
+        packed.shared = self.zstd.compress(&packed.shared)?;
         Ok(codec::encode(&packed))
     }
 
@@ -106,7 +105,7 @@ impl Compressor {
             }
             _ => {
                 packed.shared.push(FRAME);
-                packed.frames.push(self.0.compress(column)?);
+                packed.frames.push(self.zstd.compress(column)?);
             }
         }
         Ok(())
@@ -121,21 +120,6 @@ fn looks_random(column: &[u8]) -> bool {
         part.iter().take(SAMPLE_BYTES / STRETCHES).for_each(|&byte| seen[usize::from(byte)] = true);
     }
     seen.iter().filter(|&&seen| seen).count() >= RANDOM_DISTINCT
-}
-
-/// Turns a matrix whose rows have `width` bytes into one whose rows are its columns.
-fn transpose(matrix: &[u8], width: usize) -> Vec<u8> {
-    const TILE: usize = 64;
-    let height = matrix.len() / width;
-    let mut turned = vec![0; matrix.len()];
-    for (tile, rows) in matrix.chunks(TILE * width).enumerate() {
-        for (place, column) in turned.chunks_exact_mut(height).enumerate() {
-            for (cell, row) in column[tile * TILE..].iter_mut().zip(rows.chunks_exact(width)) {
-                *cell = row[place];
-            }
-        }
-    }
-    turned
 }
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
@@ -169,7 +153,13 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
     };
     let order = columns(1, groups.iter().map(|&(_, count)| count as usize).sum())?;
     for &(length, count) in groups.iter().skip(1) {
-        members.push(transpose(&columns(length, count as usize)?, count as usize));
+        let (columns, mut rows) =
+            (columns(length, count as usize)?, vec![0; length as usize * count as usize]);
+        if columns.len() != rows.len() || rows.is_empty() {
+            return Err(invalid("a column has the wrong length"));
+        }
+        transpose(&Vec::from_iter(columns.chunks(count as usize)), &mut rows);
+        members.push(rows);
     }
     let (mut members, mut rare_lengths): (Vec<&[u8]>, _) =
         (members.iter().map(Vec::as_slice).collect(), rare_lengths.into_iter());
@@ -197,10 +187,12 @@ pub struct Rows {
 
 impl Rows {
     /// What has been added to `bytes` since the last row is the next.
+    #[inline]
     pub fn end_row(&mut self) {
         self.ends.push(self.bytes.len());
     }
 
+    #[inline]
     pub fn push(&mut self, row: &[u8]) {
         self.bytes.extend_from_slice(row);
         self.end_row();

@@ -43,31 +43,13 @@ fn hash(sender: SenderId, key: Key, parts: usize) -> (usize, u16) {
     ((hash % parts as u64) as usize, (hash >> 48) as u16)
 }
 
-#[derive(Clone, Default)]
-struct Bucket {
-    rows: Rows,
-    last: Height,
-    /// The bits of each pointer.
-    taken: Vec<u16>,
-}
-
-impl Bucket {
-    /// Says whether those bits were free.
-    fn point(&mut self, bits: u16, height: Height) -> bool {
-        // Only keys that were chosen for it fill one bucket so far, and the search must stay short.
-        if self.taken.len() >= 2 * KEYS_PER_PART || self.taken.contains(&bits) {
-            return false;
-        }
-        self.taken.push(bits);
-        let last = std::mem::replace(&mut self.last, height);
-        let step = i8::try_from(height.0.wrapping_sub(last.0) as i64).unwrap_or_else(|_| {
-            self.rows.push(&height.0.to_le_bytes());
-            0
-        });
-        let [low, high] = bits.to_le_bytes();
-        self.rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
-        true
-    }
+/// A key in its bucket: its pointer's bits and height, if it may have one, and its place among all the keys.
+#[derive(Clone, Copy)]
+struct Placed {
+    may_point: bool,
+    bits: u16,
+    height: Height,
+    place: u32,
 }
 
 /// There are about `count` keys. `blocks` are the numbers of those that may be pointed at.
@@ -77,27 +59,48 @@ pub fn encode(
     blocks: &Ranges,
     pause: Pause,
 ) -> io::Result<Vec<Vec<u8>>> {
-    let parts = count / KEYS_PER_PART + 1;
-    let mut buckets = vec![Bucket::default(); parts];
-    let mut held = 0..0;
-    for (place, notice) in keys.enumerate() {
-        if place.is_multiple_of(16 * KEYS_PER_PART) {
-            pause()?;
-        }
+    let (parts, mut notices, mut held) = (count / KEYS_PER_PART + 1, Vec::with_capacity(count), 0..0);
+    let mut buckets: Vec<_> =
+        (0..parts).map(|_| Vec::with_capacity(count.min(KEYS_PER_PART * 9 / 8))).collect();
+    pause()?;
+    keys.for_each(|notice| {
         let (number, bits) = hash(notice.sender, notice.key, parts);
-        let bucket = &mut buckets[number];
+        let mut placed = Placed { may_point: false, bits, height: Height(0), place: notices.len() as u32 };
         if let Fate::Ran { outcome: Outcome { height, .. }, .. } = notice.fate {
             if !held.contains(&height.number()) {
                 held = blocks.get(&height.number()).cloned().unwrap_or_default();
             }
-            if !held.is_empty() && bucket.point(bits, height) {
-                continue;
-            }
+            (placed.may_point, placed.height) = (!held.is_empty(), height);
         }
-        codec::with_encoding(&notice, |row| bucket.rows.push(row));
+        buckets[number].push(placed);
+        notices.push(notice);
+    });
+    let (mut compressor, mut rows) = (Compressor::new()?, Rows::default());
+    let part = |bucket: Vec<Placed>| {
+        pause()?;
+        fill(&mut rows, &bucket, &notices);
+        rows.compress(&mut compressor)
+    };
+    buckets.into_iter().map(part).collect()
+}
+
+fn fill(rows: &mut Rows, bucket: &[Placed], notices: &[Notice]) {
+    let (mut taken, mut last) = ([0u64; 1 << 10], Height(0));
+    for &Placed { may_point, bits, height, place } in bucket {
+        let (word, bit) = (&mut taken[usize::from(bits / 64)], 1 << (bits % 64));
+        if !may_point || *word & bit != 0 {
+            codec::with_encoding(&notices[place as usize], |row| rows.push(row));
+            continue;
+        }
+        *word |= bit;
+        let step = i8::try_from(height.0.wrapping_sub(last.0) as i64).unwrap_or_else(|_| {
+            rows.push(&height.0.to_le_bytes());
+            0
+        });
+        let [low, high] = bits.to_le_bytes();
+        rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
+        last = height;
     }
-    let mut compressor = Compressor::new()?;
-    buckets.into_iter().map(|mut it| pause().and_then(|()| it.rows.compress(&mut compressor))).collect()
 }
 
 enum Row {

@@ -31,6 +31,7 @@ mod records;
 mod store;
 mod table;
 mod tail;
+mod transpose;
 
 pub use archive::{Archive, ReadError};
 pub use catalog::{Catalog, Ranges};

@@ -7,18 +7,19 @@
 //! |---|---|
 //! | [`WHOLE`] | the record |
 //! | [`POINTING`] | how far the copy begins after the last one's end (`i32`), its length (`u8`), and the record without it |
+//! | more | the same, but the copy leaves out so many more bytes after the entry's name |
 //!
-//! In both, fields that repeat others have been [toggled](record_rows::toggle_repeats).
+//! In each, fields that repeat others have been [toggled](record_rows::toggle_repeats).
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::attempt::Attempt;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::codec;
 use tidewater_types::peer::Replay;
 use tidewater_types::quick::RAN_TAG;
-use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::{self, Compressor, Rows};
 use crate::piece::Pause;
@@ -39,52 +40,63 @@ pub struct Head {
     pub needs_entries: bool,
 }
 
-/// Finds a block's entries by their names. One that loses its slot to another is copied whole.
-#[derive(Default)]
-struct Entries {
-    bytes: Vec<u8>,
-    /// Each has an offset and a length.
-    slots: Vec<(u32, u8)>,
+/// An archived entry, without its route.
+#[derive(Clone, Copy)]
+struct Entry<'a> {
+    offset: u32,
+    name: &'a [u8; NAME_BYTES],
+    /// The length of its attempt, which no record has.
+    skipped: u8,
+    rest: &'a [u8],
 }
 
-impl Entries {
-    fn load(&mut self, replay: Option<&Replay>) {
-        self.bytes.clear();
-        replay.into_iter().flat_map(input::bodies).for_each(|batch| self.bytes.extend_from_slice(batch));
-        self.slots.clear();
-        self.slots.resize((self.bytes.len() / 8).next_power_of_two(), (0, 0));
-        let mut end = 0;
-        for row in input::split(&self.bytes) {
-            let entry = row.get(ROUTE_BYTES..).unwrap_or_default();
-            end += row.len();
-            if let (Some(slot), Ok(length)) = (self.slot(entry), u8::try_from(entry.len())) {
-                let slot = if self.slots[slot].1 == 0 { slot } else { slot ^ 1 };
-                self.slots[slot] = ((end - entry.len()) as u32, length);
+/// Finds a block's entries for its records. Most run in the order that they came, so only the others are hashed.
+#[derive(Default)]
+struct Entries<'a> {
+    ahead: std::vec::IntoIter<Entry<'a>>,
+    /// The record of one that loses its place to another of its name may be copied whole.
+    passed: foldhash::HashMap<&'a [u8; NAME_BYTES], Entry<'a>>,
+}
+
+impl<'a> Entries<'a> {
+    fn of(replay: &'a Replay) -> Self {
+        let (mut entries, mut start) = (Vec::with_capacity(replay.header.executed as usize), 0);
+        for batch in input::bodies(replay) {
+            for row in input::split(batch) {
+                let entry = row.get(ROUTE_BYTES..).filter(|entry| entry.len() <= u8::MAX.into());
+                if let Some((name, all)) = entry.and_then(|entry| entry.split_first_chunk()) {
+                    let rest =
+                        all.get(Attempt::BYTES..).filter(|_| Attempt::begins_with(all[0])).unwrap_or(all);
+                    let (offset, skipped) = ((start + ROUTE_BYTES) as u32, (all.len() - rest.len()) as u8);
+                    entries.push(Entry { offset, name, skipped, rest });
+                }
+                start += row.len();
             }
         }
+        Self { ahead: entries.into_iter(), passed: Default::default() }
     }
 
-    /// The slot beside it is the second choice.
-    fn slot(&self, entry: &[u8]) -> Option<usize> {
-        let name = entry.first_chunk::<NAME_BYTES>().filter(|_| self.slots.len() > 1)?;
-        Some(xxh3_64(name) as usize & (self.slots.len() - 1))
-    }
-
-    /// The offset and the length of an entry that `bytes` begin with.
-    fn find(&self, bytes: &[u8]) -> Option<(u32, u8)> {
-        let slot = self.slot(bytes)?;
-        [self.slots[slot], self.slots[slot ^ 1]].into_iter().find(|&(offset, length)| {
-            length > 0 && bytes.starts_with(&self.bytes[offset as usize..][..length.into()])
-        })
+    /// One whose name and rest `bytes` begin with.
+    fn take(&mut self, bytes: &[u8]) -> Option<Entry<'a>> {
+        let (name, rest) = bytes.split_first_chunk()?;
+        let mut found = match self.ahead.as_slice().first() {
+            Some(next) if next.name == name => self.ahead.next(),
+            _ => self.passed.remove(name),
+        };
+        while found.is_none() {
+            let next = self.ahead.next()?;
+            if next.name == name { found = Some(next) } else { _ = self.passed.insert(next.name, next) }
+        }
+        found.filter(|entry| rest.starts_with(entry.rest))
     }
 }
 
 pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
-    let (mut compressor, mut entries, mut rows) = (Compressor::new()?, Entries::default(), Rows::default());
+    let (mut compressor, mut rows) = (Compressor::new()?, Rows::default());
     let (mut parts, mut toggled, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for (Block { header, body }, replay) in blocks {
         pause()?;
-        entries.load(replay.as_deref());
+        let mut entries = replay.as_deref().map(Entries::of).unwrap_or_default();
         ends.clear();
         record_rows::split(body).for_each(|row| ends.push(ends.last().unwrap_or(&0) + row.len()));
         body[..].clone_into(&mut toggled);
@@ -92,12 +104,14 @@ pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)], pause: Pause) -> io::Resu
         let (mut start, mut end) = (0, 0u32);
         for &record_end in &ends {
             let record = &toggled[std::mem::replace(&mut start, record_end)..record_end];
-            if let Some((offset, length)) =
-                (record[0] == RAN_TAG).then(|| entries.find(&record[1..])).flatten()
+            if let Some(Entry { offset, skipped, rest, .. }) =
+                (record[0] == RAN_TAG).then(|| entries.take(&record[1..])).flatten()
             {
-                let [a, b, c, d] = offset.wrapping_sub(end).to_le_bytes();
-                rows.bytes.extend_from_slice(&[POINTING, a, b, c, d, length, record[0]]);
-                rows.bytes.extend_from_slice(&record[1 + usize::from(length)..]);
+                let ([a, b, c, d], copied) =
+                    (offset.wrapping_sub(end).to_le_bytes(), NAME_BYTES + rest.len());
+                let length = copied as u8 + skipped;
+                rows.bytes.extend_from_slice(&[POINTING + skipped, a, b, c, d, length, record[0]]);
+                rows.bytes.extend_from_slice(&record[1 + copied..]);
                 end = offset + u32::from(length);
             } else {
                 rows.bytes.push(WHOLE);
@@ -122,15 +136,16 @@ pub fn decode(table: &Table, place: u64, head: &Head, entries: &[u8]) -> io::Res
     let (mut body, mut ends, mut end) = (Vec::with_capacity(2 * entries.len()), Vec::new(), 0u32);
     columns::each_row(&table.part(place * PARTS + 1)?, |row| {
         match *row {
-            [POINTING, a, b, c, d, length, tag, ref rest @ ..] => {
+            [kind @ POINTING..=u8::MAX, a, b, c, d, length, tag, ref rest @ ..] => {
                 let offset = end.wrapping_add(u32::from_le_bytes([a, b, c, d]));
                 end = offset.wrapping_add(length.into());
+                let entry = entries.get(offset as usize..end as usize);
+                let (start, action) = entry
+                    .and_then(|entry| entry.split_at_checked(NAME_BYTES + usize::from(kind - POINTING)))
+                    .ok_or_else(|| invalid("a record points nowhere"))?;
                 body.push(tag);
-                body.extend_from_slice(
-                    entries
-                        .get(offset as usize..end as usize)
-                        .ok_or_else(|| invalid("a record points nowhere"))?,
-                );
+                body.extend_from_slice(&start[..NAME_BYTES]);
+                body.extend_from_slice(action);
                 body.extend_from_slice(rest);
             }
             [WHOLE, ref record @ ..] => body.extend_from_slice(record),

@@ -259,3 +259,23 @@ fn a_catalog_holds_the_union_of_its_pieces_however_they_overlap() {
         assert!(catalog.reaching_into(piece).map(|(other, _)| other).eq(reaching));
     }
 }
+
+#[test]
+fn records_point_at_entries_that_have_attempts_run_out_of_turn_or_never_run() {
+    const MESSAGES: usize = 2_400;
+    let (mut block, mut replay) = block(1, MESSAGES);
+    for step in &mut Arc::make_mut(&mut replay).steps {
+        let Step::Apply(batch) = step else { continue };
+        let entries = codec::sequence::<Routed>(batch).map(Result::unwrap);
+        *batch = entries
+            .flat_map(|it| codec::encode(&Routed { attempt: Some(Default::default()), ..it }))
+            .collect();
+    }
+    let records: Vec<_> = block.records().map(Result::unwrap).collect();
+    let of_each_five = |places: Range<usize>| records.chunks(5).flat_map(move |five| &five[places.clone()]);
+    block.body = of_each_five(0..3).chain(of_each_five(4..5).rev()).flat_map(codec::encode).collect();
+    block.header.body = Digest::of(&block.body);
+    let archive = archive(both(&[(block.clone(), replay)]));
+    assert_eq!(archive.block(Height(1)).unwrap(), block);
+    assert!(archive.catalog.bytes(Kind::Records) < 4 * MESSAGES as u64);
+}
