@@ -79,7 +79,7 @@ async fn fills_of_discarded_blocks_are_still_listed() {
         assert!(matches!(first, Err(tidewater_client::Error::Query(QueryError::TooOld))), "{first:?}");
         drop(venue);
         for node in std::fs::read_dir(folder.path().join("data")).unwrap().filter(|_| round == 1) {
-            let index = node.unwrap().path().join("index/past-3");
+            let index = node.unwrap().path().join("index/past-4");
             assert!(!index.exists() || std::fs::remove_dir_all(index).is_ok());
         }
     }

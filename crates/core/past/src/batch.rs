@@ -8,6 +8,7 @@ use tidewater_types::codec;
 
 use crate::StoreKey;
 use crate::lists::{List, ListId, Spot};
+use crate::packed::Packed;
 
 /// A page reads at most two chunks beyond its rows.
 const CHUNK_BYTES: usize = 8 << 10;
@@ -43,11 +44,13 @@ pub struct Batch {
     sorted: Vec<Run>,
     sorted_bytes: usize,
     open: Run,
+    packed: foldhash::HashMap<ListId, Packed>,
+    packed_bytes: usize,
 }
 
 impl Batch {
     pub(crate) fn bytes(&self) -> usize {
-        self.sorted_bytes + self.open.log.len() + size_of_val(&self.open.slots[..])
+        self.packed_bytes + self.sorted_bytes + self.open.log.len() + size_of_val(&self.open.slots[..])
     }
 
     pub(crate) fn push(&mut self, list: List, spot: Spot, row: &impl BorshSerialize) {
@@ -65,6 +68,18 @@ impl Batch {
             log.clear();
             slots.clear();
         }
+    }
+
+    #[inline]
+    pub(crate) fn push_packed(
+        &mut self,
+        list: List,
+        spot: Spot,
+        number: u64,
+        rest: impl FnOnce(&mut Vec<u8>),
+    ) {
+        let packed = self.packed.entry(list.id()).or_insert_with(|| Packed::new(spot));
+        self.packed_bytes += packed.push(spot, number, rest);
     }
 
     fn row(&self, slot: Slot) -> (Spot, &[u8]) {
@@ -87,12 +102,13 @@ impl Batch {
 
     /// The spot of the list's first row here.
     pub(crate) fn first(&self, list: List) -> Option<Spot> {
-        self.slots_of(list).next().map(|slot| self.row(slot).0)
+        let packed = self.packed.get(&list.id()).map(|packed| packed.first);
+        packed.or_else(|| self.slots_of(list).next().map(|slot| self.row(slot).0))
     }
 
     /// One list's chunks, each with the spot of its last row.
     pub(crate) fn chunks_of(&self, list: List) -> Vec<(Spot, Vec<u8>)> {
-        let mut chunks = Vec::new();
+        let mut chunks = Vec::from_iter(self.packed.get(&list.id()).map(|it| (it.last, it.chunk.clone())));
         let Ok(()) = self.cut::<std::convert::Infallible>(self.slots_of(list), |_, last, rows| {
             chunks.push((last, rows.to_vec()));
             Ok(())
@@ -105,7 +121,18 @@ impl Batch {
         let mut slots =
             self.sorted.iter().chain([&self.open]).map(|run| &run.slots[..]).collect::<Vec<_>>().concat();
         slots.sort_unstable();
-        self.cut(slots.into_iter(), |list, last, rows| visit(list.key(last), rows))
+        let mut packed: Vec<_> =
+            self.packed.iter().map(|(list, it)| (list.key(it.last), &it.chunk)).collect();
+        packed.sort_unstable();
+        let mut packed = packed.into_iter().peekable();
+        self.cut(slots.into_iter(), |list, last, rows| {
+            let key = list.key(last);
+            while let Some((earlier, chunk)) = packed.next_if(|(other, _)| *other < key) {
+                visit(earlier, chunk)?;
+            }
+            visit(key, rows)
+        })?;
+        packed.try_for_each(|(key, chunk)| visit(key, chunk))
     }
 
     /// Rows that share a spot stay in one chunk.

@@ -13,6 +13,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::Placed;
 use crate::amendments::{Chains, Removed};
 use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
+use crate::packed::{each_row, group_of};
 
 /// Changes are filed by when their order's key was made, in periods of 16 s.
 const PERIOD_BITS: u32 = 14;
@@ -72,7 +73,7 @@ pub fn period(key: Key) -> u32 {
     (key.created() >> PERIOD_BITS) as u32
 }
 
-/// Tells apart one account's orders of one period.
+/// Tells apart one group's orders of one period.
 fn short_name(order: OrderRef) -> u64 {
     xxh3_64_with_seed(&order.key.0, order.sender.0.into())
 }
@@ -86,6 +87,7 @@ fn slot_list(account: AccountId, order: OrderRef, market: MarketId) -> Option<Li
     ))
 }
 
+#[inline]
 pub fn note(
     lists: &mut Lists,
     account: AccountId,
@@ -99,8 +101,28 @@ pub fn note(
         None if period.abs_diff((moment.time >> PERIOD_BITS) as u32) > SOON_PERIODS => {
             lists.push(List::LateChanges(account, period), spot, &row)
         }
-        None => lists.push(List::OrderChanges(account, period), spot, &row),
+        None => pack(lists, List::GroupChanges(group_of(account).0, period), spot, row),
     }
+}
+
+/// Most orders are simply cancelled, and keep only the time and their short name. The number's lowest bit says if more
+/// follows.
+#[inline]
+fn pack(lists: &mut Lists, list: List, spot: Spot, (name, Moment { set_backs, time }, change): Noted) {
+    let has_more = set_backs > 0 || !matches!(change, Change::Ended(OrderStatus::Cancelled));
+    lists.push_packed(list, spot, time << 1 | u64::from(has_more), |row| {
+        row.extend_from_slice(&name.to_le_bytes());
+        if has_more {
+            codec::append(row, &(set_backs, change));
+        }
+    });
+}
+
+fn unpack(number: u64, row: &mut &[u8]) -> io::Result<Noted> {
+    let name = u64::deserialize(row)?;
+    let (set_backs, change) =
+        if number & 1 == 1 { <_>::deserialize(row)? } else { (0, Change::Ended(OrderStatus::Cancelled)) };
+    Ok((name, Moment { set_backs, time: number >> 1 }, change))
 }
 
 /// Reads one account's changes, each period at most once.
@@ -166,9 +188,12 @@ impl<'a> Changes<'a> {
             Entry::Occupied(rows) => rows.into_mut(),
             Entry::Vacant(place) => {
                 let mut rows: Vec<Noted> = Vec::new();
-                for list in [List::OrderChanges(account, period), List::LateChanges(account, period)] {
-                    self.lists.each(list, |row| rows.push(row))?;
+                self.lists.each(List::OrderChanges(account, period), |row| rows.push(row))?;
+                let shared = List::GroupChanges(group_of(account).0, period);
+                for chunk in self.lists.chunks(shared, EVERYWHERE.start, EVERYWHERE.end) {
+                    each_row(&chunk?, |number, row| unpack(number, row).map(|row| rows.push(row)))?;
                 }
+                self.lists.each(List::LateChanges(account, period), |row| rows.push(row))?;
                 rows.sort_by_key(|&(name, moment, _)| (name, moment));
                 place.insert(rows)
             }

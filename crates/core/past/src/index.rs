@@ -9,6 +9,7 @@ use tidewater_types::query::QueryError;
 use tidewater_types::query::market::Trade;
 use tidewater_types::query::past::{Cursor, PastFill, Row};
 
+use crate::activity::Doing;
 use crate::amendments::{Removed, Successions};
 use crate::candles::Candles;
 use crate::changes::{self, Change, Moment};
@@ -50,6 +51,8 @@ pub(crate) struct Progress {
     pub clock: Clock,
     #[borsh(skip)]
     pub successions: Successions,
+    #[borsh(skip)]
+    pub concerned: Concerned,
     pub candles: Candles,
 }
 
@@ -71,7 +74,6 @@ pub struct Index {
     flush_bytes: usize,
     /// The lists of blocks that have the one that is being filed.
     listed: foldhash::HashSet<List>,
-    concerned: Concerned,
 }
 
 impl Index {
@@ -88,7 +90,6 @@ impl Index {
             retry_from: 0,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
-            concerned: Concerned::default(),
         }
     }
 
@@ -239,7 +240,7 @@ impl Index {
         let mut forced = None;
         let filed = events(block, |account, Row { cursor, time, item }| {
             let spot = spot(cursor);
-            self.concerned.note(lists, number, account, item);
+            let concerned = &mut self.progress.concerned;
             match item {
                 Event::Fill(item) => {
                     lists.push(List::Fills(account), spot, &Row { cursor, time, item });
@@ -256,6 +257,7 @@ impl Index {
                         self.progress.last_without_ledger = number;
                     }
                     if let Some(order) = item.order.filter(|_| item.is_maker) {
+                        concerned.note(account, order, Doing::Changing);
                         changes::note(
                             lists,
                             account,
@@ -280,11 +282,10 @@ impl Index {
                 Event::Placed(placed) => {
                     let name = placed.order.name;
                     let labelled = placed.label.map(|label| orders::label_list(account, name.sender, label));
-                    for list in labelled.into_iter().chain([List::Placings(account)]) {
-                        if self.listed.insert(list) {
-                            lists.push(list, (number, 0), &number);
-                        }
+                    if let Some(list) = labelled.filter(|&list| self.listed.insert(list)) {
+                        lists.push(list, (number, 0), &number);
                     }
+                    concerned.note(account, name, Doing::Placing);
                     self.progress.successions.placed(lists, spot, &placed);
                     if let Some(change) = Change::on_entry(&placed) {
                         changes::note(
@@ -303,15 +304,17 @@ impl Index {
                 Event::Operated => {}
                 Event::Swept(item) => sweeps::note(lists, &Row { cursor, time, item }),
                 Event::Ended(order, market, status) => {
+                    concerned.note(account, order, Doing::Changing);
                     self.progress.successions.ended(Removed { name: order, account, market, spot }, status);
                     changes::note(lists, account, (spot, moment), (order, market), Change::Ended(status))
                 }
                 Event::Reduced(order, market, size) => {
+                    concerned.note(account, order, Doing::Changing);
                     changes::note(lists, account, (spot, moment), (order, market), Change::Reduced(size))
                 }
             }
         });
-        self.concerned.finish(lists, block);
+        self.progress.concerned.finish(lists, block);
         if let Err(error) = filed {
             tracing::error!(%height, %error, "a block's records cannot all be read");
         }

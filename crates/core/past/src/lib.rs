@@ -1,9 +1,10 @@
 //! Indexes blocks by account, so that a page of the past costs what it returns.
 //!
 //! The index is a set of lists, such as one account's fills. It is made from the archive alone, and can be
-//! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. So the
-//! store sees a write for each active account every few seconds, not one for each message.
+//! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. Fills and
+//! ledger lines have a list for each account. Orders are most of the traffic, and accounts share the lists of those.
 
+mod activity;
 mod amendments;
 mod batch;
 mod candles;
@@ -17,6 +18,7 @@ mod market_data;
 mod older;
 mod order_events;
 mod orders;
+mod packed;
 mod pages;
 mod reach;
 mod store;

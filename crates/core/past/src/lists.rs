@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::query::past::{Cursor, Row};
 use tidewater_types::{AccountId, MarketId, SenderId, codec};
 
+use crate::activity::Doing;
+use crate::packed::Group;
 use crate::{BULKY_BELOW, Batch, LIST_BYTES, Store, StoreKey};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -22,13 +24,17 @@ pub enum List {
     Fills(AccountId),
     Funding(AccountId),
     Transfers(AccountId),
-    /// The blocks in which the account placed orders.
-    Placings(AccountId),
-    /// The blocks in which its resting orders filled, were cut or ended.
-    Changings(AccountId),
+    /// The account's first block in each stretch of its [activity](crate::activity), and after each restart.
+    Stretches(AccountId, Doing),
+    /// Each block of that activity, with the account.
+    GroupBlocks(Group, Doing),
+    /// Those blocks, as far as release 0.3.0 filed them.
+    OwnBlocks(AccountId, Doing),
     /// All that became of its orders in the blocks that concern a link's order on it.
     Copied(AccountId),
-    /// What became of the account's resting orders whose keys were made in one period, soon after it.
+    /// What became of the group's resting orders whose keys were made in one period, soon after it.
+    GroupChanges(Group, u32),
+    /// The same of one account, as far as release 0.3.0 filed them.
     OrderChanges(AccountId, u32),
     /// And what became of them later.
     LateChanges(AccountId, u32),
@@ -84,7 +90,7 @@ impl Spotted for u64 {
 }
 
 /// A tag, and 64 bits more.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct ListId(pub u128);
 
 impl List {
@@ -95,11 +101,12 @@ impl List {
         let of = |account: AccountId| u64::from(account.0) << 32;
         let (tag, id) = match self {
             Self::Fills(account) => (0, of(account)),
-            Self::Placings(account) => (1, of(account)),
+            Self::OwnBlocks(account, Doing::Placing) => (1, of(account)),
             Self::SlotChanges(account, slot) => (2, of(account) | u64::from(slot)),
             Self::Trades(market) => (3, market.0.into()),
-            Self::Changings(account) => (4, of(account)),
+            Self::OwnBlocks(account, Doing::Changing) => (4, of(account)),
             Self::Copied(account) => (5, of(account)),
+            Self::GroupBlocks(group, doing) => (6, u64::from(group.0) << 32 | doing as u64),
             Self::Clock => (BULKY_BELOW, 0),
             Self::Progress => (17, 0),
             Self::Withdrawals => (18, 0),
@@ -115,6 +122,8 @@ impl List {
             Self::Opened(account) => (28, of(account)),
             Self::Amendments(sender, period) => (29, u64::from(period) << 32 | u64::from(sender.0)),
             Self::Successions => (30, 0),
+            Self::Stretches(account, doing) => (31, of(account) | doing as u64),
+            Self::GroupChanges(group, period) => (254, u64::from(!period) << 32 | u64::from(group.0)),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))
@@ -153,6 +162,12 @@ impl Lists {
         self.open.push(list, spot, row);
     }
 
+    /// For a [shared list](crate::packed). `rest` appends what follows the row's number.
+    #[inline]
+    pub fn push_packed(&mut self, list: List, spot: Spot, number: u64, rest: impl FnOnce(&mut Vec<u8>)) {
+        self.open.push_packed(list, spot, number, rest);
+    }
+
     /// Starts to store what is in memory, and `progress` with it.
     pub fn flush(&mut self, progress: &impl BorshSerialize) -> io::Result<()> {
         self.open.push(List::Progress, EVERYWHERE.start, progress);
@@ -186,7 +201,7 @@ impl Lists {
     }
 
     /// The chunks whose last rows lie from `first` to `last`. Those in memory are gathered only if they are reached.
-    fn chunks(
+    pub fn chunks(
         &self,
         list: List,
         first: Spot,

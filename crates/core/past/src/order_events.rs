@@ -11,6 +11,7 @@ use tidewater_types::AccountId;
 use tidewater_types::block::{Block, OrderRef};
 use tidewater_types::query::past::{PastFill, Row};
 
+use crate::activity::{Activity, Doing};
 use crate::lists::{List, Lists, spot};
 use crate::{Event, Placed, events};
 
@@ -43,26 +44,17 @@ pub fn order_events(block: &Block, mut visit: impl FnMut(AccountId, Row<OrderEve
     })
 }
 
-/// What has been seen of the block that is being filed.
+/// What has been seen of the newest blocks.
 #[derive(Default)]
 pub struct Concerned {
-    changed: HashSet<AccountId>,
+    activity: Activity,
     linked: HashSet<AccountId>,
 }
 
 impl Concerned {
     #[inline]
-    pub fn note(&mut self, lists: &mut Lists, number: u64, account: AccountId, event: Event) {
-        let name = match OrderEvent::of(event) {
-            Some(OrderEvent::Placed(placed)) => placed.order.name,
-            Some(OrderEvent::Changed(name)) => {
-                if self.changed.insert(account) {
-                    lists.push(List::Changings(account), (number, 0), &number);
-                }
-                name
-            }
-            None => return,
-        };
+    pub fn note(&mut self, account: AccountId, name: OrderRef, doing: Doing) {
+        self.activity.note(account, doing);
         if name.key.is_of_link_order() {
             self.linked.insert(account);
         }
@@ -70,6 +62,7 @@ impl Concerned {
 
     /// Call it once all of the block's events have been noted.
     pub fn finish(&mut self, lists: &mut Lists, block: &Block) {
+        self.activity.finish(lists, block.header.height.number());
         if !self.linked.is_empty() {
             // Filing has already said so if the block cannot all be read.
             _ = order_events(block, |account, row| {
@@ -78,7 +71,6 @@ impl Concerned {
                 }
             });
         }
-        self.changed.clear();
         self.linked.clear();
     }
 }

@@ -2,6 +2,9 @@
 //! account placed some, and their later changes. The orders themselves are read from those blocks, or from
 //! the index's [copy](crate::order_events) of one that has been discarded.
 
+use std::io;
+use std::ops::Range;
+
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::orders::Predecessor;
@@ -10,8 +13,9 @@ use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastOrder, Row
 use tidewater_types::{AccountId, Height, SenderId, Size, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::activity::{self, Doing};
 use crate::changes::Changes;
-use crate::lists::{EVERYWHERE, List, spot};
+use crate::lists::{EVERYWHERE, List, Spot, spot};
 use crate::order_events::{OrderEvent, order_events};
 use crate::pages::Failure;
 use crate::reach::Reach;
@@ -36,6 +40,13 @@ fn is_among(which: Which, placed: &Placed) -> bool {
     }
 }
 
+/// Where the blocks that a page must read are named.
+#[derive(Clone, Copy)]
+enum Listed {
+    In(List),
+    As(Doing),
+}
+
 impl Index {
     pub(crate) fn orders(
         &self,
@@ -49,8 +60,8 @@ impl Index {
             return Err(QueryError::Unavailable.into());
         }
         let list = match which {
-            Which::Labelled { sender, label } => label_list(account, sender, label),
-            Which::All | Which::Named(_) => List::Placings(account),
+            Which::Labelled { sender, label } => Listed::In(label_list(account, sender, label)),
+            Which::All | Which::Named(_) => Listed::As(Doing::Placing),
         };
         let wanted = |event| match event {
             OrderEvent::Placed(placed) if is_among(which, &placed) => Some(placed),
@@ -97,7 +108,7 @@ impl Index {
         reach: &Reach,
     ) -> Result<Page<OrderRef>, Failure> {
         let wanted = |event| if let OrderEvent::Changed(name) = event { Some(name) } else { None };
-        let read = self.read_listed(blocks, (account, List::Changings(account)), reach, wanted)?;
+        let read = self.read_listed(blocks, (account, Listed::As(Doing::Changing)), reach, wanted)?;
         let page = self.page_of_blocks(reach, read.rows)?;
         Ok(Page { more: read.more || page.more, incomplete: read.incomplete || page.incomplete, ..page })
     }
@@ -117,12 +128,25 @@ impl Index {
         })
     }
 
+    fn next_listed(
+        &self,
+        (account, list): (AccountId, Listed),
+        ranges: &[Range<Spot>],
+        newest_first: bool,
+    ) -> io::Result<Vec<u64>> {
+        let (lists, limit) = (&self.lists, PAGE_BLOCKS + 1);
+        match list {
+            Listed::In(list) => lists.rows_across(list, ranges, newest_first, limit),
+            Listed::As(doing) => activity::next_blocks(lists, (account, doing), ranges, newest_first, limit),
+        }
+    }
+
     /// A page of what is `wanted` of the account's in the blocks that `list` names. It is `incomplete` if one has been
     /// discarded since it was filed, and was not copied.
     fn read_listed<T>(
         &self,
         blocks: &dyn Blocks,
-        (account, list): (AccountId, List),
+        (account, list): (AccountId, Listed),
         reach: &Reach,
         wanted: impl Fn(OrderEvent) -> Option<T>,
     ) -> Result<Page<T>, Failure> {
@@ -131,8 +155,7 @@ impl Index {
         'page: loop {
             let ranges = reach.within(unread.clone()).spots.into_iter().filter(|spots| !spots.is_empty());
             let whole_blocks: Vec<_> = ranges.map(|spots| (spots.start.0, 0)..spots.end).collect();
-            let numbers: Vec<u64> =
-                self.lists.rows_across(list, &whole_blocks, reach.newest_first, PAGE_BLOCKS + 1)?;
+            let numbers = self.next_listed((account, list), &whole_blocks, reach.newest_first)?;
             if numbers.is_empty() {
                 break;
             }

@@ -42,8 +42,9 @@ pub struct Block {
 
 impl Block {
     /// Fails at a record of a later release. A client that may meet one reads [`Self::known_records`].
+    #[inline]
     pub fn records(&self) -> impl Iterator<Item = io::Result<Record>> {
-        codec::sequence(&self.body)
+        crate::quick::Records(&self.body)
     }
 }
 

@@ -6,12 +6,14 @@
 mod entries;
 mod frames;
 pub(crate) mod notices;
+mod records;
 
 use std::io;
 
 use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
+pub(crate) use self::records::Records;
 use crate::action::{Fingerprint, SelfTrade};
 use crate::attempt::Attempt;
 use crate::balance::{BalanceChange, Cause};

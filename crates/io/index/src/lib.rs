@@ -26,8 +26,10 @@ use tidewater_past::{Batch, Entries, Store, StoreKey};
 use self::eras::Era;
 use self::tree::{Tree, spawn};
 
-/// Raised with each change to what the index holds, which is then made again.
-const VERSION: &str = "past-3";
+/// Raised with each change to what the index holds. One of an unknown version is made again.
+const VERSION: &str = "past-4";
+/// That of 0.3.0. All its lists are still read, so it is renamed and goes on.
+const CONTINUED_VERSION: &str = "past-3";
 /// That of 0.2.0, whose tree is laid out alike. It goes only when it is cleared.
 const OLDER_VERSION: &str = "past-2";
 /// An era ends with the first merge that finds it this large.
@@ -81,6 +83,11 @@ impl OnDisk {
             return Ok(tree);
         }
         fs::create_dir_all(&self.folder)?;
+        let [continued, own] = [CONTINUED_VERSION, VERSION].map(|version| self.folder.join(version));
+        if continued.try_exists()? && !own.try_exists()? {
+            fs::rename(continued, own)?;
+            fs::File::open(&self.folder)?.sync_all()?;
+        }
         for entry in fs::read_dir(&self.folder)?.flatten() {
             if ![VERSION, OLDER_VERSION].iter().any(|known| entry.file_name() == *known) {
                 if entry.path().is_dir() {

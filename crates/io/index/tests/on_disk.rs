@@ -95,7 +95,7 @@ fn pages_cross_eras_and_restarts_at_any_cursor_and_old_files_are_merged() {
         }
     }
     drop(index);
-    let files = fs::read_dir(folder.path().join("index/past-3/tables")).unwrap().count();
+    let files = fs::read_dir(folder.path().join("index/past-4/tables")).unwrap().count();
     assert!(files < 16, "{files} files for 35 writes");
 }
 
@@ -141,7 +141,7 @@ fn no_damage_to_any_file_gives_a_wrong_page() {
         attempt().or_else(|_| attempt()).or_else(|_| attempt()).unwrap()
     };
     let sound = tempfile::tempdir().unwrap();
-    let (expected, tree) = (page(&mut open(sound.path())), sound.path().join("index/past-3"));
+    let (expected, tree) = (page(&mut open(sound.path())), sound.path().join("index/past-4"));
     let inside = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let files: Vec<_> = inside(&tree).chain(inside(&tree.join("tables"))).filter(|it| it.is_file()).collect();
     for file in &files {
