@@ -37,7 +37,7 @@ impl<'a> Server<'a> {
     }
 
     pub fn bucket(&self, url: &str, secret: &str) -> Bucket {
-        let credentials = Credentials { key_id: KEY_ID.into(), secret: secret.into(), token: None };
+        let credentials = Credentials::keys(KEY_ID, secret);
         Bucket::open(url, &self.endpoint(), "us-east-1", credentials).unwrap()
     }
 

@@ -1,5 +1,6 @@
 //! The archive in an S3-compatible store, under `PREFIX/venue-ID/epoch-NUMBER/`.
 
+mod credentials;
 mod folder;
 
 use std::future;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use bytes::{Buf, Bytes};
 use futures_util::TryStreamExt;
 use futures_util::stream::BoxStream;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
 use tidewater_archive::Store;
@@ -19,6 +20,7 @@ use tidewater_types::venue::Genesis;
 use tidewater_types::{Digest, codec};
 use tokio::runtime::Runtime;
 
+pub use self::credentials::Credentials;
 pub use self::folder::StoredEpochs;
 
 /// A larger file goes up in parts of this size.
@@ -30,22 +32,6 @@ const SILENCE: Duration = Duration::from_secs(60);
 /// The library cannot tell a slow upload from a silent one. So a part gets [`SILENCE`] at first, and twice as long
 /// after each that ran out, up to about an hour.
 const MOST_DOUBLINGS: u32 = 6;
-
-/// Nothing is ever looked up elsewhere: not in a profile, and not at a metadata service.
-pub struct Credentials {
-    pub key_id: String,
-    pub secret: String,
-    pub token: Option<String>,
-}
-
-impl Credentials {
-    pub fn from_env() -> io::Result<Self> {
-        let variable = tidewater_config::Store::variable;
-        let need = |name| variable(name).ok_or_else(|| io::Error::other(format!("{name} is not set")));
-        let (key_id, secret) = (need("AWS_ACCESS_KEY_ID")?, need("AWS_SECRET_ACCESS_KEY")?);
-        Ok(Self { key_id, secret, token: variable("AWS_SESSION_TOKEN") })
-    }
-}
 
 pub struct Bucket {
     client: AmazonS3,
@@ -64,22 +50,19 @@ impl Bucket {
         let path = url.strip_prefix("s3://").ok_or_else(|| io::Error::other("it must begin with s3://"))?;
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
         let options = ClientOptions::new().with_timeout_disabled().with_allow_http(true);
-        let mut builder = AmazonS3Builder::new()
+        let builder = credentials
+            .0
             .with_bucket_name(bucket)
             .with_endpoint(endpoint)
             .with_region(region)
             // Files are deleted one at a time, and some stores lack `DeleteObjects`.
             .with_disable_bulk_delete(true)
-            .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
-            .with_access_key_id(credentials.key_id)
-            .with_secret_access_key(credentials.secret);
-        if let Some(token) = credentials.token {
-            builder = builder.with_token(token);
-        }
+            .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() });
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client =
             builder.clone().with_client_options(options.clone().with_read_timeout(SILENCE)).build()?;
-        let uploader = builder.with_client_options(options).build()?;
+        let uploader =
+            builder.with_credentials(client.credentials().clone()).with_client_options(options).build()?;
         Ok(Self {
             client,
             uploader,
@@ -219,7 +202,7 @@ mod tests {
                 });
             }
         });
-        let credentials = Credentials { key_id: "test".into(), secret: "test".into(), token: None };
+        let credentials = Credentials::keys("test", "test");
         let bucket = Bucket {
             silence: SHORT,
             ..Bucket::open("s3://record", &endpoint, "us-east-1", credentials).unwrap()

@@ -39,7 +39,7 @@ fn open(url: &str, page: fn(&str, usize) -> String) -> Bucket {
                 .unwrap();
         }
     });
-    let credentials = Credentials { key_id: "test".into(), secret: "test".into(), token: None };
+    let credentials = Credentials::keys("test", "test");
     Bucket::open(url, &endpoint, "us-east-1", credentials).unwrap()
 }
 
