@@ -103,7 +103,7 @@ fn log_level(setting: &str) -> Option<LevelFilter> {
 /// The size of the largest snapshot that this node's process may be about to load.
 fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
     let folder = cluster.folder.data(node.replica().map_or(node, NodeId::Executor));
-    let files = tidewater_store::Folder(folder).list().unwrap_or_default();
+    let (files, _) = tidewater_store::Folder(folder).list_recent().unwrap_or_default();
     let snapshots = files.iter().filter(|(name, _)| tidewater_verify::newest_snapshot([name]).is_some());
     snapshots.map(|&(_, bytes)| bytes as usize).max().unwrap_or(0)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, NewPiece};
+use tidewater_archive::{Archive, NewPiece, Piece};
 use tidewater_config::ClusterFile;
 use tidewater_node::backup::source_node;
 use tidewater_store::Folder;
@@ -291,4 +291,35 @@ fn a_backup_leaves_out_the_log_of_a_worker_that_has_been_replaced() {
     cluster.save(&host).unwrap();
     let (_, said) = run(host.path(), &format!("backup {}", venue.dir.path().join("backup").display()));
     assert!(said.contains("Its logs are left out"), "{said}");
+}
+
+/// As a node does with its older pieces.
+fn shelve_all(folder: &Path) {
+    for piece in
+        fs::read_dir(folder).unwrap().filter_map(|it| Piece::parse(it.unwrap().file_name().to_str()?))
+    {
+        let shelf = folder.join(piece.shelf());
+        fs::create_dir_all(&shelf).unwrap();
+        fs::rename(folder.join(piece.name()), shelf.join(piece.name())).unwrap();
+    }
+}
+
+#[test]
+fn shelved_pieces_are_verified_backed_up_and_restored() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    venue.stop_in_turn([WORKERS[0], WORKERS[1], PRIMARY]);
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
+    let (data, backup) = (host.join("data/executor-4"), dir.join("backup"));
+    shelve_all(&data);
+    let archived = number_after("blocks 1 to ", &succeed(&host, "verify data/executor-4"));
+    succeed(&host, &format!("backup {}", backup.display()));
+    assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify backup")), archived);
+
+    let copy = dir.join("copy");
+    assert!(Command::new("cp").arg("-r").args([&data, &copy]).status().unwrap().success());
+    venue.restore_everywhere(&copy);
+    assert_eq!(number_after("blocks 1 to ", &succeed(&host, "verify data/executor-4")), archived);
+    venue.start(|_| true, "");
+    await_status(&dir, all_agree);
+    assert_eq!(venue.account().0, "101");
 }

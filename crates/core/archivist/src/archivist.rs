@@ -17,7 +17,7 @@ use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS};
 
-use crate::epochs::{Forks, Reclaim, SetAside, set_aside_undone};
+use crate::epochs::{Forks, Reclaim, SetAside};
 use crate::given_hashes::{GivenHashes, Served};
 use crate::history::{Backlog, History};
 use crate::queue::{self, Conditions, Event, Inbox, Queue, Report};
@@ -25,6 +25,8 @@ use crate::reader::ArchiveReader;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
 use crate::space::SpaceWatch;
+use crate::survey::{Survey, Surveyor};
+use crate::task::{Pending, finished};
 
 /// The longest time between two polls.
 const TICK_US: Micros = 50_000;
@@ -62,7 +64,13 @@ pub struct Archivist {
     reported: Report,
     /// The queue of snapshots and input.
     disk: Box<dyn Disk>,
+    /// For listing and filling the shelves, which may take long.
+    shelves: Box<dyn Disk>,
     history: History,
+    surveyor: Surveyor,
+    /// Whether the start does not wait for the survey.
+    surveys_later: bool,
+    surveying: Option<Pending<io::Result<Survey>>>,
     given: GivenHashes,
     snapshots: Snapshots,
     reclaim: Reclaim,
@@ -92,8 +100,12 @@ impl Archivist {
         retention: Retention,
         peers: Vec<NodeId>,
     ) -> io::Result<(Self, Start)> {
-        let listing = disk.list()?;
-        let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards)?;
+        let (recent, has_shelves) = disk.files().list_recent()?;
+        let (snapshots, runner) = Snapshots::open(&mut *disk, &recent, genesis, layout.shards)?;
+        let (origin, forks) = (snapshots.origin.clone(), Forks::of(&runner.engine));
+        let surveyor = Surveyor { files: disk.files(), origin, height: runner.anchor.height, forks };
+        let enough = has_shelves.then(|| surveyor.enough_for_a_start(&recent)).flatten();
+        let (surveys_later, listing) = (enough.is_some(), enough.map_or_else(|| disk.list(), Ok)?);
         let limit_mb = retention.discard_beyond_mb.filter(|_| !retention.everything);
         let history = History::open(&*disk, &listing, limit_mb, runner.retired_until());
         let tail = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
@@ -105,6 +117,9 @@ impl Archivist {
             out: Outbox::default(),
             reported: Report::default(),
             history,
+            surveyor,
+            surveys_later,
+            surveying: None,
             given: GivenHashes::open(&*disk),
             snapshots,
             reclaim: Reclaim::default(),
@@ -114,6 +129,7 @@ impl Archivist {
             reader: ArchiveReader::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
             snapshot_server: SnapshotServer::default(),
             download: None,
+            shelves: disk.background_queue(),
             disk,
             peers,
             round_trip_us,
@@ -195,11 +211,17 @@ impl Archivist {
                 return Ok(Some(now_us + TICK_US));
             }
             tail.iter().for_each(|piece| _ = self.history.writer.tail.queue.remove(&piece.tail_name()));
-            let unproven =
-                set_aside_undone(self.newest.height, &self.forks, &mut self.history, &mut self.snapshots)?;
-            self.reclaim.unproven = unproven.into();
+            if self.surveys_later {
+                let surveyor = self.surveyor.clone();
+                self.surveying = Some(Pending::start(&mut *self.shelves, move || surveyor.survey()));
+            } else {
+                self.survey_now()?;
+            }
             self.events.push(Event::Holds(self.history.archive().numbers()));
             self.stage = Stage::Running;
+        }
+        if let Some(survey) = finished(&mut self.surveying) {
+            self.end_survey(survey?);
         }
         while let Some(request) = self.inbox.next_request() {
             self.handle(request, now_us)?;
@@ -213,6 +235,19 @@ impl Archivist {
         let again_us = [self.write(now_us)?, self.repair(now_us)?, self.borrow(now_us), self.serve(now_us)];
         self.report(now_us);
         Ok(Some(again_us.into_iter().fold(now_us + TICK_US, Micros::min)))
+    }
+
+    /// For what cannot go on while the catalog is partial.
+    fn survey_now(&mut self) -> io::Result<()> {
+        if self.history.is_partial {
+            self.end_survey(self.surveyor.survey()?);
+        }
+        Ok(())
+    }
+
+    fn end_survey(&mut self, survey: Survey) {
+        self.surveying = None;
+        self.reclaim.unproven = survey.apply(&mut self.history, &mut self.snapshots).into();
     }
 
     fn is_stalled(&self, now_us: Micros) -> bool {
@@ -233,7 +268,11 @@ impl Archivist {
         self.history.writer.defers_derived = self.conditions.is_heavy;
         self.history.poll(&mut *self.disk, completed, is_surging)?;
         self.given.poll(now_us)?;
+        let stored = self.snapshots.stored_total;
         self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
+        if self.snapshots.stored_total > stored {
+            self.shelves.shelve();
+        }
         if self.space.is_due(now_us)
             && let Ok(space) = self.disk.space()
         {
@@ -249,6 +288,9 @@ impl Archivist {
 
     /// Gets back what is missing or damaged, as far as trading leaves room for that.
     fn repair(&mut self, now_us: Micros) -> io::Result<Micros> {
+        if self.history.is_partial {
+            return Ok(Micros::MAX);
+        }
         let headroom = match self.conditions.is_caught_up {
             true if self.is_surging(now_us) => Headroom::None,
             true if self.conditions.is_heavy => Headroom::ForInput,

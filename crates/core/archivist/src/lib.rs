@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `queue` | all that passes between the two |
 //! | `history` | writes blocks to the archive |
+//! | `survey` | lists the older pieces after a start |
 //! | `given_hashes` | notes the hashes that this node gave out |
 //! | `snapshot` | stores, lends and downloads snapshots |
 //! | `reader`, `certificates` | answer reads of the past, and keep the index |
@@ -26,6 +27,7 @@ mod reader;
 mod repair;
 mod snapshot;
 mod space;
+mod survey;
 mod task;
 mod transfer;
 

@@ -18,6 +18,11 @@ pub trait Files: Send + Sync {
     /// Each file's name and length, in order of name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
+    /// The same without those that were [shelved](Disk::shelve), and whether there may be such.
+    fn list_recent(&self) -> io::Result<(Vec<(String, u64)>, bool)> {
+        Ok((self.list()?, false))
+    }
+
     /// Reads up to `length` bytes, fewer at the end of the file.
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
 
@@ -67,6 +72,9 @@ pub trait Disk: Send {
 
     /// Gives a file another name, which may be in a new subfolder. [`Disk::list`] does not look there.
     fn rename(&mut self, name: &str, new_name: &str) -> Ticket;
+
+    /// Moves an archive's older pieces out of the way of [`Files::list_recent`]. They keep their names.
+    fn shelve(&mut self) {}
 
     /// Runs `task` in its turn among the other requests.
     fn run(&mut self, task: Task) -> Ticket;

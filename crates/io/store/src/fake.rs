@@ -1,11 +1,12 @@
 //! A folder in memory whose requests complete when the test says so, and that can lose power.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_archive::to_shelve;
 use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
 
 const SEGMENT_BYTES: u64 = 64 << 10;
@@ -13,6 +14,8 @@ const TOTAL_BYTES: u64 = 1 << 40;
 /// A torn write keeps any subset of its pieces of this size.
 const TEAR_BYTES: usize = 512;
 const HEADER_BYTES: usize = 44;
+/// So few that a start may need those that are shelved, or not.
+const RECENT_PIECES: usize = 3;
 
 enum Request {
     Write { offset: usize, bytes: Vec<u8> },
@@ -31,8 +34,12 @@ struct Queue {
 #[derive(Default)]
 struct Folder {
     files: BTreeMap<String, Vec<u8>>,
+    shelved: BTreeSet<String>,
+    /// How often all files have been listed.
+    listings: usize,
     queues: Vec<Queue>,
     failed: bool,
+    holds_tasks: bool,
     unreadable: Option<String>,
     taken_bytes: u64,
 }
@@ -56,7 +63,7 @@ impl FakeDisk {
 
     pub fn is_busy(&self) -> bool {
         let folder = self.folder();
-        !folder.failed && folder.queues.iter().any(|queue| !queue.waiting.is_empty())
+        !folder.failed && (0..folder.queues.len()).any(|queue| folder.may_go_on(queue))
     }
 
     /// Completes the oldest request of each queue.
@@ -64,6 +71,7 @@ impl FakeDisk {
         let mut folder = self.folder();
         for queue in 0..folder.queues.len() {
             if !folder.failed
+                && folder.may_go_on(queue)
                 && let Some((name, request)) = folder.queues[queue].waiting.pop_front()
             {
                 if let Request::Run(task) = request {
@@ -112,7 +120,9 @@ impl FakeDisk {
 
     /// A separate folder with this one's files as they are now.
     pub fn copy(&self) -> Self {
-        Self(Arc::new(Mutex::new(Folder { files: self.folder().files.clone(), ..Folder::default() })))
+        let folder = self.folder();
+        let (files, shelved) = (folder.files.clone(), folder.shelved.clone());
+        Self(Arc::new(Mutex::new(Folder { files, shelved, ..Folder::default() })))
     }
 
     /// Changes a few bytes that are not zero, in files picked at random.
@@ -158,6 +168,11 @@ impl FakeDisk {
         self.folder().failed = true;
     }
 
+    /// Meanwhile no [task](Disk::run) ends, and its queue waits.
+    pub fn hold_tasks(&self, is_held: bool) {
+        self.folder().holds_tasks = is_held;
+    }
+
     /// Fails every read of this file, as a bad sector does.
     pub fn set_unreadable(&self, name: Option<String>) {
         self.folder().unreadable = name;
@@ -166,6 +181,11 @@ impl FakeDisk {
     /// Sets what [`Disk::space`] says is free. Writes succeed all the same.
     pub fn set_free_bytes(&self, free_bytes: u64) {
         self.folder().taken_bytes = TOTAL_BYTES.saturating_sub(free_bytes);
+    }
+
+    /// How often all of its files have been listed, those on shelves too.
+    pub fn listings(&self) -> usize {
+        self.folder().listings
     }
 
     pub fn used_bytes(&self) -> usize {
@@ -178,6 +198,16 @@ impl FakeDisk {
 }
 
 impl Folder {
+    fn may_go_on(&self, queue: usize) -> bool {
+        let next = self.queues[queue].waiting.front();
+        next.is_some_and(|(_, request)| !(self.holds_tasks && matches!(request, Request::Run(_))))
+    }
+
+    fn list(&self) -> impl Iterator<Item = (String, u64)> {
+        let files = self.files.iter().filter(|(name, _)| !name.contains('/'));
+        files.map(|(name, bytes)| (name.clone(), bytes.len() as u64))
+    }
+
     fn perform(&mut self, name: String, request: Request) -> io::Result<()> {
         match request {
             Request::Write { offset, bytes } => {
@@ -188,6 +218,7 @@ impl Folder {
             Request::Put(producer) => {
                 let mut bytes = Vec::new();
                 producer(&mut bytes)?;
+                self.shelved.remove(&name);
                 self.files.insert(name, bytes);
             }
             Request::Remove => drop(self.files.remove(&name)),
@@ -231,6 +262,13 @@ impl Disk for Handle {
         self.request(name, Request::Rename(new_name.to_owned()))
     }
 
+    fn shelve(&mut self) {
+        let mut folder = self.disk.folder();
+        let recent = folder.files.keys().filter(|&name| !folder.shelved.contains(name));
+        let pieces = to_shelve(recent, RECENT_PIECES);
+        folder.shelved.extend(pieces.into_iter().map(|piece| piece.name()));
+    }
+
     fn run(&mut self, task: Task) -> Ticket {
         self.request("", Request::Run(task))
     }
@@ -264,13 +302,15 @@ impl Disk for Handle {
 
 impl Files for FakeDisk {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut folder = self.folder();
+        folder.listings += 1;
+        Ok(folder.list().collect())
+    }
+
+    fn list_recent(&self) -> io::Result<(Vec<(String, u64)>, bool)> {
         let folder = self.folder();
-        Ok(folder
-            .files
-            .iter()
-            .filter(|(name, _)| !name.contains('/'))
-            .map(|(name, bytes)| (name.clone(), bytes.len() as u64))
-            .collect())
+        let recent = folder.list().filter(|(name, _)| !folder.shelved.contains(name));
+        Ok((recent.collect(), !folder.shelved.is_empty()))
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

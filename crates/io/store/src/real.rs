@@ -14,7 +14,7 @@ use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
-use crate::folder::{Folder, PARTIAL_SUFFIX};
+use crate::folder::{Folder, PARTIAL_SUFFIX, shelved};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
@@ -141,7 +141,13 @@ impl Disk for RealDisk {
     }
 
     fn remove(&mut self, name: &str) -> Ticket {
-        self.request(name, Request::Remove)
+        let ticket = self.request(name, Request::Remove);
+        shelved(name).map_or(ticket, |shelved| self.request(&shelved, Request::Remove))
+    }
+
+    fn shelve(&mut self) {
+        let folder = Folder(self.folder.clone());
+        self.run(Box::new(move || folder.shelve()));
     }
 
     fn rename(&mut self, name: &str, new_name: &str) -> Ticket {

@@ -2,8 +2,9 @@
 
 use std::sync::Arc;
 
-use tidewater_store::RealDisk;
-use tidewater_types::disk::Disk;
+use tidewater_archive::{Kind, Piece};
+use tidewater_store::{Folder, RealDisk};
+use tidewater_types::disk::{Disk, Files};
 
 #[test]
 fn removing_leaves_nothing_behind_whatever_the_size() {
@@ -76,4 +77,30 @@ fn a_file_whose_zeros_do_not_fit_can_still_be_written() {
         wakes.recv().unwrap();
     }
     assert_eq!(disk.list().unwrap(), [("log".into(), 6)]);
+}
+
+#[test]
+fn shelved_pieces_are_listed_read_replaced_and_removed_under_their_names() {
+    let (scratch, name) =
+        (tempfile::tempdir().unwrap(), |at: u64| Piece::new(Kind::Input, at * 999..at * 999 + 999).name());
+    (0..800).for_each(|at| std::fs::write(scratch.path().join(name(at)), at.to_string()).unwrap());
+    let folder = Folder(scratch.path().into());
+    let all = folder.list().unwrap();
+    assert_eq!(folder.list_recent().unwrap(), (all.clone(), false));
+    folder.shelve();
+    assert_eq!(folder.list_recent().unwrap(), (all[800 - 512..].to_vec(), true));
+    assert_eq!(folder.list().unwrap(), all);
+    assert_eq!(folder.read(&name(7), 0, 9).unwrap(), b"7");
+    assert_eq!(std::io::read_to_string(folder.open(&name(200)).unwrap()).unwrap(), "200");
+    assert_eq!(std::fs::read(folder.path(&name(200))).unwrap(), b"200");
+
+    let mut disk = RealDisk::open(scratch.path(), Arc::new(|| {})).unwrap();
+    [7, 8].into_iter().for_each(|at| _ = disk.put(&name(at), Box::new(|file| file.write_all(b"anew"))));
+    [8, 9].into_iter().for_each(|at| _ = disk.remove(&name(at)));
+    drop(disk);
+    for _ in 0..2 {
+        assert_eq!(folder.list().unwrap()[7..9], [(name(7), 4), (name(10), 2)]);
+        assert_eq!(folder.read(&name(7), 0, 9).unwrap(), b"anew");
+        folder.shelve();
+    }
 }

@@ -46,6 +46,8 @@ impl Epochs {
         let mut lineage = marks.lineage()?;
         for data in data.iter() {
             data.check_owner().map_err(Stop::for_good)?;
+            // A restore and earlier releases leave all pieces in the folder itself.
+            tidewater_store::Folder(data.path.clone()).shelve();
             // Data that was moved to a new machine has left its marks behind.
             lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
         }

@@ -32,8 +32,8 @@ pub fn is_table(name: &str) -> bool {
 }
 
 pub fn archive(folder: &mut Folder) -> io::Result<()> {
-    let names =
-        folder.disk.list()?.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));
+    let (listing, _) = folder.disk.files().list_recent()?;
+    let names = listing.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));
     let tables: Vec<_> = names.collect();
     for (_, name, _) in &tables {
         table::check_version(name, |length| folder.disk.read(name, 0, length))?;

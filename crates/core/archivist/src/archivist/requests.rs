@@ -3,6 +3,7 @@
 use std::io;
 
 use tidewater_archive::Piece;
+use tidewater_types::block::BlockHeader;
 use tidewater_types::machine::Context;
 use tidewater_types::peer::{HeaderOffer, Repair, StateOffer, ToExecutor};
 use tidewater_types::{Height, Micros, NodeId};
@@ -16,6 +17,13 @@ const BLOCKS_PER_RECALL: u64 = 64;
 
 impl Archivist {
     pub(super) fn handle(&mut self, request: Request, now_us: Micros) -> io::Result<()> {
+        if let Request::Epoch { first: height, .. }
+        | Request::Jumped { header: BlockHeader { height, .. }, .. } = request
+            && height.epoch() > self.newest.height.epoch()
+        {
+            // The survey judges pieces by the epoch that the node started in.
+            self.survey_now()?;
+        }
         let (history, disk) = (&mut self.history, &mut *self.disk);
         match request {
             Request::Block(sealed) => {
@@ -98,10 +106,10 @@ impl Archivist {
             Errand::OfferHeader(peer, height, otherwise) => {
                 // A block of another epoch with the same number has been undone.
                 let header = self.history.archived_header(height.number()).filter(|it| it.height == height);
-                self.out.send(
-                    peer,
-                    ToExecutor::HeaderOffer(height, header.map_or(otherwise, HeaderOffer::Sealed)),
-                );
+                if header.is_some() || !self.history.is_partial {
+                    let offer = header.map_or(otherwise, HeaderOffer::Sealed);
+                    self.out.send(peer, ToExecutor::HeaderOffer(height, offer));
+                }
             }
             Errand::Message(from, message) => self.handle_message(from, message, now_us),
         }
@@ -116,6 +124,8 @@ impl Archivist {
                     self.events.push(Event::SnapshotWanted);
                 }
             }
+            // Silence says that it may yet have them.
+            ToExecutor::NeedOldState(_) | ToExecutor::Repair(Repair::Need(_)) if self.history.is_partial => {}
             ToExecutor::NeedOldState(height) => {
                 // What is left beside a damaged one may be far later than another peer's.
                 let offer = if self.kept.has_damage() {

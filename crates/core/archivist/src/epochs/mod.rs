@@ -28,7 +28,7 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 pub use self::joined::{Named, join_epochs};
 pub use self::set_aside::{Reclaim, SetAside};
 pub use self::stored::{EndedEpochs, Sought};
-pub use self::undone::set_aside_undone;
+pub use self::undone::Undone;
 use crate::snapshot::Name;
 
 /// A take that waits its turn runs after its deadline, so this many of the last pieces of fates are read for one.

@@ -10,7 +10,7 @@
 //! *unproven* files are left where they are, and not counted, unless a folder that was set aside shows them to be true.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Write};
+use std::io::Write;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
@@ -28,34 +28,6 @@ use crate::snapshot::{Name, Origin, Snapshots};
 /// A take that waits its turn runs after its deadline, so the fates of this much earlier may name an undone block.
 const LONGEST_WAIT_MS: u64 = 60_000;
 
-/// Call before anything is served, with the `height` and `forks` of the node's newest snapshot. Returns the unproven files.
-pub fn set_aside_undone(
-    height: Height,
-    forks: &Forks,
-    history: &mut History,
-    snapshots: &mut Snapshots,
-) -> io::Result<BTreeSet<String>> {
-    if height.epoch() == Epoch(0) {
-        return Ok(BTreeSet::new());
-    }
-    let files = history.background.files();
-    let mut listing = files.list()?;
-    let undone = Undone::find(files, &listing, &snapshots.origin, height, Some(forks));
-    undone.snapshots.iter().chain(&undone.unproven_snapshots).for_each(|&name| _ = snapshots.set_aside(name));
-    if let Some(newest) = undone.unproven.iter().rfind(|piece| piece.kind != Kind::Fates) {
-        tracing::warn!(%newest, "not serving old pieces, since nothing here shows that no restore undid them");
-    }
-    if !undone.pieces.is_empty() || !undone.unproven.is_empty() {
-        // They may have hidden pieces that lie within them.
-        listing.retain(|(name, _)| !undone.leaves_out(name));
-        history.count_only(&listing);
-    }
-    let pieces = undone.unproven.difference(&undone.pieces).map(|piece| piece.name());
-    let unproven = pieces.chain(undone.unproven_snapshots.iter().map(|name| name.file())).collect();
-    undone.put_aside(history);
-    Ok(unproven)
-}
-
 /// The greatest height that a piece in the folder ends with.
 pub(super) fn newest_height(files: Arc<dyn Files>, listing: &[(String, u64)]) -> Option<Height> {
     let folder = Folder::of(files, listing);
@@ -64,7 +36,7 @@ pub(super) fn newest_height(files: Arc<dyn Files>, listing: &[(String, u64)]) ->
 }
 
 #[derive(Default)]
-pub(super) struct Undone {
+pub struct Undone {
     snapshots: Vec<Name>,
     pieces: BTreeSet<Piece>,
     /// The starts of those that begin before their fork.
@@ -182,6 +154,22 @@ impl Undone {
         Piece::parse(file).is_some_and(|it| self.pieces.contains(&it) || self.unproven.contains(&it))
             || Name::parse(file)
                 .is_some_and(|it| self.snapshots.contains(&it) || self.unproven_snapshots.contains(&it))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.pieces.is_empty() && self.unproven.is_empty() && self.snapshots.is_empty()
+    }
+
+    /// For a node's own folder. Returns the unproven files.
+    pub fn set_aside(self, history: &mut History, snapshots: &mut Snapshots) -> BTreeSet<String> {
+        self.snapshots.iter().chain(&self.unproven_snapshots).for_each(|&name| _ = snapshots.set_aside(name));
+        if let Some(newest) = self.unproven.iter().rfind(|piece| piece.kind != Kind::Fates) {
+            tracing::warn!(%newest, "not serving old pieces, since nothing here shows that no restore undid them");
+        }
+        let pieces = self.unproven.difference(&self.pieces).map(|piece| piece.name());
+        let unproven = pieces.chain(self.unproven_snapshots.iter().map(|name| name.file())).collect();
+        self.put_aside(history);
+        unproven
     }
 
     /// Renames the files to `undone-NAME`. Only the blocks show which fates are undone, so they go last.

@@ -60,6 +60,8 @@ pub type FailedRead = (Piece, io::Error);
 pub struct History {
     pub writer: Writer,
     local: LocalPieces,
+    /// Until the [survey](crate::survey) has ended.
+    pub is_partial: bool,
     /// For all that may wait: records, fates, repairs and checks.
     pub background: Box<dyn Disk>,
     limit_bytes: Option<u64>,
@@ -100,6 +102,7 @@ impl History {
         Self {
             writer: Writer::new(disk),
             local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
+            is_partial: true,
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
@@ -120,9 +123,14 @@ impl History {
         }
     }
 
-    /// For a start that has found files in the folder that are not this chain's.
-    pub fn count_only(&mut self, listing: &[(String, u64)]) {
-        self.local.sound = Catalog::of(listing);
+    /// Takes the catalog of the whole folder, and adds what has been stored since it was made, if that `is_true`.
+    pub fn count_all(&mut self, mut catalog: Catalog, is_true: impl Fn(Piece) -> bool) {
+        for kind in Kind::ALL {
+            self.local.damaged.pieces(kind).for_each(|(piece, _)| catalog.remove(piece));
+            let sound = self.local.sound.pieces(kind).filter(|&(piece, _)| is_true(piece));
+            sound.for_each(|(piece, bytes)| _ = catalog.insert(piece, bytes));
+        }
+        (self.local.sound, self.is_partial) = (catalog, false);
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -306,7 +314,8 @@ impl History {
 
     /// Whether the operator's limit leaves no room for anything older than what is here.
     pub fn is_full(&self) -> bool {
-        self.has_discarded || self.limit_bytes.is_some_and(|limit| self.local.bytes() >= limit - limit / 10)
+        let limit = self.limit_bytes.filter(|_| !self.is_partial);
+        self.has_discarded || limit.is_some_and(|limit| self.local.bytes() >= limit - limit / 10)
     }
 
     /// The number of the newest block up to `last` whose input is not on the disk, or 0. What the operator's limit

@@ -13,6 +13,7 @@ mod repairs;
 mod replays;
 mod rules;
 mod serving;
+mod shelves;
 mod snapshots;
 mod store;
 mod survivors;

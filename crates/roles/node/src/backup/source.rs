@@ -7,6 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
 use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
+use tidewater_store::Folder;
+use tidewater_types::disk::Files;
 use tidewater_types::{Digest, Epoch, NodeId, ReplicaId, Shard, codec};
 use tidewater_verify::newest_snapshot;
 
@@ -35,7 +37,10 @@ pub(super) fn log_keepers(cluster: &ClusterFile, replica: ReplicaId) -> Vec<Node
 pub(super) fn list(node: NodeId, folder: &Path) -> io::Result<Listing> {
     let files = data::contents(folder)?.into_iter().filter(|name| !name.ends_with(".partial"));
     let files = files.map(|name| (part(node) + &name, folder.join(name)));
-    Ok(files.filter(|(_, path)| !path.is_dir()).collect())
+    let with_shelves = Folder(folder.to_owned());
+    let pieces = with_shelves.list()?.into_iter().filter(|(name, _)| Piece::parse(name).is_some());
+    let pieces = pieces.map(|(name, _)| (name.clone(), with_shelves.path(&name)));
+    Ok(files.filter(|(_, path)| !path.is_dir()).chain(pieces).collect())
 }
 
 /// Whether it is a piece, part of the tail, a snapshot or a table of release 0.1.0, which never change once they have their names.
@@ -78,7 +83,10 @@ impl Source {
             .map(|(name, path): (_, &PathBuf)| Ok((name, hash(name, path.as_path())?)))
             .collect::<Result<_>>()?;
         let digest = Digest::of(&codec::encode(&hashes));
-        let beside = files.iter().find(|(name, _)| !name.contains('/')).and_then(|(_, path)| path.parent());
+        let beside = files
+            .iter()
+            .find(|&(name, _)| newest_snapshot([name]).is_some())
+            .and_then(|(_, path)| path.parent());
         let archive = beside.unwrap_or(path).to_owned();
         Ok(Self { files, epoch: epoch.max(height.epoch()), archive, digest })
     }

@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tidewater_archivist::SetAside;
+use tidewater_store::Folder;
 use tidewater_types::NodeId;
 use tidewater_types::disk::Files;
 
@@ -27,14 +28,14 @@ impl Discarded {
 impl SetAside for Discarded {
     fn files(&self) -> io::Result<Arc<dyn Files>> {
         tidewater_upgrade::upgrade_folder(self.node, &self.folder)?;
-        Ok(Arc::new(tidewater_store::Folder(self.folder.clone())))
+        Ok(Arc::new(Folder(self.folder.clone())))
     }
 
     /// By hard links, so that it takes no room, and the folder can still be read whole or deleted.
     fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>> {
-        let mut brought = Vec::new();
+        let (mut brought, [from, to]) = (Vec::new(), [&self.folder, &self.own].map(|it| Folder(it.clone())));
         for name in names {
-            match fs::hard_link(self.folder.join(&name), self.own.join(&name)) {
+            match fs::hard_link(from.path(&name), to.path(&name)) {
                 Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
                 Err(error) => tracing::warn!(name, %error, "cannot take back a file that was set aside"),
                 Ok(()) => brought.push(name),
