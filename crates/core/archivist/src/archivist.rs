@@ -265,7 +265,6 @@ impl Archivist {
             self.history.flush(&mut *self.disk);
         }
         let (completed, is_surging) = (self.disk.completed()?, self.is_surging(now_us));
-        self.history.writer.defers_derived = self.conditions.is_heavy;
         self.history.poll(&mut *self.disk, completed, is_surging)?;
         self.given.poll(now_us)?;
         let stored = self.snapshots.stored_total;
@@ -293,7 +292,6 @@ impl Archivist {
         }
         let headroom = match self.conditions.is_caught_up {
             true if self.is_surging(now_us) => Headroom::None,
-            true if self.conditions.is_heavy => Headroom::ForInput,
             true => Headroom::Full,
             // The venue may be waiting for four archives to cover batches that it can no longer fetch.
             false if self.download.is_none() && self.is_stalled(now_us) => Headroom::ForInput,
@@ -329,7 +327,7 @@ impl Archivist {
     /// Does a little of what others have asked for.
     fn serve(&mut self, now_us: Micros) -> Micros {
         self.events.extend(self.reader.collect(now_us, &mut self.out).into_iter().map(Event::Loaded));
-        if self.conditions.is_serving && !self.is_surging(now_us) && !self.conditions.is_heavy {
+        if self.conditions.is_serving && !self.is_surging(now_us) {
             self.reader.index(self.newest.height, self.history.awaited_of_index, now_us);
         }
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };

@@ -34,7 +34,7 @@ const MOST_AUDITS: usize = 4;
 /// Each key may take the reading of a whole block.
 const KEYS_PER_ERRAND: usize = 2;
 const INDEX_EVERY_US: Micros = 100_000;
-const INDEX_STEP_BYTES: usize = 1 << 20;
+const INDEX_STEP_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
@@ -100,8 +100,6 @@ pub struct ArchiveReader {
     allowance: Allowance,
     /// `None` while the index is having its turn.
     index_us: Option<Micros>,
-    /// When that turn began.
-    index_began_us: Micros,
     indexed: u64,
     /// See [`Index::whole_from`]. `None` until the index has had a turn.
     indexed_from: Option<u64>,
@@ -121,7 +119,6 @@ impl ArchiveReader {
             running: VecDeque::new(),
             allowance: Allowance::default(),
             index_us: Some(0),
-            index_began_us: 0,
             indexed: 0,
             indexed_from: None,
             index_needs_from: u64::MAX,
@@ -177,7 +174,6 @@ impl ArchiveReader {
     /// Gives the index a turn, if one is due. It writes the blocks up to `awaited` as soon as it has them.
     pub fn index(&mut self, newest: Height, awaited: u64, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
-            self.index_began_us = now_us;
             self.waiting.extend(Client::Index, [ReadJob::Index { awaited }]);
         }
     }
@@ -206,12 +202,7 @@ impl ArchiveReader {
                     self.indexed_from = Some(whole_from);
                     self.index_written = self.index_written.and(Some(written));
                     self.index_needs_from = needs_from;
-                    // An index that is behind takes half of a core at most.
-                    let rest_us = if has_more {
-                        INDEX_EVERY_US.min(now_us - self.index_began_us)
-                    } else {
-                        INDEX_EVERY_US
-                    };
+                    let rest_us = if has_more { 0 } else { INDEX_EVERY_US };
                     (self.indexed, self.index_us) = (last, Some(now_us + rest_us));
                 }
             }

@@ -18,8 +18,9 @@ use crate::lists::{EVERYWHERE, List, Spot, spot};
 use crate::reach::{NEAR_BLOCKS, Reach};
 use crate::{Blocks, Event, Index};
 
-/// A query first files up to this much, which is several times what gathers between the index's own turns.
-const CATCH_UP_BYTES: usize = 4 << 20;
+/// A query first files up to this much, which is twice what gathers between the index's own turns at 800,000 messages a
+/// second.
+const CATCH_UP_BYTES: usize = 16 << 20;
 
 pub(crate) enum Failure {
     Store(io::Error),

@@ -4,13 +4,14 @@ mod support;
 
 use std::fs;
 use std::path::Path;
+use std::process::Command;
 
 use support::{BLOCK_MS, MadeUp, START_MS};
 use tidewater_index::OnDisk;
-use tidewater_past::{Blocks, Index, Memory, Store};
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_past::{Blocks, Event, Index, Memory, Store, events};
+use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{OrderStatus, Page, PastAnswer, PastFill, PastQuery, Span};
+use tidewater_types::query::past::{Cursor, OrderStatus, Page, PastAnswer, PastFill, PastQuery, Span};
 use tidewater_types::{AccountId, Epoch};
 
 const BLOCKS: MadeUp = MadeUp { newest: 7_000, accounts: 200, orders: 10 };
@@ -234,4 +235,99 @@ fn an_order_that_may_have_ended_in_a_hole_is_on_an_incomplete_page() {
         _ => panic!("no page"),
     });
     assert_eq!(is_incomplete.min(), Some(true));
+}
+
+/// Every order of the account with its status, or every change of one, page by page.
+fn orders(
+    index: &mut Index,
+    blocks: &MadeUp,
+    account: AccountId,
+    mut span: Span,
+    changes: bool,
+) -> Vec<Listed> {
+    let mut all = Vec::new();
+    loop {
+        let query = if changes {
+            PastQuery::OrderChanges { account, span }
+        } else {
+            PastQuery::Orders { account, span }
+        };
+        let page = match index.answer(blocks, query).unwrap() {
+            PastAnswer::Orders(page) => page.map(|it| (it.name, Some(it.status))),
+            PastAnswer::OrderNames(page) => page.map(|name| (name, None)),
+            other => panic!("got {other:?}"),
+        };
+        all.extend(page.rows.iter().map(|row| (row.cursor, row.item)));
+        if !page.more {
+            return all;
+        }
+        span.after = all.last().map(|it| it.0);
+    }
+}
+
+type Listed = (Cursor, (OrderRef, Option<OrderStatus>));
+
+/// Compares with a plain reading of all the blocks.
+fn assert_lists_the_orders(index: &mut Index, blocks: &MadeUp, account: AccountId) {
+    while index.advance(blocks, usize::MAX) {}
+    let (mut placed, mut changed): (Vec<Listed>, Vec<Listed>) = Default::default();
+    for number in 1..=blocks.newest {
+        events(&blocks.block(number).unwrap(), |of, row| {
+            let (name, status) = match row.item {
+                _ if of != account => return,
+                Event::Placed(it) => {
+                    return placed.push((row.cursor, (it.order.name, Some(it.order.status))));
+                }
+                Event::Ended(name, _, status) => (name, status),
+                Event::Fill(fill) => (fill.order.unwrap(), OrderStatus::Filled),
+                _ => return,
+            };
+            placed.iter_mut().rfind(|it| it.1.0 == name).unwrap().1.1 = Some(status);
+            changed.push((row.cursor, (name, None)));
+        })
+        .unwrap();
+    }
+    assert!(!changed.is_empty(), "{account:?} did nothing");
+    for (mut expected, changes) in [(placed, false), (changed, true)] {
+        for newest_first in [false, true] {
+            let span = Span { newest_first, limit: 7, ..Span::default() };
+            assert!(orders(index, blocks, account, span, changes) == expected, "{account:?}, {span:?}");
+            expected.reverse();
+        }
+    }
+}
+
+#[test]
+fn busy_and_quiet_accounts_that_share_lists_each_get_their_own_orders_across_restarts() {
+    let folder = tempfile::tempdir().unwrap();
+    for newest in [10_000, 10_500, 30_000] {
+        let (mut index, blocks) = (open(folder.path()), MadeUp { newest, accounts: 6_000, orders: 2 });
+        let quiet = blocks.block(9).unwrap().records().nth(1).unwrap().unwrap();
+        let Record::Ran { account: Some(quiet), .. } = quiet else { panic!("got {quiet:?}") };
+        let is_beside_a_busy_one = |it: &AccountId| it.0 > 256 && it.0.is_multiple_of(256);
+        let accounts = (1..).flat_map(|number| Vec::from_iter(blocks.block(number).unwrap().records()));
+        let mut accounts =
+            accounts.filter_map(|it| if let Ok(Record::Ran { account, .. }) = it { account } else { None });
+        for account in [AccountId(0), quiet, accounts.find(is_beside_a_busy_one).unwrap()] {
+            assert_lists_the_orders(&mut index, &blocks, account);
+        }
+    }
+}
+
+/// The file holds an index of version 3 of the first 300 of these blocks.
+#[test]
+fn the_index_of_0_3_0_goes_on_where_it_was() {
+    let (folder, blocks) = (tempfile::tempdir().unwrap(), MadeUp { newest: 2_500, accounts: 20, orders: 4 });
+    let (archive, inside) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/past-3.tar.xz"), folder.path().join("index"));
+    fs::create_dir(&inside).unwrap();
+    assert!(Command::new("tar").args(["-xJmf", archive, "-C"]).arg(inside).status().unwrap().success());
+    for filed in [300, 2_349] {
+        let mut index = open(folder.path());
+        index.advance(&blocks, 0);
+        assert_eq!(index.last(), filed);
+        [0, 7]
+            .into_iter()
+            .for_each(|account| assert_lists_the_orders(&mut index, &blocks, AccountId(account)));
+    }
 }

@@ -11,7 +11,6 @@
 //! |---|---|
 //! | A burst | Pieces stand still, for a second at most |
 //! | No block comes for a second | All that is in memory becomes pieces |
-//! | Over 300,000 messages a second | Only input is written or fetched. Records and fates wait in memory, and the index stands still, until a second has passed below that rate |
 //! | 512 MiB wait in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
 //! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
 //! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |

@@ -4,8 +4,8 @@
 //! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived. Until
 //! its piece is there, it is also in the [`Tail`].
 //!
-//! **Records and fates** follow on a queue of low priority, and under heavy load they wait in memory. When too
-//! many wait they are given up, and made again once the load has passed. Execution waits only for a disk that
+//! **Records and fates** follow on a queue of low priority. When too many wait for it they are given up, and
+//! fetched or made again once it keeps up. Execution waits only for a disk that
 //! cannot take even the input, which is less than the workers' logs ask of it.
 
 use std::collections::VecDeque;
@@ -50,9 +50,8 @@ pub struct Writer {
     newest: Option<(Micros, Vec<Arc<Replay>>)>,
     /// Each waits for that ticket of the snapshots' queue.
     writing_input: VecDeque<(Ticket, Run)>,
-    /// Their input is on the disk, and the rest waits for the load to pass.
+    /// Their input is on the disk, and the rest waits for its turn.
     deferred: VecDeque<Run>,
-    pub defers_derived: bool,
     /// Each waits for that ticket of the background queue.
     writing_derived: VecDeque<(Ticket, Run)>,
     pub input: Writes,
@@ -73,7 +72,6 @@ impl Writer {
             newest: None,
             writing_input: VecDeque::new(),
             deferred: VecDeque::new(),
-            defers_derived: false,
             writing_derived: VecDeque::new(),
             input: Writes::default(),
             derived: Writes::default(),
@@ -176,9 +174,8 @@ impl Writer {
                 self.deferred.push_back(run);
             }
         }
-        // One at a time, so that the work stops soon when the load comes back.
-        if !self.defers_derived
-            && self.writing_derived.is_empty()
+        // One at a time, so that those behind it can still be given up.
+        if self.writing_derived.is_empty()
             && let Some(run) = self.deferred.pop_front()
         {
             self.write_derived(background, catalog, run);

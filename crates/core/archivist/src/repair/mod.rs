@@ -1,6 +1,6 @@
 //! Finds what the archive lacks or has lost, and gets it back: from peers, then from the store, then by replay.
 //!
-//! All of it waits while the node has more pressing work. Under heavy load only input is fetched, since the logs
+//! All of it waits while the node has more pressing work. While it gives records up only input is fetched, since the logs
 //! cannot be pruned without it.
 //!
 //! Replica N uploads what the store still lacks after 10 × N seconds. Each checks one stored piece a minute

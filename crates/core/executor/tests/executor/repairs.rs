@@ -1,4 +1,4 @@
-//! What waits for heavy load to pass, and the repair of old snapshots and of fates.
+//! The archive under heavy load, and the repair of old snapshots and of fates.
 
 use std::sync::Arc;
 
@@ -33,31 +33,20 @@ fn stop_at_a_snapshot(world: &mut World, node: NodeId) {
 }
 
 #[test]
-fn under_heavy_load_only_input_is_written_and_the_rest_follows() {
+fn under_heavy_load_records_fates_and_the_index_keep_up() {
     let mut world = World::with_venue(1, frequent());
     world.backlog = Backlog { run_bytes: 2 << 20, derived_bytes: 16 << 20, ..Backlog::default() };
     restart_with(&mut world, frequent(), |_| {});
-    world.trade_ms(2_200, HEAVY);
-    let (input, records) = (world.files(NODE, "input"), world.files(NODE, "records"));
-    let index_lag = world.metric(NODE, "index_lag_blocks");
-    world.trade_ms(1_000, HEAVY);
+    world.trade_ms(3_200, HEAVY);
     world.assert_agreed();
-    assert!(world.files(NODE, "input").len() > input.len() + 5);
-    assert_eq!(world.files(NODE, "records"), records);
-    assert_eq!(world.metric(NODE, "index_lag_blocks"), index_lag + 100.0);
-    assert!(world.metric(NODE, "archive_deferred_blocks_total") > 0.0);
-    let height = Height(world.header(NODE).height.0 - 30);
-    let answer = world.query(NODE, SenderId::OPERATOR, Query::Block { height });
-    assert!(matches!(answer, Answer::Block(_)), "the newest blocks stay readable: {answer:?}");
-
-    world.run_ms(15_000);
-    assert_eq!(world.metric(NODE, "archive_fetched_pieces_total"), 0.0);
     assert!(world.metric(NODE, "index_lag_blocks") < 20.0);
+    assert_eq!(world.metric(NODE, "archive_deferred_blocks_total"), 0.0);
+    assert_eq!(world.files(NODE, "records").len(), world.files(NODE, "input").len());
     world.assert_whole(NODE);
 }
 
 #[test]
-fn a_replica_that_jumps_under_heavy_load_still_fetches_its_input() {
+fn a_replica_that_jumps_under_heavy_load_fetches_all_that_it_lacks() {
     let mut world = World::with_venue(2, frequent());
     world.backlog = Backlog { run_bytes: 2 << 20, derived_bytes: 4 << 20, ..Backlog::default() };
     let disk = world.kill(NODE);
@@ -74,7 +63,9 @@ fn a_replica_that_jumps_under_heavy_load_still_fetches_its_input() {
     world.tamper = |_, _| {};
     world.trade_ms(4_500, HEAVY);
     assert_eq!(world.node(NODE).reported_unarchived, 0);
-    assert!(world.metric(NODE, "archive_gaps") > 0.0, "records wait");
+    world.trade_ms(8_000, HEAVY);
+    assert_eq!(world.metric(NODE, "archive_gaps"), 0.0);
+    assert!(world.metric(NODE, "index_lag_blocks") < 20.0);
 }
 
 #[test]
@@ -242,11 +233,10 @@ fn fates_are_not_too_old_while_a_follower_that_may_have_them_is_silent() {
     assert!(matches!(world.query(near, ALICE, Query::Fate { key }), Answer::Fate(Fate::Ran { .. })));
 }
 
-/// The index stands still meanwhile, but for a little with each read.
 #[test]
-fn under_heavy_load_a_read_of_the_past_fails_or_says_that_there_is_more() {
+fn under_heavy_load_every_read_of_the_past_is_answered() {
     let mut world = World::with_venue(1, frequent());
-    let (account, market, mut trades, mut failures) = (AccountId(0), MarketId(0), 0, 0);
+    let (account, market, mut trades) = (AccountId(0), MarketId(0), 0);
     for _ in 0..3 {
         world.trade_ms(2_000, HEAVY);
         trades += 200;
@@ -269,17 +259,12 @@ fn under_heavy_load_a_read_of_the_past_fails_or_says_that_there_is_more() {
                         (candles[0].trades as usize, false)
                     }
                     Answer::Market(MarketAnswer::Days(days)) => (days[0].1.trades as usize, false),
-                    Answer::Error(QueryError::Busy | QueryError::Unavailable) => {
-                        failures += 1;
-                        continue;
-                    }
                     other => panic!("{query:?}: {other:?}"),
                 };
                 // Only a page of orders ends early by itself.
-                let may_be_short = !newest_first || matches!(query, Query::Past(PastQuery::Orders { .. }));
+                let may_be_short = matches!(query, Query::Past(PastQuery::Orders { .. }));
                 assert!(count == trades || more && may_be_short, "{query:?}: {count} of {trades}");
             }
         }
     }
-    assert!(failures > 0, "the index kept up, so nothing was tried");
 }
