@@ -23,6 +23,7 @@
 | An interrupted `backup` verified, and `restore` dropped its logs in silence | [interrupted-backup](interrupted-backup.md) |
 | 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](many-gaps-hid-older-history.md) |
 | A new archive follower lacked old history while `status` exited 0 | [new-archive-lacked-history](new-archive-lacked-history.md) |
+| No fill or withdrawal could be read above 300,000 messages a second | [no-past-under-load](no-past-under-load.md) |
 | Restoring a backup of 0.1.0 without logs kept undone blocks, and never archived the real ones | [old-backup-kept-undone-blocks](old-backup-kept-undone-blocks.md) |
 | One damaged file in the store kept a lost venue from being restored | [one-damaged-file-blocked-a-restore](one-damaged-file-blocked-a-restore.md) |
 | One block whose input nobody had stopped the index for good | [one-lost-input-stopped-index](one-lost-input-stopped-index.md) |
@@ -40,6 +41,7 @@
 | After new disks, some reads of a discarded past passed for whole, and `status` said nothing | [short-past-passed-for-whole](short-past-passed-for-whole.md) |
 | A node that got SIGTERM as an epoch began never exited | [sigterm-forgotten-in-a-new-epoch](sigterm-forgotten-in-a-new-epoch.md) |
 | A snapshot that took two intervals to download was begun again for ever | [slow-download-never-ended](slow-download-never-ended.md) |
+| A start took 52 s after a week | [start-grew-with-the-archive](start-grew-with-the-archive.md) |
 | The backup of a cleanly stopped replica verified, and the venue never started from it | [stopped-replica-never-restored](stopped-replica-never-restored.md) |
 | While the store was down, a new archive counted as whole | [store-down-looked-whole](store-down-looked-whole.md) |
 | After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](store-forgot-older-epochs.md) |
