@@ -117,5 +117,8 @@ The node lists the subfolders while it trades. Until then it must not take what 
 nothing, and is silent to a peer that asks for old pieces, since three denials would make that peer say `too_old`. It lists all first if the
 newest pieces do not reach back to its snapshot, or if any is of another history.
 
+With 120,000 more pieces in each of seven folders, a cold start took 0.4 s twice, where a new venue's took 0.3 and 0.3.0's 2.5. But the first, which
+moved them, took 29.5 s, with all seven on one file system and a load of over 100. That move should not hold up a start, and still does.
+
 Three things still grow, until there are spans: the catalog in memory, one kept snapshot an hour in the folder itself, and the listing that the
 first block of a new epoch waits for.

@@ -109,7 +109,7 @@ impl Archivist {
         let limit_mb = retention.discard_beyond_mb.filter(|_| !retention.everything);
         let history = History::open(&*disk, &listing, limit_mb, runner.retired_until());
         let tail = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
-        let ((queue, inbox), round_trip_us) = (queue::open(), layout.longest_round_trip_us());
+        let ((queue, inbox), round_trip_us) = (queue::open(), layout.farthest_round_trip_us());
         let archivist = Self {
             stage: Stage::Starting(tail, join_tail(disk.files(), &listing, runner.anchor.height)?),
             inbox,
