@@ -46,6 +46,10 @@ Two more were missing from the first design, and its own model had passed withou
   four, a cold start needs six votes, and the struck ones count for nothing until they have new names.
 - **While only three are caught up, blocks go on and say an outage,** as when a shard has three workers. At first no block was
   sealed. But a fourth with a damaged log may need a newer snapshot than any peer has, and peers take one only at a seal.
+- **A log that has lost its beginning fetches the older anchors.** Its empty worker otherwise had no point from which to fetch, so
+  it could not vote for a cancel in flight, and nothing was sealed at which a peer could take a newer snapshot. About one simulated
+  run in a hundred stopped so. Dropping such a log would be simpler, but would forget votes. Certifying every cancel first
+  would cost a round trip for as long as the region is away.
 - **8 s, not 10.** The promise is that a restart after 10 s needs no person, and the strike must have committed by then.
 - **Only time with exactly four counts.** Going by when each was last heard, the first four to meet after a long partition
   would strike the rest at once.

@@ -51,6 +51,7 @@ fn gateway() -> Gateway {
         height: Height(block),
         time: TIME + block,
         clock: Default::default(),
+        shards: 2,
     };
     for message in [
         beat(8),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, ensure};
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
-use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName, Store};
+use tidewater_config::{ClusterFile, Folder, NodeName, Store};
 use tidewater_node::backup::{self, Manifest, Restored};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
 use tidewater_verify::{VerifyError, check_span};
@@ -46,9 +46,6 @@ pub struct RestoreArgs {
     /// Leave out the backup's logs, and with them what was not archived yet
     #[arg(long)]
     archive_only: bool,
-    /// Go on with this many workers a replica. Give it in the operator's folder
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_SHARDS)))]
-    shards: Option<u8>,
     /// The highest epoch that the venue has been in: its last height without the last 12 digits, or 0. Needed in the
     /// operator's folder, unless the store can say
     #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u16).range(..i64::from(Epoch::LAST.0)))]
@@ -188,9 +185,7 @@ fn highest_epoch(cluster: &ClusterFile, given: Option<Epoch>) -> Result<Epoch> {
     }
 }
 
-pub fn restore(
-    RestoreArgs { backup, dir, archive_only, shards, after_epoch }: RestoreArgs,
-) -> Result<ExitCode> {
+pub fn restore(RestoreArgs { backup, dir, archive_only, after_epoch }: RestoreArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
     ensure!(
         after_epoch.is_none() || backup::plans_here(&cluster),
@@ -201,7 +196,7 @@ pub fn restore(
         false => Epoch(0),
     };
     let Restored { epoch, height, is_cut, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only, shards, used)?;
+        backup::restore(&cluster, &backup, archive_only, used)?;
     print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;
     if is_cut {
         print("Its logs hold no more than that in full, so later commits are left out.")?;
@@ -209,11 +204,6 @@ pub fn restore(
     discarded
         .iter()
         .try_for_each(|folder| print(format_args!("What it replaces is kept in {}", folder.display())))?;
-    if let Some(shards) = shards.filter(|_| nodes.is_empty()) {
-        print(format_args!(
-            "Put `shards = {shards}` in the host list, run `tidewater init`, and copy each host its folder."
-        ))?;
-    }
     if !nodes.is_empty() {
         let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
         print(format_args!("Restored {}. Start them again.", names.join(" ")))?;

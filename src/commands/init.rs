@@ -1,13 +1,18 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anyhow::anyhow;
 use clap::builder::PossibleValuesParser;
 use tidewater_config::tls::{Authority, Rotation};
 use tidewater_config::{ClusterFile, Edit, Folder, HostList};
+use tidewater_monitor::{Sample, check_retired};
 use tidewater_types::NodeId;
 
 use super::table::print;
+
+/// How long a node may take to say which workers it needs.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -39,11 +44,22 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "switch" => (Rotation::Switch, "Then run `--authority drop`, and back up secrets/ again."),
         _ => (Rotation::Drop, "Then give every client the new ca.pem, which lacks the old authority."),
     });
+    let shrinking = before.as_ref().filter(|before| hosts.removes_workers(before));
+    if let Some(before) = shrinking {
+        check_retired(before, &Sample::take(before, PATIENCE)).map_err(|cause| {
+            anyhow!(
+                "no worker can be removed yet: {cause}. Nothing has changed. To keep them, put `shards = {}` back",
+                before.shards
+            )
+        })?;
+    }
     if let Some((step, _)) = rotation {
         Authority::rotate(&folder, step)?;
     }
-    let (cluster, changes) =
-        hosts.provision_replacing(&folder, &Edit { replaced: args.replace, is_stopped: args.stopped })?;
+    let (cluster, changes) = hosts.provision_replacing(
+        &folder,
+        &Edit { replaced: args.replace, is_stopped: args.stopped, are_retired: shrinking.is_some() },
+    )?;
     print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));
@@ -72,6 +88,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     match changes.as_deref() {
         None => {}
+        Some([]) if before.as_ref().is_some_and(|it| it.keep_shards != cluster.keep_shards) => {
+            print("\nCopy cluster.toml to every host.")?
+        }
         Some([]) => print("\nNo node has changed.")?,
         Some(changes) => {
             print(
@@ -80,6 +99,12 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             print("Restart one replica at a time. Nodes that are not named need no restart.\n")?;
             changes.iter().try_for_each(|change| print(format_args!("  {change}")))?;
         }
+    }
+    if let Some(kept) = cluster.keep_shards {
+        print(format_args!(
+            "\nThe workers of shards {kept} and up hold committed batches, so keep them running. Once `tidewater status` says \
+             that they are retired, run `init` again to remove them."
+        ))?;
     }
     let shut_out = before.map(|before| cluster.public_gateways_shut_out_since(&before)).unwrap_or_default();
     if !shut_out.is_empty() {

@@ -32,7 +32,8 @@ pub fn quorum_reaches<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Opt
 /// earlier run's disk may have been lost.
 pub fn receipt(vertex: &Vertex, lane: LaneId, cut: &Cut) -> Option<Tip> {
     let worker = cut.0[LaneId { replica: vertex.author, ..lane }.worker_index()].incarnation;
-    let counts = vertex.standing == Standing::Active && vertex.workers[usize::from(lane.shard.0)] == worker;
+    let counts =
+        vertex.standing == Standing::Active && vertex.workers.get(usize::from(lane.shard.0)) == Some(&worker);
     vertex.receipts.tip(lane).filter(|_| counts && worker.0 != 0)
 }
 

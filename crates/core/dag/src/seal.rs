@@ -121,12 +121,14 @@ impl Watermarks {
         certified: &Cut,
         linked: &Linked,
     ) -> Coverage {
+        (anchor.cut.0.len()..self.tracks.len()).for_each(|dropped| self.tracker.set(dropped as u16, None));
         self.tracks.resize_with(anchor.cut.0.len(), Track::default);
         for (place, (track, worker)) in (0..).zip(self.tracks.iter_mut().zip(&anchor.cut.0)) {
             let (shard, replica) = (usize::from(place) / REPLICAS, usize::from(place) % REPLICAS);
             let running = track.incarnation == worker.incarnation
                 && worker.incarnation.0 != 0
-                && linked[replica].is_some_and(|vertex| vertex.workers[shard] == worker.incarnation);
+                && linked[replica]
+                    .is_some_and(|vertex| vertex.workers.get(shard) == Some(&worker.incarnation));
             while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first, anchor)) {
                 (track.covered, track.height) =
                     (watermark, track.height.max(watermark.height.unwrap_or_default()));

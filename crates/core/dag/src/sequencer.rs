@@ -27,6 +27,7 @@ pub struct Choices<'a> {
     pub successors: [ReplicaId; REPLICAS],
     /// Whom it strikes out, besides those that are struck already.
     pub strikes: Replicas,
+    pub shards: Shards,
     /// These three go into the seal, if there is one.
     pub capacity: Option<u32>,
     pub blocked_ms: u32,
@@ -34,6 +35,21 @@ pub struct Choices<'a> {
     /// How far it would take each cancel lane, which is as far as its replica holds it, and each heavy lane, which is
     /// as far as the executors have room for. The other lanes are not read.
     pub cancels: &'a Cut,
+}
+
+/// How many shards an anchor has.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shards {
+    /// Those with lanes in the cut.
+    pub open: u8,
+    /// Those of them that holders are dealt to.
+    pub dealt: u8,
+}
+
+impl Shards {
+    pub fn of(anchor: &Anchor) -> Self {
+        Self { open: anchor.cut.shards(), dealt: anchor.dealt() }
+    }
 }
 
 /// What one term's anchors hand on to each other.
@@ -136,7 +152,11 @@ impl Sequencer {
             anchor.time = anchor.time.max(parent.time);
         }
         let may_order = anchor.time >= parent.time || self.follow_set_back(parent, &mut anchor);
-        let mut furthest = parent.cut.clone();
+        // The first anchor of a venue or of an epoch shows how many shards that began with.
+        if self.start == Start::Warm && parent.id.index > 0 && parent.height.epoch() >= self.epoch {
+            self.reshard(choices.shards, linked, &mut anchor);
+        }
+        let mut furthest = anchor.cut.clone();
         if self.start == Start::Warm && may_order {
             advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);
             self.open_lanes(own, linked, &mut anchor);
@@ -231,6 +251,19 @@ impl Sequencer {
         anchor.start = self.start;
     }
 
+    /// Holders are dealt only to shards that the parent had. A shard is dropped only if the parent dealt none to it, and
+    /// all its batches have their certificates.
+    fn reshard(&mut self, wanted: Shards, linked: &Linked, anchor: &mut Anchor) {
+        let (before, places) = (Shards::of(anchor), usize::from(wanted.open) * REPLICAS);
+        let may_drop = || (places..anchor.cut.0.len()).all(|place| is_proved(linked, place, &anchor.cut));
+        if wanted.open != before.open && wanted.open >= before.dealt && may_drop() {
+            anchor.cut.0.resize(places, WorkerTips::default());
+            self.changed = [anchor.id.index; REPLICAS];
+        }
+        let open = anchor.cut.shards();
+        anchor.undealt = open - wanted.dealt.max(1).min(before.open).min(open);
+    }
+
     /// Gives each restarted worker new lanes. Its old ones end where the anchor before left them.
     ///
     /// A primary stops announcing a worker once its chain has ended that worker's lanes. So one that is behind is
@@ -242,7 +275,8 @@ impl Sequencer {
             if vertex.incarnation != anchor.members[replica] || !(is_current || vertex.author == own.author) {
                 continue;
             }
-            for (place, &incarnation) in (replica..).step_by(REPLICAS).zip(&vertex.workers) {
+            for (place, &incarnation) in (replica..anchor.cut.0.len()).step_by(REPLICAS).zip(&vertex.workers)
+            {
                 let is_new = incarnation.0 != 0 && incarnation != anchor.cut.0[place].incarnation;
                 if is_new && is_proved(linked, place, &anchor.cut) {
                     anchor.cut.0[place] = WorkerTips { incarnation, tips: Default::default() };

@@ -7,7 +7,7 @@ use tidewater_types::{QUORUM, REPLICAS};
 
 use crate::history::{History, HistoryReader};
 use crate::quorum::{Ballot, Roll, elects_warm};
-use crate::sequencer::{Choices, Sequencer};
+use crate::sequencer::{Choices, Sequencer, Shards};
 
 /// Takes the histories of consecutive anchors, from the first of any block.
 pub struct Verifier {
@@ -34,6 +34,7 @@ impl Verifier {
     pub fn check(&mut self, history: &Bytes) -> Result<(), String> {
         let index = self.parent.id.index + 1;
         let history = self.reader.read(history).map_err(|error| format!("anchor {index}: {error}"))?;
+        // A restore begins with as many workers as its cluster file has.
         if self.parent.id.index == 0 || self.parent.height.epoch() != history.anchor.height.epoch() {
             self.parent = self.parent.with_shards(history.anchor.cut.shards());
         }
@@ -50,9 +51,6 @@ impl Verifier {
         }
         if (own.author, own.incarnation, own.term) != (term.leader, term.incarnation, term) {
             return Err("its author is not the leader of its term".into());
-        }
-        if history.linked.iter().flatten().any(|vertex| vertex.receipts.0.len() != parent.cut.0.len()) {
-            return Err("it has another number of workers".into());
         }
         let leader = parent.id.term.leader;
         let mut votes =
@@ -79,6 +77,7 @@ impl Verifier {
             capacity,
             blocked_ms,
             clock,
+            shards: Shards::of(anchor),
             cancels: &anchor.cut,
         };
         let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);

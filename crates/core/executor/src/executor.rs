@@ -217,7 +217,7 @@ impl Executor {
             self.notices.explain(self.runner.anchor.time, engine.take_details(), out);
         }
         let replica = self.replica.filter(|_| self.feed.is_caught_up());
-        self.refusals.flush(replica, self.layout.shards, out);
+        self.refusals.flush(replica, self.runner.anchor.dealt(), out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
         if let Some(engine) = self.runner.engine.live_mut() {
             crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);

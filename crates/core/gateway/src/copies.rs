@@ -14,6 +14,7 @@
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
 mod checks;
+mod dealing;
 mod refusals;
 
 use std::collections::VecDeque;
@@ -86,7 +87,7 @@ impl Copies {
     pub fn new(shards: u8, pending: Pending, first_serial: u32) -> Self {
         Self {
             pending,
-            queues: (0..shards).map(|_| Dispatch::new(first_serial)).collect(),
+            queues: (0..shards).map(|shard| Dispatch::new(shard, first_serial)).collect(),
             checks: VecDeque::new(),
             lookups: VecDeque::new(),
             lookups_at_us: 0,

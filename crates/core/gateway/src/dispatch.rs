@@ -14,6 +14,8 @@ use crate::routes::Workers;
 const COPIES_PER_TURN: usize = 4096;
 /// Second copies of cancels that can go out at once: all that a worker holds, outside a burst.
 const SAVED_HEDGES: u32 = 1024;
+/// No two of the 64 shards share a serial, since a key moves from one to another when their number changes.
+const SERIALS_PER_SHARD: u32 = 1 << 26;
 const TELL_TIME_EVERY_US: Micros = 1_000_000;
 
 pub struct Dispatch {
@@ -24,7 +26,7 @@ pub struct Dispatch {
     /// This turn's copies for workers other than the one in use.
     aside: Vec<(NodeId, Submission)>,
     /// Of the last attempt. It begins at random, so that no refusal of an earlier run's attempt is taken for this run's.
-    serial: u32,
+    pub serial: u32,
     hedges: CopyBudget,
     pub hedged_total: u64,
     tell_time_at_us: Micros,
@@ -51,14 +53,14 @@ fn nothing(now_us: Micros) -> ToWorker {
 }
 
 impl Dispatch {
-    pub fn new(serial: u32) -> Self {
+    pub fn new(shard: u8, serial: u32) -> Self {
         let (held, shed, marked, aside) = Default::default();
         Self {
             held,
             shed,
             marked,
             aside,
-            serial,
+            serial: u32::from(shard) * SERIALS_PER_SHARD + serial % SERIALS_PER_SHARD,
             hedges: CopyBudget::new(SAVED_HEDGES, SAVED_HEDGES),
             hedged_total: 0,
             tell_time_at_us: 0,
@@ -69,9 +71,14 @@ impl Dispatch {
         self.held.push_back(ticket);
     }
 
+    pub fn clear(&mut self) {
+        self.held.clear();
+    }
+
     #[inline]
     fn next_serial(&mut self) -> u32 {
-        self.serial = self.serial.wrapping_add(1);
+        self.serial =
+            self.serial - self.serial % SERIALS_PER_SHARD + self.serial.wrapping_add(1) % SERIALS_PER_SHARD;
         self.serial
     }
 

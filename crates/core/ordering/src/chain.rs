@@ -48,6 +48,8 @@ pub struct Chain {
     unsynced: VecDeque<(Position, Term, (AnchorId, Link), u64)>,
     synced: (Term, (AnchorId, Link)),
     synced_committed: u64,
+    /// Any anchors before this one are only in memory.
+    logged_from: u64,
 }
 
 impl Chain {
@@ -64,11 +66,6 @@ impl Chain {
             }
             Record::BatchesV1(batches) => batches.into_iter().for_each(&mut recall),
         })?;
-        if accepted[0].anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
-            return Err(io::Error::other(format!(
-                "this data was not written with {shards} workers a replica"
-            )));
-        }
         // Only damage leaves a chain that lacks the newest anchor known to be committed.
         let rooted = accepted.iter().any(|it| it.anchor.id.index == committed);
         if !rooted {
@@ -86,6 +83,7 @@ impl Chain {
             unsynced,
             synced,
             synced_committed: committed,
+            logged_from: 0,
         };
         Ok((chain, rooted && condition == Condition::Whole))
     }
@@ -203,6 +201,20 @@ impl Chain {
         self.offered.clear();
         (self.committed, self.matched) = (base.id.index, base.id.index);
         self.write(Some(base), Vec::new());
+    }
+
+    /// Puts committed anchors before the base. They do not go into the log.
+    pub fn prepend(&mut self, anchors: Vec<Arc<Anchor>>) {
+        let position = self.accepted[0].position;
+        self.logged_from = self.first_logged();
+        for anchor in anchors.into_iter().rev() {
+            self.accepted.push_front(Accepted { anchor, position, on_trust: Vec::new() });
+        }
+    }
+
+    /// The oldest anchor that a restart is sure to find.
+    pub fn first_logged(&self) -> u64 {
+        self.logged_from.max(self.base().id.index)
     }
 
     /// Votes for the offered anchors, in order, while `vote(before, anchor)` gives the lanes to take on trust.

@@ -143,7 +143,9 @@ impl Election {
     pub fn cost_us(&self, now_us: Micros, view: &View) -> u32 {
         let timers = &view.timers;
         let since_us = now_us.saturating_sub(timers.absence_us);
-        let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
+        let dealt = view.holdings.dealt;
+        let stuck =
+            usize::from(dealt) - view.holdings.heard_since(since_us).filter(|shard| shard.0 < dealt).count();
         // A worker that hears no peers still reports, but its leader could overlap none of its lanes.
         let deaf = now_us > self.awaited.1 + timers.absence_us + timers.round_trip_us;
         let backs_off = self.is_stopping

@@ -34,7 +34,12 @@ struct Worker {
 }
 
 pub struct Holdings {
+    /// One for every shard that there could be. A worker may speak before the chain has its shard.
     workers: Vec<Worker>,
+    /// How many shards the newest commit deals holders to.
+    pub dealt: u8,
+    /// How many have lanes anywhere in the chain. The batches of the others are covered by snapshots.
+    pub needed: u8,
     /// The last run of each worker to be heard from, and the runs that it has displaced.
     runs: Vec<Vec<Incarnation>>,
     /// Lanes that have ended since the base: the last anchor that lists each, and its tip there.
@@ -48,12 +53,18 @@ pub struct Holdings {
 impl Holdings {
     pub fn new(shards: u8) -> Self {
         Self {
-            workers: (0..shards).map(|_| Worker::default()).collect(),
-            runs: vec![Vec::new(); usize::from(shards)],
+            workers: (0..=u8::MAX).map(|_| Worker::default()).collect(),
+            dealt: shards,
+            needed: shards,
+            runs: (0..=u8::MAX).map(|_| Vec::new()).collect(),
             ended: Vec::new(),
             searched: 0,
             pruned: 0,
         }
+    }
+
+    fn first(&self, shards: u8) -> impl Iterator<Item = &Worker> {
+        self.workers.iter().take(shards.into())
     }
 
     /// A worker whose link has changed may come back with another disk, so its receipts are void.
@@ -96,8 +107,8 @@ impl Holdings {
             != watermark.height
     }
 
-    pub fn watermarks(&self) -> Vec<Watermark> {
-        self.workers.iter().map(|worker| worker.watermark).collect()
+    pub fn watermarks(&self, cut: &Cut) -> Vec<Watermark> {
+        self.first(cut.shards()).map(|worker| worker.watermark).collect()
     }
 
     pub fn note_starved(&mut self, shard: Shard, starved: bool) {
@@ -106,7 +117,7 @@ impl Holdings {
 
     /// Whether a worker has failed to get a batch that an uncommitted anchor proposes.
     pub fn is_starved(&self) -> bool {
-        self.workers.iter().any(|worker| worker.starved)
+        self.first(self.needed).any(|worker| worker.starved)
     }
 
     pub fn note_stopping(&mut self, shard: Shard) {
@@ -114,7 +125,7 @@ impl Holdings {
     }
 
     pub fn has_a_stopping_worker(&self) -> bool {
-        self.workers.iter().any(|worker| worker.is_stopping)
+        self.first(self.dealt).any(|worker| worker.is_stopping)
     }
 
     pub fn note_sync(&mut self, shard: Shard, sync_us: Micros) {
@@ -123,7 +134,7 @@ impl Holdings {
 
     /// How long the quickest worker takes to sync. One slow worker holds up no vote that four others certify.
     pub fn sync_us(&self) -> Micros {
-        self.workers.iter().map(|worker| worker.sync_us).min().unwrap_or(0)
+        self.first(self.dealt).map(|worker| worker.sync_us).min().unwrap_or(0)
     }
 
     pub fn note_pruned(&mut self, index: u64) {
@@ -137,7 +148,7 @@ impl Holdings {
     /// The anchor that a stored snapshot must cover, for this replica's disks to replay all that follows.
     /// After a start from an old disk, a worker may have dropped more than the chain has.
     pub fn replay_floor(&self, chain: &Chain) -> u64 {
-        self.pruned.max(chain.base().id.index)
+        self.pruned.max(chain.first_logged())
     }
 
     /// The running workers, for the leader to open lanes for. One that has been replaced and is still
@@ -151,17 +162,21 @@ impl Holdings {
                 kind: LaneKind::Cancels,
                 incarnation: worker.incarnation,
             };
+            let has_opened = || worker.opened || self.ended.iter().any(|&(_, ended, _)| ended == lane);
             let replaced =
-                runs.last() != Some(&worker.incarnation) || (worker.opened && cut.tip(lane).is_none());
+                runs.last() != Some(&worker.incarnation) || (cut.tip(lane).is_none() && has_opened());
             if replaced || worker.heard_us < since_us { Incarnation(0) } else { worker.incarnation }
         };
-        (0..).zip(self.workers.iter().zip(&self.runs)).map(current).collect()
+        (0..).zip(self.first(cut.shards()).zip(&self.runs)).map(current).collect()
     }
 
-    /// The shards whose worker has been heard from since `since_us`.
+    /// The needed shards whose worker has been heard from since `since_us`.
     pub fn heard_since(&self, since_us: Micros) -> impl Iterator<Item = Shard> {
         let heard = move |worker: &Worker| worker.incarnation.0 != 0 && worker.heard_us >= since_us;
-        (0..).zip(&self.workers).filter(move |(_, worker)| heard(worker)).map(|(shard, _)| Shard(shard))
+        (0..)
+            .zip(self.first(self.needed))
+            .filter(move |(_, worker)| heard(worker))
+            .map(|(shard, _)| Shard(shard))
     }
 
     pub fn receipt(&self, lane: LaneId) -> Option<&Receipt> {
@@ -235,7 +250,13 @@ impl Holdings {
             .sum()
     }
 
-    /// Keeps the ended lanes and the heavy receipts in step with the chain.
+    /// For a chain that now begins earlier.
+    pub fn search_again(&mut self, chain: &Chain) {
+        (self.ended, self.searched) = Default::default();
+        self.follow(chain);
+    }
+
+    /// Keeps the numbers of shards, the ended lanes and the heavy receipts in step with the chain.
     pub fn follow(&mut self, chain: &Chain) {
         let (base, committed) = (chain.base().id.index, chain.committed().id.index);
         self.ended.retain(|(index, ..)| (base..committed).contains(index));
@@ -245,7 +266,10 @@ impl Holdings {
             self.ended.extend(ended.map(|(lane, tip)| (before.id.index, lane, tip)));
         }
         self.searched = committed;
-        for worker in &mut self.workers {
+        let cuts = [chain.base(), chain.committed(), chain.tip()].map(|anchor| anchor.cut.shards());
+        self.needed = self.ended.iter().map(|(_, lane, _)| lane.shard.0 + 1).chain(cuts).fold(0, u8::max);
+        self.dealt = chain.committed().dealt();
+        for worker in &mut self.workers[..self.needed.into()] {
             worker.heavy.retain(|&lane, trail| {
                 let Some(tip) = chain.committed().cut.tip(lane) else { return false };
                 while trail.pop_front_if(|(_, first)| first.tip.seq <= tip.seq).is_some() {}

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_admission::{CapacityFinder, Load};
-use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
+use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer, Shards};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
 use tidewater_types::clock::ClockState;
@@ -17,6 +17,7 @@ use crate::deadline::Deadline;
 use crate::load::spare_factor;
 use crate::outage;
 use crate::overlap::Overlap;
+use crate::resharding::Resharding;
 use crate::view::View;
 use tidewater_dag::quorum::may_name;
 
@@ -34,6 +35,7 @@ pub struct Leader {
     /// The incarnations that had promised this term when it was won.
     electors: [Option<Incarnation>; REPLICAS],
     overlap: Overlap,
+    resharding: Resharding,
     capacity: CapacityFinder,
     writer: HistoryWriter,
     /// Each replica's vertices that no anchor has brought yet.
@@ -66,6 +68,7 @@ impl Leader {
         Self {
             electors: promises.map(|promise| promise.map(|it| it.incarnation)),
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
+            resharding: Resharding::default(),
             overlap: Overlap::new(now_us, view),
             capacity: CapacityFinder::new(now_us, view.timers.pace_us, view.chain.tip().seal.capacity),
             writer: HistoryWriter::default(),
@@ -219,13 +222,15 @@ impl Leader {
             constants,
             successors: self.successors,
             strikes,
+            shards: self.resharding.next(now_us, view),
             capacity,
             cancels,
         };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         assert!(anchor.time >= parent.time, "the clock never goes back");
-        let gist = |it: &Anchor| (it.height, it.members, it.struck, it.is_few, it.start, it.rules);
+        let gist =
+            |it: &Anchor| (it.height, it.members, it.struck, it.is_few, Shards::of(it), it.start, it.rules);
         // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
         let seals = anchor.start == Start::Warm && added_us == 0;
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
@@ -252,6 +257,13 @@ impl Leader {
             tracing::warn!(
                 ?replicas,
                 "striking out the lost replicas, so that those left can readmit each other"
+            );
+        }
+        if Shards::of(&anchor) != Shards::of(parent) {
+            tracing::info!(
+                open = anchor.cut.shards(),
+                dealt = anchor.dealt(),
+                "changing the number of shards"
             );
         }
         self.is_first = anchor.height != parent.height;

@@ -52,6 +52,7 @@
 //!   forgotten nothing since that moment.
 
 mod adoption;
+mod backfill;
 mod catch_up;
 mod chain;
 mod clock;
@@ -72,6 +73,7 @@ mod peers;
 mod primary;
 mod pruning;
 mod report;
+mod resharding;
 mod salvage;
 mod speaker;
 mod stalls;

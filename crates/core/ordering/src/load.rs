@@ -63,7 +63,14 @@ impl Load {
     }
 
     pub fn note_worker(&mut self, shard: Shard, backlog_ms: u16, is_throttling: bool) {
-        self.workers[usize::from(shard.0)] = Worker { backlog_ms, is_throttling };
+        if let Some(worker) = self.workers.get_mut(usize::from(shard.0)) {
+            *worker = Worker { backlog_ms, is_throttling };
+        }
+    }
+
+    /// A worker with no holders may have batches that will never commit, which is no sign of load.
+    pub fn note_dealt(&mut self, shards: u8) {
+        self.workers.resize(shards.into(), Worker::default());
     }
 
     pub fn note_backlog(&mut self, now_us: Micros, backlog_us: Option<Micros>) {

@@ -119,11 +119,13 @@ impl Primary {
         let lacks_a_fourth = self.view.chain.committed().is_few && self.view.caught_up(now_us) < QUORUM;
         let View { outage, peers, chain, holdings, me, timers, .. } = &mut self.view;
         let own = holdings.incarnations(*me, &chain.tip().cut, now_us.saturating_sub(timers.absence_us));
-        let (watermarks, cut) = (holdings.watermarks(), &chain.committed().cut);
+        let (watermarks, cut) = (holdings.watermarks(&chain.tip().cut), &chain.committed().cut);
         let mut is_whole = outage.has_executor && !lacks_a_fourth;
-        outage.shards.resize(own.len(), Cancels::default());
+        outage.shards.resize(chain.tip().dealt().into(), Cancels::default());
         for (shard, cancels) in outage.shards.iter_mut().enumerate() {
-            let others = peers.heard(now_us).map(|it| (it.author, it.workers[shard], it.watermarks[shard]));
+            let others = peers
+                .heard(now_us)
+                .filter_map(|it| Some((it.author, *it.workers.get(shard)?, *it.watermarks.get(shard)?)));
             let workers =
                 others.chain([(*me, own[shard], watermarks[shard])]).filter(|(_, run, _)| run.0 != 0);
             is_whole &= workers.clone().count() >= QUORUM;

@@ -18,6 +18,7 @@ use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
+use crate::backfill::Backfill;
 use crate::catch_up::{self, CatchUp};
 use crate::chain::Chain;
 use crate::clock::Clock;
@@ -54,6 +55,7 @@ pub struct Primary {
     pub(crate) divergence: Divergence,
     pub(crate) pruning: Pruning,
     pub(crate) catch_up: CatchUp,
+    pub(crate) backfill: Option<Backfill>,
     pub(crate) salvage: Salvage,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
@@ -97,6 +99,7 @@ impl Primary {
             divergence: Divergence::new(me),
             pruning: Pruning::default(),
             catch_up: CatchUp::default(),
+            backfill: None,
             salvage: Salvage::default(),
             joined: None,
             sealed_us: BTreeMap::new(),
@@ -118,6 +121,11 @@ impl Primary {
     /// Strikes lost replicas out after this long, so that a simulation meets strikes among its other faults.
     pub fn strike_after(&mut self, patience_us: Micros) {
         self.view.losses.patience_us = patience_us;
+    }
+
+    /// The cluster file now asks for this many shards.
+    pub fn want_shards(&mut self, shards: u8) {
+        self.view.layout.shards = shards;
     }
 
     /// Lets any four replicas start the venue in a new epoch, if one of them has traded. Whatever only the
@@ -150,6 +158,7 @@ impl Primary {
                 }
             }
             (NodeId::Primary(source), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
+                self.keep_older_anchors(&anchors);
                 let skippable = self.skippable(now_us);
                 let chain = &mut self.view.chain;
                 let is_own = term.leader == self.view.me;
@@ -213,11 +222,6 @@ impl Primary {
 
     fn receive(&mut self, now_us: Micros, heard: Heard, history: Bytes) -> Result<(), Halt> {
         let (replica, reading) = (heard.author, heard.gossip.stamp_clock);
-        if heard.workers.len() != usize::from(self.view.layout.shards) {
-            return Err(Halt::Unsafe(format!(
-                "replica {replica} is configured with another number of workers"
-            )));
-        }
         let promising = heard.term.max(heard.gossip.promising);
         if promising > self.view.chain.term() {
             self.promise(now_us, promising);
@@ -244,9 +248,14 @@ impl Primary {
         self.view.commits.waited_us(now_us, 0, &self.view.timers)
     }
 
+    /// Workers that are neither needed nor wanted are told nothing, and idle until they are removed.
+    fn shards(&self) -> impl Iterator<Item = Shard> + use<> {
+        (0..self.view.holdings.needed.max(self.view.layout.shards)).map(Shard)
+    }
+
     fn workers(&self) -> impl Iterator<Item = NodeId> + use<> {
         let me = self.view.me;
-        (0..self.view.layout.shards).map(move |shard| NodeId::Worker(me, Shard(shard)))
+        self.shards().map(move |shard| NodeId::Worker(me, shard))
     }
 
     /// The blocks of a cold start hold nothing, and must not tell gateways that the venue trades.
@@ -272,6 +281,7 @@ impl Primary {
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
+        self.view.load.note_dealt(self.view.holdings.dealt);
         let heights = self.view.chain.committed().height..=self.view.chain.tip().height;
         self.sealed_us.retain(|height, _| heights.contains(height));
         let on_its_way_us = self.view.layout.round_trip_us(self.view.me, term.leader) / 2;
@@ -386,7 +396,7 @@ impl Primary {
         let view = &self.view;
         let base = self.is_base_covered().then(|| &**view.chain.base());
         let lanes = view.holdings.lanes(&view.chain, base, &view.peers);
-        for shard in (0..view.layout.shards).map(Shard) {
+        for shard in self.shards() {
             let progress = Progress {
                 base: base.map_or(0, |base| base.id.index),
                 committed: view.chain.committed().id.index,
@@ -484,6 +494,7 @@ impl Machine for Primary {
         {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
             self.prune(now_us);
+            self.ask_for_older_anchors(now_us, out);
             // A chain that has never been pruned starts at the genesis, whatever rules follow it.
             if self.view.chain.base().rules != Rules::V1 && self.view.chain.base().id.index > 0 {
                 self.recalled = Vec::new();

@@ -34,6 +34,9 @@ impl Primary {
             ("oldest_anchor", chain.base().id.index),
             ("live_replicas", view.peers.live(now_us).count() as u64 + 1),
             ("late_lanes", chain.committed().absent.len() as u64),
+            ("shards_wanted", view.layout.shards.into()),
+            ("shards_dealt", view.holdings.dealt.into()),
+            ("shards_needed", view.holdings.needed.into()),
             ("vertices_total", sent),
             ("consensus_message_bytes_p50", median.map_or(0, |(&size, _)| size as u64)),
             (
@@ -46,7 +49,7 @@ impl Primary {
             status.add(name, &[], value as f64);
         }
         let heard: Vec<_> = view.holdings.heard_since(now_us.saturating_sub(WORKER_SILENCE_US)).collect();
-        for shard in (0..view.layout.shards).map(Shard) {
+        for shard in (0..view.holdings.dealt).map(Shard) {
             status.add("worker_up", &[("shard", &shard.to_string())], heard.contains(&shard).into());
         }
         for replica in chain.committed().struck.iter() {
@@ -106,8 +109,8 @@ impl Primary {
                 |(replica, it): &(ReplicaId, _)| *it == Standing::Active && left.contains(&replica.index());
             return Some(format!(
                 "a leader: {} of {REPLICAS} replicas are in reach, {} of them caught up and {} with an empty or \
-                 damaged disk. It takes four that are caught up,{few} or six with at most two such disks and two \
-                 caught up, or seven with at most three, or seven for a new venue",
+                 damaged disk. It takes four that are caught up,{few} or six with at most two such disks, \
+                 or seven with at most three, or seven for a new venue",
                 standings.clone().count(),
                 replicas.filter(is_caught_up).count(),
                 count(Standing::Blank),

@@ -41,7 +41,7 @@ impl Salvage {
 impl Primary {
     pub(crate) fn has_workers(&self, now_us: Micros) -> bool {
         let running = self.view.holdings.heard_since(now_us.saturating_sub(self.view.timers.silence_us));
-        running.count() == usize::from(self.view.layout.shards)
+        running.count() == usize::from(self.view.holdings.needed)
     }
 
     pub(crate) fn salvage(&mut self, now_us: Micros) {

@@ -167,7 +167,7 @@ impl Primary {
                 now_us.saturating_sub(view.timers.absence_us),
             ),
             receipts: view.holdings.receipts(&tip.cut),
-            watermarks: view.holdings.watermarks(),
+            watermarks: view.holdings.watermarks(&tip.cut),
             anchor: None,
         }
     }
@@ -197,6 +197,7 @@ impl Primary {
             has_executor: self.feed.reported().is_some(),
             blocked_ms: outage::seen_ms(now_us, view),
             executed: self.executed(),
+            shards: view.layout.shards,
             has_workers: self.has_workers(now_us),
             pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),

@@ -15,6 +15,12 @@ const MAX_EDGE_NODES: usize = 4096;
 
 pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
     settings(file.shards, file.pace_us, file.history)?;
+    let keeps_some = (1..=file.shards).contains(&file.wanted_shards());
+    Mistake::unless(
+        keeps_some,
+        "keep_shards",
+        format!("must be from 1 to `shards`, which is {}", file.shards),
+    )?;
     file.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&file.round_trips_ms)?;
     counts(file.replicas.len(), file.gateways.len(), file.followers.len())?;

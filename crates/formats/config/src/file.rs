@@ -30,7 +30,10 @@ pub struct ClusterFile {
     pub version: u32,
     /// Workers per replica.
     pub shards: u8,
-    /// How many there were when the venue began, if a restore has changed that.
+    /// While the venue shrinks: how many of them stay. The others run until it no longer needs them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keep_shards: Option<u8>,
+    /// How many there were when the venue began, if that has changed.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub first_shards: Option<u8>,
     #[serde(default = "ClusterFile::default_pace_us")]
@@ -182,10 +185,15 @@ impl ClusterFile {
         durable::replace(&path, &format!("{MINOR_VERSION}\n{text}"))
     }
 
+    /// How many shards are to have holders.
+    pub fn wanted_shards(&self) -> u8 {
+        self.keep_shards.unwrap_or(self.shards)
+    }
+
     pub fn layout(&self) -> Layout {
         let micros = |row: &Vec<f64>| row.iter().map(|ms| (ms * 1000.0).round() as Micros).collect();
         Layout {
-            shards: self.shards,
+            shards: self.wanted_shards(),
             regions: std::array::from_fn(|index| self.replicas[index].region),
             round_trips_us: self.round_trips_ms.iter().map(micros).collect(),
             pace_us: self.pace_us,
@@ -199,11 +207,6 @@ impl ClusterFile {
     /// A hash of how the venue began. A data folder is of use only to the venue that wrote it.
     pub fn venue_id(&self) -> Digest {
         Digest::of(&codec::encode(&(self.genesis(), self.first_shards.unwrap_or(self.shards))))
-    }
-
-    /// A hash of the settings that change only in a restore. Nodes that differ in it must not talk.
-    pub fn link_id(&self) -> Digest {
-        Digest::of(&codec::encode(&(self.genesis(), self.shards)))
     }
 
     /// A hash of the settings that nodes should share, and that they read only when they start.

@@ -141,7 +141,8 @@ impl HostList {
             folder: folder.clone(),
             version: VERSION,
             shards: self.shards,
-            first_shards,
+            keep_shards: None,
+            first_shards: first_shards.filter(|&first| first != self.shards),
             pace_us: self.pace_us(),
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
@@ -224,7 +225,7 @@ impl HostList {
 fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<u8>, Option<Restore>), Error> {
     if folder.cluster_file().exists() {
         return ClusterFile::load(&folder.cluster_file())
-            .map(|file| (file.genesis, file.first_shards, file.restore));
+            .map(|file| (file.genesis, file.first_shards.or(Some(file.shards)), file.restore));
     }
     let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
     Ok((

@@ -16,6 +16,8 @@ pub struct Edit {
     pub replaced: Vec<String>,
     /// The venue does not run, so any number of its machines may change.
     pub is_stopped: bool,
+    /// The venue has said that it no longer needs the workers that the list [removes](HostList::removes_workers).
+    pub are_retired: bool,
 }
 
 impl HostList {
@@ -30,12 +32,20 @@ impl HostList {
     pub fn provision_replacing(
         &self,
         folder: &Folder,
-        Edit { replaced, is_stopped }: &Edit,
+        Edit { replaced, is_stopped, are_retired }: &Edit,
     ) -> Result<(ClusterFile, Option<Vec<Change>>), Error> {
         let path = folder.cluster_file();
         let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
-        let list = self.numbered(before.as_ref()).map_err(Error::at(&path))?;
+        let mut list = self.numbered(before.as_ref()).map_err(Error::at(&path))?;
         list.check_against(before.as_ref()).map_err(Error::at(&path))?;
+        if let Some(before) = &before {
+            if list.removes_workers(before) && !are_retired {
+                return Err(Error::at(&path)(
+                    "the venue may still need the workers that this edit removes".to_owned(),
+                ));
+            }
+            list = list.with_retiring_workers(before);
+        }
         let mut next_ports = HashMap::new();
         let mut cluster = list.plan_after(before.as_ref(), folder, |host| {
             let next = next_ports.entry(host.to_owned()).or_insert(self.first_port);
@@ -43,6 +53,7 @@ impl HostList {
             *next = port.checked_add(1).ok_or(format!("{host} has run out of ports"))?;
             Ok(port)
         })?;
+        cluster.keep_shards = Some(self.shards).filter(|&kept| kept < cluster.shards);
         if let Some(host) = replaced.iter().find(|host| !cluster.nodes_by_host().contains_key(host.as_str()))
         {
             return Err(Error::at(&path)(format!("{host} cannot be replaced: it is not in the host list")));
@@ -62,12 +73,6 @@ impl HostList {
     }
 
     fn check_against(&self, before: Option<&ClusterFile>) -> Result<(), String> {
-        if let Some(before) = before.filter(|before| before.shards != self.shards) {
-            return Err(format!(
-                "this venue has {} shards, which only `tidewater restore --shards` changes. See docs/recovery.md",
-                before.shards
-            ));
-        }
         let regions: Vec<u8> = ReplicaId::all().map(|id| self.replica(id).region).collect();
         // A venue that is already so must still be able to replace a machine.
         if before.is_some_and(|before| before.layout().regions == regions[..]) {

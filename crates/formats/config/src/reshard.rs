@@ -1,28 +1,30 @@
-//! Changing the number of workers, which a restore does between two epochs.
+//! Changing the number of workers. New ones are simply listed. Those that go hold committed batches, so one edit has the
+//! venue stop using them, and only a second takes them off the list.
 
-use crate::{Address, ClusterFile, Error, Worker, revise};
+use tidewater_types::{NodeId, Shard};
 
-impl ClusterFile {
-    /// The same venue with this many workers a replica. New ones are beside their primaries, on new ports.
-    pub fn with_shards(&self, shards: u8) -> Result<Self, Error> {
-        let used = self.processes().flat_map(|node| self.listeners(node)).map(Address::port).max();
-        let mut ports = (used.unwrap_or(0)..=u16::MAX).skip(1);
-        let mut beside = |other: &Address| {
-            let port = ports.next().ok_or_else(|| "there are no ports left for the new workers".to_owned());
-            port.and_then(|port| Address::new(other.host(), port))
-                .map_err(Error::at(&self.folder.cluster_file()))
-        };
-        let first_shards = Some(self.first_shards.unwrap_or(self.shards)).filter(|&first| first != shards);
-        let mut cluster = Self { shards, first_shards, ..self.clone() };
-        for replica in &mut cluster.replicas {
-            replica.workers.truncate(shards.into());
-            while replica.workers.len() < shards.into() {
-                replica
-                    .workers
-                    .push(Worker { address: beside(&replica.primary)?, admin: beside(&replica.admin)? });
-            }
+use crate::{ClusterFile, HostList};
+
+impl HostList {
+    /// Whether this is that second edit.
+    pub fn removes_workers(&self, before: &ClusterFile) -> bool {
+        self.shards < before.shards && self.shards == before.wanted_shards()
+    }
+
+    /// For a list that [has numbers](Self::has_numbers): the same with the workers that cannot go yet, where they are.
+    pub(crate) fn with_retiring_workers(mut self, before: &ClusterFile) -> Self {
+        if self.shards >= before.shards || self.removes_workers(before) {
+            return self;
         }
-        revise::raise_generations(self, &mut cluster, &[]);
-        Ok(cluster)
+        self.pace_us = Some(self.pace_us());
+        for replica in &mut self.replicas {
+            let number = replica.number.expect("the list has numbers");
+            let host = |shard: u8| match shard < self.shards {
+                true => replica.worker_host(shard.into()),
+                false => before.host(NodeId::Worker(number, Shard(shard))),
+            };
+            replica.workers = (0..before.shards).map(|shard| host(shard).to_owned()).collect();
+        }
+        Self { shards: before.shards, ..self }
     }
 }

@@ -10,7 +10,7 @@ use crate::{Address, ClusterFile, Follower, NodeName};
 /// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum.
 pub(crate) fn check_quorum_stays(before: &ClusterFile, now: &ClusterFile) -> Result<(), String> {
     let is_shut_out = |node| before.generation(node) != now.generation(node);
-    for shard in (0..now.shards).map(Shard) {
+    for shard in (0..now.shards.min(before.shards)).map(Shard) {
         let is_hit =
             |&it: &ReplicaId| is_shut_out(NodeId::Primary(it)) || is_shut_out(NodeId::Worker(it, shard));
         let hit: Vec<u8> = ReplicaId::all().filter(is_hit).map(|it| it.0).collect();

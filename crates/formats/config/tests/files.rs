@@ -5,7 +5,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use tempfile::{TempDir, tempdir};
-use tidewater_config::{Address, ClusterFile, Folder, HostList, keys};
+use tidewater_config::{Address, ClusterFile, Edit, Folder, HostList, keys};
 use tidewater_types::{NodeId, ReplicaId};
 
 const EXAMPLE: &str = include_str!("../../../../deploy/hosts.toml");
@@ -71,9 +71,29 @@ fn moving_a_replica_changes_only_its_addresses() {
             "{node}"
         );
     }
-    let resharded =
-        load_hosts(&dir, &EXAMPLE.replace("shards = 2", "shards = 1").replace(", \"10.0.0.21\"", ""));
-    assert!(resharded.unwrap().provision(&after.folder).unwrap_err().to_string().contains("has 2 shards"));
+}
+
+#[test]
+fn workers_are_added_in_one_edit_and_removed_in_two_and_nothing_else_moves() {
+    let dir = tempdir().unwrap();
+    let first = provision(&dir, EXAMPLE);
+    let fewer = EXAMPLE.replace("shards = 2", "shards = 1").replace(", \"10.0.0.21\"", "");
+    let shrinking = provision(&dir, &fewer);
+    assert_eq!(shrinking, ClusterFile { keep_shards: Some(1), ..first.clone() });
+
+    let edit = |edit| load_hosts(&dir, &fewer).unwrap().provision_replacing(&first.folder, &edit);
+    let refusal = edit(Edit { is_stopped: true, ..Edit::default() }).unwrap_err();
+    assert!(refusal.to_string().contains("may still need the workers"), "{refusal}");
+    assert_eq!(ClusterFile::load(&first.folder.cluster_file()).unwrap(), shrinking);
+
+    let (shrunk, _) = edit(Edit { are_retired: true, ..Edit::default() }).unwrap();
+    assert_eq!((shrunk.shards, shrunk.keep_shards), (1, None));
+    let grown = provision(&dir, EXAMPLE);
+    assert_eq!([shrunk.venue_id(), grown.venue_id()], [first.venue_id(); 2]);
+    for node in first.nodes() {
+        assert_eq!(grown.admits(node, 0).is_ok(), shrunk.contains(node), "{node}");
+        assert!(!shrunk.contains(node) || grown.peer_address(node) == first.peer_address(node), "{node}");
+    }
 }
 
 #[test]

@@ -8,7 +8,7 @@ use support::{EXAMPLE, SECOND_GATEWAY, edit, init, node, venue};
 use tempfile::{TempDir, tempdir};
 use tidewater_config::{ClusterFile, Edit, HostList};
 
-const STOPPED: Edit = Edit { replaced: Vec::new(), is_stopped: true };
+const STOPPED: Edit = Edit { replaced: Vec::new(), is_stopped: true, are_retired: false };
 
 fn without_numbers(list: &str) -> String {
     (0..7).fold(list.to_owned(), |list, number| list.replace(&format!("number = {number}, "), ""))

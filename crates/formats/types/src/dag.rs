@@ -149,6 +149,8 @@ pub struct Anchor {
     pub is_few: bool,
     pub start: Start,
     pub cut: Cut,
+    /// How many of the cut's last shards have no holders, as while the number of workers changes.
+    pub undealt: u8,
     /// The rules under which its batches run. They change only in an anchor that follows a seal.
     pub rules: Rules,
     /// The terms of the seal at `height`.
@@ -162,12 +164,17 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// The number of shards that holders are dealt to.
+    pub fn dealt(&self) -> u8 {
+        self.cut.shards().saturating_sub(self.undealt)
+    }
+
     /// This anchor as the parent of an epoch with this many workers a replica. If that is another number,
     /// none of their lanes is open yet.
     pub fn with_shards(&self, shards: u8) -> Self {
         match self.cut.shards() == shards {
             true => self.clone(),
-            false => Self { cut: Cut::empty(shards), absent: Vec::new(), ..self.clone() },
+            false => Self { cut: Cut::empty(shards), undealt: 0, absent: Vec::new(), ..self.clone() },
         }
     }
 
@@ -183,6 +190,7 @@ impl Anchor {
             is_few: false,
             start: Start::Cold,
             cut: Cut::empty(shards),
+            undealt: 0,
             rules: Rules::CURRENT,
             seal: Seal::default(),
             successors: std::array::from_fn(|replica| ReplicaId(replica as u8)),
@@ -200,7 +208,7 @@ const EXTENDED: u8 = 128;
 impl BorshSerialize for Anchor {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { id, parent, time, height, members, start, cut, rules, seal, .. } = self;
-        let extension = Some((self.struck, self.is_few)).filter(|&it| it != Default::default());
+        let extension = Some((self.struck, self.is_few, self.undealt)).filter(|&it| it != Default::default());
         let start = *start as u8 | extension.map_or(0, |_| EXTENDED);
         (id, parent, time, height, members, start, cut, rules, seal).serialize(writer)?;
         (self.successors, self.constants, &self.absent, &self.proof).serialize(writer)?;
@@ -215,7 +223,7 @@ impl BorshDeserialize for Anchor {
         let start = Start::try_from_slice(&[flags & !EXTENDED])?;
         let (cut, rules, seal, successors, constants, absent, proof) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (struck, is_few) = if flags & EXTENDED != 0 {
+        let (struck, is_few, undealt) = if flags & EXTENDED != 0 {
             BorshDeserialize::deserialize_reader(reader)?
         } else {
             Default::default()
@@ -230,6 +238,7 @@ impl BorshDeserialize for Anchor {
             is_few,
             start,
             cut,
+            undealt,
             rules,
             seal,
             successors,

@@ -127,6 +127,8 @@ pub struct Gossip {
     pub is_forced: bool,
     /// Its executor has said which snapshot it has.
     pub has_executor: bool,
+    /// How many shards its cluster file asks for.
+    pub shards: u8,
     /// All its workers run.
     pub has_workers: bool,
     /// For how long it has seen that makers cannot cancel. `None` if it has never seen that they can.

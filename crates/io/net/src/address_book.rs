@@ -47,8 +47,11 @@ impl AddressBook {
 
 fn successor(current: &ClusterFile, text: &Reading) -> Result<ClusterFile, Box<dyn std::error::Error>> {
     let cluster = ClusterFile::parse(text.as_ref().map_err(Clone::clone)?, &current.folder.cluster_file())?;
-    if cluster.link_id() != current.link_id() {
-        return Err("it is now another venue's, or has other shards".into());
+    if cluster.venue_id() != current.venue_id() {
+        return Err(
+            "it is now another venue's. To change `shards`, edit the host list and run `tidewater init`"
+                .into(),
+        );
     }
     match cluster.renumbered_since(current) {
         Some(node) => Err(format!(

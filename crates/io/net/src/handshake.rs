@@ -89,7 +89,7 @@ impl Handshakes {
         if let Some(listener) = &mut listener {
             registry.register(listener, Owner::Listener.token(), Interest::READABLE)?;
         }
-        let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.link_id());
+        let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.venue_id());
         let (callers, greetings, last_refusal) = Default::default();
         Ok(Self {
             admission,
@@ -334,7 +334,9 @@ impl Handshake {
         let (theirs, members): (Hello, _) = borsh::from_slice(frame)?;
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
-            return Err(io::Error::other(format!("{peer}'s cluster file has other genesis keys or shards")));
+            return Err(io::Error::other(format!(
+                "{peer}'s cluster file is of a venue that began with other genesis keys or shards"
+            )));
         }
         let is_named = self.stream.peer_certificate().is_some_and(|it| tls::names_node(it, peer, generation));
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {

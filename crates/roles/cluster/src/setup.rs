@@ -67,7 +67,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         );
         ensure!(
             before.shards == options.shards,
-            "{} has {} shards, which only `tidewater restore --shards` changes",
+            "{} has {} shards, and only a venue with a host list can change that",
             path.display(),
             before.shards
         );

@@ -33,11 +33,9 @@ pub fn fetch(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) ->
     processes.iter().zip(ask_all(cluster, processes, "/status", patience)).map(check).collect()
 }
 
-/// What each worker of a holder's shard remembers of throttling it.
+/// What each worker remembers of throttling a holder, which may have been dealt to any shard.
 pub fn throttles(cluster: &ClusterFile, query: ThrottleQuery, patience: Duration) -> Vec<Result<Throttles>> {
-    let shard = query.holder.shard(cluster.shards);
-    let workers: Vec<_> =
-        cluster.nodes().filter(|node| matches!(node, NodeId::Worker(_, its) if *its == shard)).collect();
+    let workers: Vec<_> = cluster.nodes().filter(|node| matches!(node, NodeId::Worker(..))).collect();
     ask_all(
         cluster,
         &workers,

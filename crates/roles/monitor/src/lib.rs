@@ -8,6 +8,7 @@ mod overview;
 mod page;
 mod reader;
 mod sample;
+mod shards;
 mod stopping;
 mod verdict;
 
@@ -16,5 +17,6 @@ pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};
 pub use page::Dashboard;
 pub use sample::Sample;
+pub use shards::check_retired;
 pub use stopping::Clearance;
 pub use verdict::{Cause, Verdict};

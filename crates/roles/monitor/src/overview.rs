@@ -8,7 +8,7 @@ use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
 use crate::hashes::Hashes;
 use crate::sample::label;
-use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load};
+use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load, shards};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 
@@ -86,7 +86,11 @@ impl Overview {
             connections: now.metrics("gateway_connections", &[]).map(|(_, it)| it.value).reduce(f64::add),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
-            problems: problems(now).into_iter().chain(short_archives(cluster, now)).collect(),
+            problems: (problems(now).into_iter())
+                .filter(|(node, _)| !shards::is_retiring(cluster, node.0) || now.silent.contains_key(&node.0))
+                .chain(short_archives(cluster, now))
+                .chain(shards::problem(cluster, now))
+                .collect(),
         }
     }
 

@@ -98,6 +98,8 @@ fn flaw(replica: ReplicaId, shards: u8, now: &Sample, hashes: &Hashes) -> Option
     {
         return Some(format!("{} is struck out, and has yet to rejoin", NodeId::Primary(replica)));
     }
+    // While their number changes, the workers that have no holders may not be ready.
+    let shards = now.gauge(NodeId::Primary(replica), "shards_dealt").map_or(shards, |dealt| dealt as u8);
     let workers = (0..shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
     [NodeId::Primary(replica), executor].into_iter().chain(workers).find_map(|node| not_ready(node, now))
 }

@@ -60,6 +60,8 @@ pub(crate) struct Driver {
     pub epochs: Epochs,
     /// What may explain why the machine is not ready, until it is.
     pub hint: Option<String>,
+    /// As the cluster file now says.
+    pub wanted_shards: u8,
     requests: Receiver<Request>,
     cluster: watch::Sender<ClusterFile>,
     members_digest: u32,
@@ -108,6 +110,7 @@ impl Driver {
                 out: Outbox::default(),
                 epochs,
                 hint: None,
+                wanted_shards: cluster.wanted_shards(),
                 requests,
                 cluster: current,
                 members_digest: cluster.members_digest(),
@@ -189,7 +192,8 @@ impl Driver {
             News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
             News::ClusterFile(cluster) => {
                 self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) };
-                self.members_digest = cluster.members_digest();
+                (self.members_digest, self.wanted_shards) =
+                    (cluster.members_digest(), cluster.wanted_shards());
                 self.cluster.send_replace(*cluster);
             }
         }

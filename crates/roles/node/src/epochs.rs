@@ -8,8 +8,8 @@ pub(crate) mod store;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::thread;
 use std::time::Duration;
-use std::{io, thread};
 
 use anyhow::Result;
 use tidewater_config::ClusterFile;
@@ -17,7 +17,6 @@ use tidewater_ordering::Primary;
 use tidewater_types::NodeId;
 use tidewater_types::epoch::{EpochTag, Lineage};
 
-use crate::backup;
 use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
@@ -72,21 +71,6 @@ impl Epochs {
                 shared: shared.clone(),
             })
             .collect())
-    }
-
-    /// How to stop after a primary's log failed to open. If it is of another number of workers and the cluster file
-    /// names a later restore, this host missed that, and starts afresh in its epoch.
-    pub(crate) fn after_failed_open(&self, cluster: &ClusterFile, error: io::Error) -> anyhow::Error {
-        if backup::shards_of(&cluster.folder.data(self.node)).is_none_or(|shards| shards == cluster.shards) {
-            return error.into();
-        }
-        let restored = cluster.restore.as_ref().filter(|restore| restore.epoch > self.lineage.epoch);
-        let Some(lineage) = restored.and_then(backup::lineage_of) else {
-            let advice = "Give this host the cluster file that it ran with, or change the number with `tidewater restore`";
-            return Stop::ForGood(format!("{error}. {advice}")).into();
-        };
-        let marked = self.marks.set_stored(1).and_then(|()| self.marks.set_lineage(lineage));
-        marked.err().unwrap_or_else(|| Stop::Restart(lineage.epoch).into())
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
@@ -169,6 +153,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
         if driver.epochs.lineage.is_born() {
             primary.machine.note_history(driver.epochs.lineage.epoch);
         }
+        primary.machine.want_shards(driver.wanted_shards);
         let deadline_us = driver.settle(&mut primary)?;
         stored.store(primary.machine.stored(), Ordering::Relaxed);
         driver.epochs.voted = primary.machine.voted_epoch();

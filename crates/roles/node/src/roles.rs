@@ -50,8 +50,7 @@ pub(crate) fn run(
     match node {
         NodeId::Primary(replica) => {
             let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)
-                .inspect_err(|error| note_failure(error, &mut driver))
-                .map_err(|error| driver.epochs.after_failed_open(cluster, error))?;
+                .inspect_err(|error| note_failure(error, &mut driver))?;
             if cluster.certify_first {
                 primary.certify_first();
             }

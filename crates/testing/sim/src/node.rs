@@ -10,7 +10,7 @@ use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
-use tidewater_types::venue::Genesis;
+use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
     FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard,
 };
@@ -64,6 +64,12 @@ pub struct Node {
     pub lineage: Lineage,
     /// Its next start is a forced one.
     pub is_forced: bool,
+    /// How many shards its cluster file asks for.
+    pub shards: u8,
+    /// It is a worker that its primary no longer needs.
+    pub is_retired: bool,
+    /// It is a worker that the venue does not have just now, and nothing starts it.
+    pub is_unlisted: bool,
 }
 
 /// The nodes of a scenario, in the order that [`index`] gives.
@@ -76,7 +82,14 @@ pub fn all(scenario: &Scenario) -> Vec<Node> {
     let followers = (0..scenario.followers).map(|id| (NodeId::Follower(FollowerId(id)), scenario.homes[0]));
     let primaries = replicas.clone().map(|replica| (NodeId::Primary(replica), replica));
     let executors = replicas.map(|replica| (NodeId::Executor(replica), replica));
-    primaries.chain(executors).chain(workers).chain(gateways).chain(followers).map(Node::new).collect()
+    let shards = scenario.first_shards.unwrap_or(scenario.layout.shards);
+    primaries
+        .chain(executors)
+        .chain(workers)
+        .chain(gateways)
+        .chain(followers)
+        .map(|it| Node::new(it, shards))
+        .collect()
 }
 
 pub fn index(scenario: &Scenario, id: NodeId) -> Index {
@@ -91,7 +104,7 @@ pub fn index(scenario: &Scenario, id: NodeId) -> Index {
 }
 
 impl Node {
-    fn new((id, site): (NodeId, ReplicaId)) -> Self {
+    fn new((id, site): (NodeId, ReplicaId), shards: u8) -> Self {
         Self {
             id,
             site,
@@ -106,6 +119,9 @@ impl Node {
             mono_offset_us: 0,
             lineage: Lineage::default(),
             is_forced: false,
+            shards,
+            is_retired: false,
+            is_unlisted: matches!(id, NodeId::Worker(_, shard) if shard.0 >= shards),
         }
     }
 
@@ -135,7 +151,7 @@ impl Node {
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
         self.boot += 1;
-        let (layout, disk) = (scenario.layout.clone(), self.disk.handle());
+        let (layout, disk) = (Layout { shards: self.shards, ..scenario.layout.clone() }, self.disk.handle());
         let incarnation = Incarnation(random.random_range(1..u64::MAX));
         let executor = |role, layout, disk| {
             let genesis = Genesis {
@@ -196,8 +212,11 @@ impl Node {
 
     pub fn is_ready(&mut self, now_us: Micros) -> bool {
         // Wrong clocks are reported, and stop nothing.
-        self.status(now_us)
-            .is_some_and(|status| status.waiting_for.is_none_or(|it| it.starts_with(WRONG_CLOCKS)))
+        self.is_retired
+            || self.is_unlisted
+            || self
+                .status(now_us)
+                .is_some_and(|status| status.waiting_for.is_none_or(|it| it.starts_with(WRONG_CLOCKS)))
     }
 
     pub fn describe(&mut self, now_us: Micros) -> String {

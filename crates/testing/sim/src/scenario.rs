@@ -53,6 +53,8 @@ pub struct Scenario {
     pub profile: Profile,
     pub topology: Topology,
     pub layout: Layout,
+    /// The venue begins with this many shards, and changes that. The layout has the most that it may get.
+    pub first_shards: Option<u8>,
     pub retention: Retention,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
@@ -88,6 +90,7 @@ impl Scenario {
             profile,
             topology,
             layout,
+            first_shards: None,
             retention,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
@@ -97,6 +100,12 @@ impl Scenario {
             capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }
+    }
+
+    /// Workers retire only at a snapshot.
+    pub fn let_shards_change(&mut self) {
+        (self.layout.shards, self.first_shards) = (3, Some(1 + (self.seed / 4 % 3) as u8));
+        self.retention.snapshot_every_ms = self.retention.snapshot_every_ms.min(600);
     }
 
     pub fn set_topology(&mut self, topology: Topology) {

@@ -70,6 +70,7 @@ pub fn describe(seed: u64) -> String {
 /// Runs this ambush and no other. The seed decides the rest.
 pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
     let profile = match ambush {
+        Ambush::ChangeShards => Profile::Calm,
         Ambush::HearLate | Ambush::LagAHome | Ambush::RestartEverything => Profile::Mild,
         Ambush::SlowTheDisks | Ambush::SlowTheDisksAndKill | Ambush::SlowTheLinks => Profile::Sick,
         _ => Profile::Ambush,
@@ -96,6 +97,11 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     // A hole does most harm where no snapshot comes after it, and the workers that are down leave no replica whole.
     if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
         (scenario.layout.shards, scenario.retention.snapshot_every_ms) = (2, 20_000);
+    }
+    let draws_a_change =
+        ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3;
+    if draws_a_change || ambush == Some(Ambush::ChangeShards) {
+        scenario.let_shards_change();
     }
     let mut story = Story::new(&scenario, random);
     let failure = story.play(ambush).err();
@@ -165,7 +171,8 @@ impl<'a> Story<'a> {
         self.wait_for("every node to be ready", |world, nemesis| {
             nemesis.vouch_for_the_destroyed(world);
             let now_us = world.now_us();
-            world.nodes.iter_mut().all(|node| nemesis.has_destroyed(node.id) || node.is_ready(now_us))
+            nemesis.tend_shards(world)
+                && world.nodes.iter_mut().all(|node| nemesis.has_destroyed(node.id) || node.is_ready(now_us))
         })?;
         self.wait_for("every request to be answered", |world, _| world.clients.is_idle())
     }
@@ -209,6 +216,9 @@ impl<'a> Story<'a> {
     fn strike(&mut self) -> Result<(), Failure> {
         let world = &mut self.world;
         match world.scenario.profile {
+            Profile::Calm if world.scenario.first_shards.is_some() => {
+                self.nemesis.change_shards_and_serve(world)?
+            }
             Profile::Calm => world.run_for(1500 * MS)?,
             Profile::Overload => world.run_for(4400 * MS)?,
             Profile::Mild => {
@@ -219,6 +229,9 @@ impl<'a> Story<'a> {
                 }
             }
             Profile::Storm => {
+                if world.scenario.first_shards.is_some() {
+                    self.nemesis.begin_to_change_shards(world)?;
+                }
                 let beats = world.random.random_range(3..12);
                 self.nemesis.storm(world, beats)?;
             }

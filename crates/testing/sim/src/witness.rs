@@ -219,7 +219,7 @@ impl Witness {
         let found = pairs.find(|((_, before), (_, anchor))| !names_it(before) && names_it(anchor));
         let Some(((_, before), _)) = found else { return };
         for (lane, tip) in before.cut.lanes() {
-            let running = vertex.workers[usize::from(lane.shard.0)].0 != 0;
+            let running = vertex.workers.get(usize::from(lane.shard.0)).is_some_and(|it| it.0 != 0);
             if running && vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq) {
                 self.failure.get_or_insert(format!(
                     "replica {replica} says that it has caught up, and lacks batches of anchor {}",

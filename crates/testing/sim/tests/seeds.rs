@@ -33,6 +33,8 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "sieges",
         "slow venues",
         "snapshots lent",
+        "workers added",
+        "workers removed",
         "wrong clocks",
     ] {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
@@ -55,6 +57,7 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
         "forced starts",
         "forced starts that give up batches",
         "rival restores",
+        "rivals in a higher epoch",
         "rival forced starts",
         "duplicate replicas",
         "disks set aside",
@@ -149,6 +152,11 @@ fn a_cold_start_ends_though_an_uncommitted_anchors_batches_were_only_on_two_dama
 #[test]
 fn the_four_that_are_left_restart_one_at_a_time_with_any_disk() {
     assert_all_pass(0..16, |seed| run_ambush(Ambush::RestartAmongFour, seed));
+}
+
+#[test]
+fn a_change_of_the_number_of_workers_keeps_every_promise_with_no_excuse() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::ChangeShards, seed));
 }
 
 #[test]

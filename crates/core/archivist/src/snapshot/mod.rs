@@ -47,14 +47,12 @@ impl Origin {
 
     /// Loads a snapshot, if it is of this venue.
     pub fn load<R: io::Read>(&self, open: impl Fn() -> io::Result<R>) -> Result<Runner, LoadError> {
-        let (genesis, mut runner) = load(open)?;
+        let (genesis, runner) = load(open)?;
         if genesis != self.genesis {
             return Err(LoadError::Unusable(io::Error::other(
                 "it is of a venue with other operator or oracle keys",
             )));
         }
-        // It may be from before a restore that changed the number of workers.
-        runner.anchor = Arc::new(runner.anchor.with_shards(self.shards));
         Ok(runner)
     }
 }

@@ -71,8 +71,10 @@ impl ReplicaFeed {
             active: false,
             caught_up: false,
             lanes: Lanes::new(&anchor.cut),
+            sources: (0..anchor.cut.shards())
+                .map(|shard| Source::new(replica, Shard(shard), &layout))
+                .collect(),
             taken: anchor,
-            sources: (0..layout.shards).map(|shard| Source::new(replica, Shard(shard), &layout)).collect(),
             blocked_us: None,
             impassable: 0,
             reported: None,
@@ -99,6 +101,21 @@ impl ReplicaFeed {
     fn follow(&mut self, out: &mut Outbox) {
         out.send(self.primary(), ToPrimary::Follow { after: self.received() });
         self.reported = None;
+    }
+
+    /// Keeps a source for each shard of the next anchor.
+    fn follow_shards(&mut self, out: &mut Outbox) {
+        let shards = self.anchors.front().unwrap_or(&self.taken).cut.shards();
+        while let Some(dropped) = self.sources.pop_if(|last| last.shard.0 >= shards) {
+            self.lanes.forget_requests(dropped.shard);
+            self.low_workers.remove(&NodeId::Worker(self.replica, dropped.shard));
+            dropped.workers.into_iter().for_each(|worker| out.hang_up(worker));
+        }
+        for shard in self.sources.len() as u8..shards {
+            let source = Source::new(self.replica, Shard(shard), &self.layout);
+            source.workers.iter().for_each(|&worker| out.dial(worker));
+            self.sources.push(source);
+        }
     }
 
     /// Fetches ahead as far as the anchors reach, and leaves sources that hold up the next one.
@@ -145,8 +162,8 @@ impl ReplicaFeed {
     }
 
     fn send_bills(&self, bills: &[Bill], out: &mut Outbox) {
-        for shard in (0..self.layout.shards).map(Shard) {
-            let is_its = |bill: &&Bill| bill.holder.shard(self.layout.shards) == shard;
+        for shard in (0..self.taken.dealt()).map(Shard) {
+            let is_its = |bill: &&Bill| bill.holder.shard(self.taken.dealt()) == shard;
             let its: Vec<Bill> = bills.iter().filter(is_its).copied().collect();
             if !its.is_empty() {
                 out.send(NodeId::Worker(self.replica, shard), ToWorker::Bills(its));
@@ -291,6 +308,7 @@ impl Feed for ReplicaFeed {
             && runner.draft.is_none()
             && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
+        self.follow_shards(context.out);
         self.fetch(context);
         self.report(runner, snapshot, context.out);
         if let Some(engine) = runner.engine.live_mut() {

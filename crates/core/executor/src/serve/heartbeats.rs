@@ -16,7 +16,7 @@ pub struct Heartbeats {
     gateways: BTreeMap<GatewayId, bool>,
     followers: BTreeSet<NodeId>,
     has_newcomers: bool,
-    told: (bool, Height, ClockState),
+    told: (bool, Height, ClockState, u8),
 }
 
 impl Heartbeats {
@@ -30,10 +30,10 @@ impl Heartbeats {
     }
 
     pub fn poll(&mut self, serving: bool, anchor: &Anchor, notices: &Notices, out: &mut Outbox) {
-        let (height, time, clock) = (anchor.height, anchor.time, anchor.seal.clock);
-        let (was_serving, told_height, told_clock) =
-            std::mem::replace(&mut self.told, (serving, height, clock));
-        let changed = (serving, clock) != (was_serving, told_clock);
+        let (height, time, clock, shards) = (anchor.height, anchor.time, anchor.seal.clock, anchor.dealt());
+        let (was_serving, told_height, told_clock, told_shards) =
+            std::mem::replace(&mut self.told, (serving, height, clock, shards));
+        let changed = (serving, clock, shards) != (was_serving, told_clock, told_shards);
         let advanced = serving && height != told_height;
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
             return;
@@ -46,6 +46,8 @@ impl Heartbeats {
             let lacks_block = advanced && !notices.has_announced(gateway, height);
             (!std::mem::replace(greeted, true) || changed || lacks_block).then_some(NodeId::Gateway(gateway))
         });
-        due.for_each(|gateway| out.send(gateway, ToGateway::Heartbeat { serving, height, time, clock }));
+        due.for_each(|gateway| {
+            out.send(gateway, ToGateway::Heartbeat { serving, height, time, clock, shards })
+        });
     }
 }

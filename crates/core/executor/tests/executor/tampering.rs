@@ -107,6 +107,7 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
         let Anchor { constants, successors, ref cut, .. } = *parent;
         let choices = Choices {
             strikes: Default::default(),
+            shards: tidewater_dag::Shards::of(&parent),
             time: world.time(),
             constants,
             successors,

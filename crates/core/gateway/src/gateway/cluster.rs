@@ -86,6 +86,9 @@ impl Gateway {
     }
 
     fn review_routes(&mut self, now: Now, out: &mut Outbox) {
+        let shards_before = self.routes.deal(now.mono_us, out);
+        let (copies, mut cx) = self.copies(now);
+        copies.deal(shards_before, &mut cx);
         let waits = self.routes.workers.iter().map(|workers| workers.wait);
         self.venue.review(now, waits, self.routes.executors.round_trip_us(now.mono_us));
         let (now_us, published, starved) = (now.mono_us, self.venue.published(), self.venue.is_starved(now));
@@ -163,7 +166,10 @@ impl Machine for Gateway {
                 let (copies, mut cx) = self.copies(now);
                 keys.into_iter().for_each(|(sender, key)| copies.freed(sender, key, &mut cx));
             }
-            ToGateway::Heartbeat { serving, height, time, clock } => {
+            ToGateway::Heartbeat { serving, height, time, clock, shards } => {
+                if serving {
+                    self.routes.hear_shards(shards, time);
+                }
                 self.venue.hear_clock_state(now, height, clock);
                 self.progressed(now, from, Some(height), time);
                 self.routes.peers_of(from).expect("found above").set_fit(from, serving);
@@ -300,7 +306,7 @@ impl Machine for Gateway {
     }
 
     fn status(&self, now: Now) -> Status {
-        let workers = self.routes.workers.iter().map(|peers| peers.current());
+        let workers = self.routes.dealt().iter().map(|peers| peers.current());
         let waiting_for = if self.draining.is_some() {
             Some("its clients to leave, since it is stopping".to_owned())
         } else if self.routes.executor().is_none() {

@@ -19,6 +19,7 @@
 //! | Every worker is slow | Doubles its patience with each move that does not help. That delays no verdict while blocks keep their pace |
 //! | Blocks, commits or all links are slow | Takes copies for up to 5 s without a block, in place of 1 s. One that is not committed within 2 s gets `InDoubt`, and is still seen through |
 
+mod dealing;
 mod trial;
 mod workers;
 
@@ -30,6 +31,7 @@ use tidewater_types::{
 };
 pub use workers::Workers;
 
+use self::dealing::Dealing;
 use crate::seen::Seen;
 
 /// Every quorum has one of any this many replicas, so no partition among them hides the venue's progress.
@@ -40,6 +42,7 @@ pub struct Routes {
     pub workers: Vec<Workers>,
     pub executors: Executors,
     pub follower: Executors,
+    dealing: Dealing,
 }
 
 /// Home, one neighbour and one replica of each other region, and then the nearest.
@@ -54,23 +57,22 @@ impl Routes {
     pub fn new(id: GatewayId, home: ReplicaId, follower: Option<FollowerId>, layout: &Layout) -> Self {
         let (timers, nearest) = (&Timers::of(layout), layout.nearest_to_gateway(id, home));
         let warm = warm(&nearest, layout);
-        let peers = |node: &dyn Fn(ReplicaId) -> NodeId| {
-            Peers::new(nearest.iter().map(|&replica| (node(replica), warm.contains(&replica))), timers)
-        };
-        let workers = |shard| Workers::new(peers(&|replica| NodeId::Worker(replica, Shard(shard))), timers);
+        let replicas = nearest.iter().map(|replica| (*replica, warm.contains(replica))).collect();
+        let dealing = Dealing::new(layout.shards, replicas, *timers);
         Self {
-            workers: (0..layout.shards).map(workers).collect(),
-            executors: Executors::new(peers(&NodeId::Executor), timers.executor_lag_us),
+            workers: (0..layout.shards).map(|shard| dealing.workers(shard)).collect(),
+            executors: Executors::new(dealing.peers(NodeId::Executor), timers.executor_lag_us),
             follower: Executors::new(
                 Peers::new(follower.map(|id| (NodeId::Follower(id), true)), timers),
                 timers.executor_lag_us,
             )
             .never_later_than(2 * timers.executor_lag_us),
+            dealing,
         }
     }
 
     pub fn shard(&self, holder: HolderId) -> Shard {
-        holder.shard(self.workers.len() as u8)
+        holder.shard(self.dealing.shards)
     }
 
     pub fn worker(&self, shard: Shard) -> Option<NodeId> {

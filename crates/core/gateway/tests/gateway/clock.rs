@@ -101,7 +101,7 @@ fn a_time_from_before_a_restore_is_forgotten_in_the_new_epoch() {
     for (replica, height, time) in [(1, old, time + 60_000), (0, new, time), (3, old, time + 60_000)] {
         rig.hear(
             executor(replica),
-            peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+            peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default(), shards: 2 },
         );
     }
     rig.send(CLIENT, Request::Ping { id: 0 });
@@ -130,7 +130,7 @@ fn a_workers_reading_of_another_epoch_is_not_heard() {
     let (height, time) = (Height(rig.height().0 + 1).in_epoch(Epoch(1)), rig.venue_ms());
     rig.hear(
         executor(0),
-        peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+        peer::ToGateway::Heartbeat { serving: true, height, time, clock: Default::default(), shards: 2 },
     );
     for epoch in [Epoch(0), Epoch(2)] {
         hear_two_hours_ahead(&mut rig, epoch);

@@ -374,13 +374,25 @@ impl Rig {
             } else if let Some(Fault::StuckAt(height)) = fault {
                 self.hear(
                     node,
-                    ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS, clock: Default::default() },
+                    ToGateway::Heartbeat {
+                        serving: true,
+                        height,
+                        time: EPOCH_MS,
+                        clock: Default::default(),
+                        shards: 2,
+                    },
                 );
             } else if let Some(Fault::BehindBy(blocks)) = fault {
                 let height = Height(self.height().0 - blocks);
                 self.hear(
                     node,
-                    ToGateway::Heartbeat { serving: true, height, time, clock: Default::default() },
+                    ToGateway::Heartbeat {
+                        serving: true,
+                        height,
+                        time,
+                        clock: Default::default(),
+                        shards: 2,
+                    },
                 );
             } else {
                 if self.attached.contains(&node) {
@@ -405,6 +417,7 @@ impl Rig {
                         height: self.height(),
                         time,
                         clock: Default::default(),
+                        shards: 2,
                     },
                 );
             }

@@ -8,7 +8,7 @@ pub const EXAMPLE: &str = include_str!("../../../../../deploy/hosts.toml");
 pub const SECOND_GATEWAY: &str = r#"{ number = 1, home = 3, host = "10.0.1.30" },"#;
 
 pub fn init(dir: &TempDir, text: &str, replaced: &[String]) -> Result<(ClusterFile, Vec<String>), String> {
-    edit(dir, text, &Edit { replaced: replaced.to_vec(), is_stopped: false })
+    edit(dir, text, &Edit { replaced: replaced.to_vec(), ..Edit::default() })
 }
 
 pub fn edit(dir: &TempDir, text: &str, edit: &Edit) -> Result<(ClusterFile, Vec<String>), String> {

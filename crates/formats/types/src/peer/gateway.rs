@@ -43,13 +43,15 @@ pub enum ToGateway {
         notices: Vec<Notice>,
         sealed: Option<BlockHeader>,
     },
-    /// From an executor: when the link comes up, when `serving` or `clock` changes, and for each block that the
+    /// From an executor: when the link comes up, when `serving`, `clock` or `shards` changes, and for each block that the
     /// gateway is not sent in an `Executed`. It is serving once it has caught up.
     Heartbeat {
         serving: bool,
         height: Height,
         time: UnixMillis,
         clock: ClockState,
+        /// How many holders are dealt to.
+        shards: u8,
     },
     /// Whose keys these were, as of a block that was sealed at `time`.
     Identified {

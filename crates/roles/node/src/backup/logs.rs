@@ -103,11 +103,6 @@ pub(super) fn lack_the_first_block(folder: &Path) -> bool {
     })
 }
 
-/// The number of workers that the primary's log in `folder` was written with, if it can be read.
-pub(crate) fn shards_of(folder: &Path) -> Option<u8> {
-    read_chain(&RealDisk::inspect(folder)).ok()?.0.values().next().map(|anchor| anchor.cut.shards())
-}
-
 /// The anchors, and the batches that an upgrade left in the log, in order.
 fn read_chain(disk: &RealDisk) -> io::Result<(Anchors, Vec<Batch>)> {
     let (mut anchors, mut recalled) = (BTreeMap::new(), Vec::new());

@@ -23,9 +23,7 @@ use tidewater_types::dag::Anchor;
 use tidewater_types::{NodeId, ReplicaId};
 use tidewater_verify::{RolledForward, fold_tail};
 
-pub(crate) use self::logs::shards_of;
 pub use self::manifest::Manifest;
-pub(crate) use self::restore::lineage_of;
 pub use self::restore::{Restored, has_run_here, plans_here, restore};
 pub use self::take::{back_up, back_up_archive, is_running, source_node};
 

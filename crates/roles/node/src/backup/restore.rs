@@ -8,7 +8,6 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_config::tls::Authority;
 use tidewater_config::{ClusterFile, Restore};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, Height, NodeId, QUORUM};
@@ -50,28 +49,9 @@ pub fn has_run_here(cluster: &ClusterFile) -> bool {
     nodes_here(cluster).filter(|node| matches!(node, NodeId::Primary(_))).filter(has_run).count() >= QUORUM
 }
 
-/// `shards` is the number of workers a replica from now on, if that is to change. Epochs up to `used` are known to
-/// be taken.
-pub fn restore(
-    cluster: &ClusterFile,
-    backup: &Path,
-    archive_only: bool,
-    shards: Option<u8>,
-    used: Epoch,
-) -> Result<Restored> {
+/// Epochs up to `used` are known to be taken.
+pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: Epoch) -> Result<Restored> {
     let planned = plans_here(cluster);
-    let resharded = shards.filter(|&shards| shards != cluster.shards);
-    ensure!(
-        planned || resharded.is_none(),
-        "`--shards` is for the operator's folder. Copy its cluster.toml here"
-    );
-    let runs_here = nodes_here(cluster).next().is_some();
-    let cluster = &resharded.map_or_else(|| Ok(cluster.clone()), |shards| cluster.with_shards(shards))?;
-    if resharded.is_some() && runs_here {
-        // The folder of `tidewater up` is also the new workers' own.
-        let authority = Authority::open(&cluster.folder)?;
-        cluster.nodes().try_for_each(|node| authority.issue(cluster, node, &cluster.folder).map(drop))?;
-    }
     let mut nodes: Vec<NodeId> =
         nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_))).collect();
     let lock = |&node: &NodeId| Data::lock(cluster, node).context("stop every node here first");
@@ -120,7 +100,7 @@ pub fn restore(
 }
 
 /// Where a node stands that has been given this restore. `None` if the backup's hash is malformed.
-pub(crate) fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
+fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
     let tag = backup.rsplit('-').next()?;
     let backup = u32::from_str_radix(tag.get(..8)?, 16).ok()?;
     Some(Lineage { epoch: *epoch, backup, since: *epoch, ..Lineage::default() })

@@ -81,7 +81,7 @@ impl Staged {
                 let primary = nodes.iter().position(|&it| Some(it) == node.replica().map(NodeId::Primary));
                 if let (Some(primary), None) = (primary, logs) {
                     let disk = Box::new(RealDisk::open(&folders[primary].0, Arc::new(|| {}))?);
-                    let anchor = Arc::new(anchor.with_shards(cluster.shards));
+                    let anchor = Arc::new(anchor.with_shards(cluster.wanted_shards()));
                     Primary::seed(disk, cluster.shards, anchor, || thread::sleep(Duration::from_millis(1)))?;
                 }
             } else if logs.is_some() {

@@ -99,6 +99,9 @@ open_interest                The value of all long positions at their mark price
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
 readmits_with_three          1 while so many are struck that three replicas can readmit a fourth
+shards_dealt                 How many shards holders are dealt to
+shards_needed                How many shards have holders, or batches that snapshots do not cover yet
+shards_wanted                How many shards the cluster file asks for
 struck                       1 for a lost replica whose votes no longer count, until it has rejoined
 worker_up                    1 if the primary has heard its worker of that shard in the last second
 peers_with_other_settings    Linked peers whose cluster file has other settings

@@ -107,7 +107,7 @@ impl Setup<'_> {
 
     /// The engine numbers holders, so the only way to fill one shard is to pass over the others.
     async fn onboard(&mut self, wanted: usize, weight: u32, shard: Option<Shard>) -> Result<Vec<Signer>> {
-        let shards = self.site.file.shards;
+        let shards = self.site.file.wanted_shards();
         if let Some(shard) = shard.filter(|shard| shard.0 >= shards) {
             bail!("the workload names shard {shard}, and this cluster has {shards}");
         }

@@ -13,6 +13,7 @@ use crate::world::{Failure, World};
 /// Each is described at the function that `Nemesis::ambush` calls for it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Ambush {
+    ChangeShards,
     CutOffAGateway,
     CutPowerToSlowDisks,
     CutPowerToSlowWorkers,
@@ -105,6 +106,7 @@ impl Nemesis {
         let lead_us = beats(world, 0.0, 0.5);
         world.run_for(lead_us)?;
         match ambush {
+            Ambush::ChangeShards => self.change_shards_and_serve(world)?,
             Ambush::CutOffAGateway => self.cut_off_a_gateway(world),
             Ambush::CutPowerToSlowDisks => self.cut_power_to_slow_disks(world, &order)?,
             Ambush::CutPowerToSlowWorkers => self.cut_power_to_slow_workers(world, &order)?,

@@ -11,6 +11,7 @@ mod left_behind;
 mod long_outage;
 mod mild;
 mod outages;
+mod resharding;
 mod restart;
 mod sick;
 mod siege;
@@ -113,6 +114,8 @@ pub struct Nemesis {
     destroyed: BTreeSet<ReplicaId>,
     /// Every replica has caught up once. Until then any disk may still be empty, so no more may go bad.
     founded: bool,
+    /// How many shards the operator has last asked for.
+    shards: u8,
     /// When the last fault so far ends.
     clear_us: Micros,
     /// Every lag and slow disk. On four replicas at once they lengthen the gap that counts as an outage.
@@ -128,6 +131,7 @@ impl Nemesis {
             spoiled: BTreeSet::new(),
             founded: false,
             destroyed: BTreeSet::new(),
+            shards: world.nodes[0].shards,
             clear_us: 0,
             delays: Vec::new(),
         }

@@ -55,6 +55,13 @@ impl Nemesis {
         let mut leaps = Leaps::new(world, self.founded);
         while world.now_us() < end_us {
             leaps.strike(world);
+            let is_over = self.tend_shards(world);
+            if world.scenario.first_shards.is_some()
+                && self.founded
+                && world.random.random_ratio(1, if is_over { 2 } else { 24 })
+            {
+                self.edit_shards(world);
+            }
             let kind =
                 weights.choose_weighted(&mut world.random, |&(_, weight)| weight).expect("one has weight").0;
             let longest_us = pick(&mut world.random, &[beat_us / 8, beat_us, 4 * beat_us]);

@@ -86,7 +86,7 @@ impl Story<'_> {
     }
 
     /// The venue is lost twice, and begins one epoch from the same old copies each time, by a restore or by force.
-    /// Then a replica of the first history comes back. Nobody may link with it until it has been wiped.
+    /// The first history may also get further. Then one of its replicas comes back. Nobody may follow it, or link with it until it has been wiped.
     fn begin_one_epoch_twice(&mut self, order: &[ReplicaId], is_forced: bool) -> Result<(), Failure> {
         let (backup, kept) = self.back_up(order)?;
         self.wait_until_ready()?;
@@ -104,6 +104,8 @@ impl Story<'_> {
                 self.put_back(order[0], &backup, Lineage { begun: true, ..Lineage::default() });
                 self.nodes_of(&order[..1]).iter().for_each(|&index| self.world.nodes[index].is_forced = true);
             } else {
+                let is_further = round == 1 && self.world.scenario.seed % 36 < 18;
+                let epoch = if is_further { epoch.after_restore() } else { Epoch(0).after_restore() };
                 let lineage = Lineage { epoch, backup: round, since: epoch, ..Lineage::default() };
                 order[..6].iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
             }
@@ -123,8 +125,10 @@ impl Story<'_> {
             }
         }
         self.run_beats(3)?;
-        if self.world.nodes[stray[0]].lineage.epoch == epoch {
-            self.world.coverage.count(if is_forced { "rival forced starts" } else { "rival restores" });
+        let reached = self.world.nodes[stray[0]].lineage.epoch;
+        if reached >= epoch {
+            let rivals = if is_forced { "rival forced starts" } else { "rival restores" };
+            self.world.coverage.count(if reached > epoch { "rivals in a higher epoch" } else { rivals });
             self.shut_out(order[6], &others)?;
         }
         self.wipe(&stray);

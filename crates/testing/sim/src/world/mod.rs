@@ -182,7 +182,7 @@ impl<'a> World<'a> {
                 node.disk_busy = false;
                 self.poll_by(now_us, index);
             }
-            Event::Start { boot } if boot == node.boot => return self.start(index),
+            Event::Start { boot } if boot == node.boot && !node.is_unlisted => return self.start(index),
             Event::Poll | Event::DiskDone { .. } | Event::Start { .. } => {}
         }
         Ok(())
@@ -275,7 +275,9 @@ impl<'a> World<'a> {
     fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
         let id = self.nodes[index].id;
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
-        if !(is_full || self.has_duplicates && matches!(halt, Halt::Superseded(_))) {
+        // A worker whose shard was dropped, and is wanted again, needs new lanes too.
+        let may_be_superseded = self.has_duplicates || self.scenario.first_shards.is_some();
+        if !(is_full || may_be_superseded && matches!(halt, Halt::Superseded(_))) {
             return Err(format!("{id} halted: {halt}"));
         }
         self.note(format_args!("{id} stops: {halt}"));
