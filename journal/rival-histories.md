@@ -58,10 +58,21 @@ Later seals repeat it, at 9 bytes each, and only after the first restore or forc
 epochs. A primary takes its tag only from its own commits: one that took a peer's word, and was then forced to start without
 that peer, would have contradicted itself for good.
 
-Without tags, a replica of one forced start joined the other on real processes. What is left: the two may get different
+Without tags, a replica of one forced start joined the other on real processes. The two may also get different
 epochs, and the one that was given up may have the higher. A forced start whose first term fails passes over an epoch, as in
-5 of the simulator's 50 pairs. Nodes follow the highest epoch, and only the operator knows better, so the manual says to
-wipe such machines.
+5 of the simulator's 50 pairs. Nodes followed the highest epoch on one replica's word, so one such machine that booted had the
+whole venue set its data aside.
+
+| a node follows a higher epoch | why not |
+|---|---|
+| Unless it is itself serving | After a power cut, the venue and the stray machine boot together |
+| On the word of four replicas | A follower has three upstreams, and three that are caught up can readmit a fourth |
+| **If the speaker is caught up and hears a quorum, or on the word of four** | Chosen. The four are for a cold start, in which nobody is caught up |
+
+A node with no past still follows anybody, since one survivor must be able to force a start with three empty machines.
+
+A key that ran in the block which was open gets the new epoch in its height. Sealing that block in the old epoch first would keep
+the height, and would use it twice if the missing replicas had sealed it too. The survivors cannot tell, so the manual says it.
 
 The tag is in a piece's file, and not in its name. A name would make truth a look-up, but peers, the store, backups and
 0.3.0's files all share the names. The reasoning from hashes stays for files that have no tag.

@@ -68,6 +68,11 @@ impl Primary {
         self.view.chain.synced_committed()
     }
 
+    /// Whether this replica is caught up, and in touch with a quorum.
+    pub fn is_live(&self) -> bool {
+        self.view.standing == Standing::Active && self.view.losses.has_quorum
+    }
+
     pub fn voted_epoch(&self) -> EpochTag {
         self.view.chain.accepted().epoch_tag()
     }

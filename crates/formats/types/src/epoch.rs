@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
 use crate::dag::Anchor;
-use crate::{Height, NodeId};
+use crate::{Height, NodeId, QUORUM, REPLICAS};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -137,6 +137,24 @@ pub struct Lineage {
     pub begun: bool,
     /// See [`EpochTag`].
     pub tag: u32,
+    /// Only in a greeting: the node's replica is committing with a quorum just now. A machine that boots from a history
+    /// which was given up cannot say that, however high its epoch is.
+    pub is_live: bool,
+}
+
+/// The epoch from which each replica has last greeted this node.
+#[derive(Clone, Default)]
+pub struct Greetings([Option<EpochTag>; REPLICAS]);
+
+impl Greetings {
+    /// Notes a greeting, and returns it as live if four replicas are in its epoch. They may need this node for a cold start.
+    pub fn weigh(&mut self, peer: NodeId, theirs: Lineage) -> Lineage {
+        if let NodeId::Primary(replica) | NodeId::Executor(replica) = peer {
+            self.0[replica.index()] = theirs.begun.then(|| theirs.epoch_tag());
+        }
+        let replicas = self.0.iter().filter(|&&it| it == Some(theirs.epoch_tag())).count();
+        Lineage { is_live: theirs.is_live || replicas >= QUORUM, ..theirs }
+    }
 }
 
 impl Lineage {
@@ -173,7 +191,7 @@ impl Lineage {
 
     /// How a node greets to link in this epoch without entering it. It has no data that is good there.
     pub fn as_visitor(self) -> Self {
-        Self { since: Epoch(u16::MAX), begun: false, ..self }
+        Self { since: Epoch(u16::MAX), begun: false, is_live: false, ..self }
     }
 
     /// What `me` becomes on hearing of `theirs` from `peer`.
@@ -185,19 +203,19 @@ impl Lineage {
             let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
             return Self { begun: self.begun || theirs.begun, tag, ..self };
         }
-        let afresh = Self { since: theirs.epoch, ..theirs };
+        let afresh = Self { since: theirs.epoch, is_live: false, ..theirs };
         match (me, peer) {
             _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
             (NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
                 if theirs.since <= self.epoch {
-                    Self { since: self.since, ..theirs }
+                    Self { since: self.since, ..afresh }
                 } else {
                     afresh
                 }
             }
             (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _)
-                if theirs.begun =>
+                if theirs.begun && (theirs.is_live || !self.is_born()) =>
             {
                 afresh
             }

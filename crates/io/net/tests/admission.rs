@@ -86,7 +86,8 @@ fn of_two_live_processes_under_one_name_the_younger_is_expelled() {
 fn nodes_of_different_epochs_hear_of_each_other_and_do_not_link() {
     let venue = Venue::new(false);
     let (mut a, mut b) = (venue.start(A), venue.start(B));
-    let restored = Lineage { epoch: Epoch(10), backup: 7, since: Epoch(10), begun: true, tag: 1 };
+    let restored =
+        Lineage { epoch: Epoch(10), backup: 7, since: Epoch(10), begun: true, tag: 1, is_live: false };
     a.net.set_lineage(restored);
     b.command(Dial(A));
     while !b.net.take_news().contains(&News::Lineage(A, restored)) {

@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
+use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
@@ -58,6 +59,7 @@ pub(crate) struct Driver {
     pub net: Net,
     pub out: Outbox,
     pub epochs: Epochs,
+    greeting: Lineage,
     /// What may explain why the machine is not ready, until it is.
     pub hint: Option<String>,
     /// As the cluster file now says.
@@ -108,6 +110,7 @@ impl Driver {
             Self {
                 net,
                 out: Outbox::default(),
+                greeting: epochs.lineage,
                 epochs,
                 hint: None,
                 wanted_shards: cluster.wanted_shards(),
@@ -151,6 +154,7 @@ impl Driver {
         {
             tracing::warn!(core, %error, "cannot move to its core");
         }
+        self.renew_greeting();
         self.turns.record(mono_us() - self.net.woke_us());
         let events = self.net.wait(deadline_us)?;
         let now = now();
@@ -177,15 +181,15 @@ impl Driver {
                 self.change_epochs(|epochs| epochs.hear(peer, theirs))?;
                 let mine = self.epochs.lineage;
                 if !mine.is_with(theirs) && peer.replica().is_some() {
-                    self.hint = Some(match theirs.epoch {
-                        epoch if epoch != mine.epoch => {
-                            format!("{peer} is in epoch {epoch}, and this node in {}", mine.epoch)
-                        }
-                        epoch => format!(
-                            "{peer} is in epoch {epoch} of another restore or forced start. Stop whichever is not \
-                             of the venue's history, and move its data and marks folders away"
-                        ),
-                    });
+                    let differs = match theirs.epoch == mine.epoch {
+                        true => " of another restore or forced start".to_owned(),
+                        false => format!(", and this node in {}", mine.epoch),
+                    };
+                    self.hint = Some(format!(
+                        "{peer} is in epoch {}{differs}. If that lasts, stop whichever is not of the venue's history, and \
+                         move its data and marks folders away",
+                        theirs.epoch
+                    ));
                 }
             }
             News::Refused(reason) => self.hint = Some(reason),
@@ -202,12 +206,14 @@ impl Driver {
 
     /// Has the links follow whatever `change` does.
     pub(crate) fn change_epochs(&mut self, change: impl FnOnce(&mut Epochs) -> Result<()>) -> Result<()> {
-        let before = self.epochs.lineage;
-        change(&mut self.epochs)?;
-        if self.epochs.lineage != before {
-            self.net.set_lineage(self.epochs.lineage);
+        change(&mut self.epochs).map(|()| self.renew_greeting())
+    }
+
+    fn renew_greeting(&mut self) {
+        let greeting = self.epochs.greeting();
+        if std::mem::replace(&mut self.greeting, greeting) != greeting {
+            self.net.set_lineage(greeting);
         }
-        Ok(())
     }
 
     fn status(&mut self, machine: &impl Machine, now: Now) -> Status {

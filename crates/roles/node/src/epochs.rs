@@ -6,7 +6,7 @@
 pub(crate) mod set_aside;
 pub(crate) mod store;
 
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use anyhow::Result;
 use tidewater_config::ClusterFile;
 use tidewater_ordering::Primary;
 use tidewater_types::NodeId;
-use tidewater_types::epoch::{EpochTag, Lineage};
+use tidewater_types::epoch::{EpochTag, Greetings, Lineage};
 
 use crate::data::{self, Data};
 use crate::driver::Driver;
@@ -34,6 +34,9 @@ pub(crate) struct Epochs {
     voted: EpochTag,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
+    /// Likewise. See [`Lineage::is_live`].
+    is_live: Arc<AtomicBool>,
+    greetings: Greetings,
 }
 
 impl Epochs {
@@ -59,7 +62,7 @@ impl Epochs {
             lineage.begun = true;
             marks.set_lineage(lineage).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
-        let shared = Arc::new(Mutex::new(lineage));
+        let (shared, is_live) = (Arc::new(Mutex::new(lineage)), Arc::<AtomicBool>::default());
         Ok(nodes
             .iter()
             .map(|&node| Self {
@@ -69,8 +72,14 @@ impl Epochs {
                 lineage,
                 voted: EpochTag::default(),
                 shared: shared.clone(),
+                is_live: is_live.clone(),
+                greetings: Greetings::default(),
             })
             .collect())
+    }
+
+    pub(crate) fn greeting(&self) -> Lineage {
+        Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage }
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
@@ -78,7 +87,7 @@ impl Epochs {
         if matches!(peer, NodeId::Primary(_)) && self.lineage.has_voted_for(self.voted, theirs) {
             return self.follow_commits(theirs.epoch_tag());
         }
-        let lineage = self.lineage.after_hearing(self.node, peer, theirs);
+        let lineage = self.lineage.after_hearing(self.node, peer, self.greetings.weigh(peer, theirs));
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
@@ -156,6 +165,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
         primary.machine.want_shards(driver.wanted_shards);
         let deadline_us = driver.settle(&mut primary)?;
         stored.store(primary.machine.stored(), Ordering::Relaxed);
+        driver.epochs.is_live.store(primary.machine.is_live(), Ordering::Relaxed);
         driver.epochs.voted = primary.machine.voted_epoch();
         if let Some(epoch) = primary.machine.epoch() {
             driver.change_epochs(|epochs| epochs.follow_commits(epoch))?;

@@ -44,13 +44,17 @@ impl Marks {
                 since: Epoch(since.parse().ok()?),
                 begun: stage == "begun",
                 tag: tag.first().map_or(Ok(0), |tag| u32::from_str_radix(tag, 16)).ok()?,
+                is_live: false,
             }),
             _ => None,
         };
         Ok(self.get(LINEAGE_PREFIX)?.and_then(parse).unwrap_or_default())
     }
 
-    pub(crate) fn set_lineage(&self, Lineage { epoch, backup, since, begun, tag }: Lineage) -> Result<()> {
+    pub(crate) fn set_lineage(
+        &self,
+        Lineage { epoch, backup, since, begun, tag, .. }: Lineage,
+    ) -> Result<()> {
         let stage = if begun { "begun" } else { "planned" };
         let tag = if tag == 0 { String::new() } else { format!("-{tag:08x}") };
         self.set(LINEAGE_PREFIX, &format!("{epoch}-{backup:08x}-since-{since}-{stage}{tag}"))?;

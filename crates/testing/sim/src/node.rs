@@ -8,7 +8,7 @@ use tidewater_executor::{Executor, OnOneThread, Role};
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
-use tidewater_types::epoch::Lineage;
+use tidewater_types::epoch::{Greetings, Lineage};
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
@@ -62,6 +62,7 @@ pub struct Node {
     /// Its monotonic clock less the world's.
     pub mono_offset_us: i64,
     pub lineage: Lineage,
+    pub greetings: Greetings,
     /// Its next start is a forced one.
     pub is_forced: bool,
     /// How many shards its cluster file asks for.
@@ -118,6 +119,7 @@ impl Node {
             clock_error_ms: 0,
             mono_offset_us: 0,
             lineage: Lineage::default(),
+            greetings: Greetings::default(),
             is_forced: false,
             shards,
             is_retired: false,
@@ -198,7 +200,7 @@ impl Node {
 
     /// Ends the program. Writes in flight are done, torn or lost.
     pub fn stop(&mut self, random: &mut Random) {
-        self.program = None;
+        (self.program, self.greetings) = Default::default();
         self.disk.crash(random.random());
         self.boot += 1;
         (self.disk_busy, self.paused_until_us, self.poll_due_us) = (false, 0, Micros::MAX);

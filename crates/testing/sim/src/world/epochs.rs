@@ -10,9 +10,9 @@ use crate::node::{Index, Program};
 impl World<'_> {
     /// Two nodes greet each other. Returns whether they may link.
     pub(super) fn greet(&mut self, a: Index, b: Index) -> bool {
-        let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.nodes[index].lineage));
+        let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.greeting(index)));
         for (index, (id, mine), (peer, theirs)) in [(a, first, second), (b, second, first)] {
-            let lineage = mine.after_hearing(id, peer, theirs);
+            let lineage = mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(peer, theirs));
             if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
                 && mine.has_voted_for(primary.voted_epoch(), theirs)
             {
@@ -21,9 +21,18 @@ impl World<'_> {
                 self.start_afresh(index, lineage);
             } else if !matches!(id, NodeId::Executor(_)) {
                 self.nodes[index].lineage.tag = lineage.tag;
+                self.nodes[index].lineage.begun |= lineage.begun && id.replica().is_none();
             }
         }
         first.1.is_with(second.1)
+    }
+
+    fn greeting(&self, index: Index) -> Lineage {
+        let process = &self.nodes[self.index(self.nodes[index].process())].program;
+        Lineage {
+            is_live: matches!(process, Some(Program::Primary(it)) if it.is_live()),
+            ..self.nodes[index].lineage
+        }
     }
 
     fn start_afresh(&mut self, index: Index, lineage: Lineage) {
