@@ -50,7 +50,7 @@ impl Deployment {
         (view["balance"].as_str().unwrap().to_owned(), Height(view["height"].as_u64().unwrap()))
     }
 
-    fn await_problem(&self, words: &str) {
+    pub fn await_problem(&self, words: &str) {
         await_status(self.dir.path(), |status| status["problems"].to_string().contains(words));
     }
 

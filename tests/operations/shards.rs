@@ -30,10 +30,6 @@ impl Deployment {
         said
     }
 
-    fn await_problem(&self, words: &str) {
-        await_status(self.dir.path(), |status| status["problems"].to_string().contains(words));
-    }
-
     fn await_shards(&self, shards: usize) {
         await_status(self.dir.path(), |status| {
             all_agree(status) && !status["problems"].to_string().contains("shards")

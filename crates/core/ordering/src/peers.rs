@@ -217,8 +217,9 @@ impl Peers {
 
     /// The watermark that more than half of the others' workers of `shard` have reached, of those that have one.
     pub fn front(&self, now_us: Micros, shard: tidewater_types::Shard) -> tidewater_types::Height {
-        let mut heights =
-            Vec::from_iter(self.heard(now_us).filter_map(|it| it.watermarks[usize::from(shard.0)].height));
+        let mut heights = Vec::from_iter(
+            self.heard(now_us).filter_map(|it| it.watermarks.get(usize::from(shard.0))?.height),
+        );
         heights.sort_unstable_by(|a, b| b.cmp(a));
         heights.get(heights.len() / 2).copied().unwrap_or_default()
     }
