@@ -71,7 +71,9 @@ fn batches_in(bytes: &[u8]) -> Vec<(LaneId, u64)> {
         match rest.get(..length as usize).filter(|_| padding.iter().any(|&byte| byte != 0)) {
             Some(mut content) => {
                 offset = bytes.len() - rest.len() + content.len();
-                if let Ok((BATCH_RECORD | PACKED_RECORD, lane, tip)) = <(u8, LaneId, Tip)>::deserialize(&mut content) {
+                if let Ok((BATCH_RECORD | PACKED_RECORD, lane, tip)) =
+                    <(u8, LaneId, Tip)>::deserialize(&mut content)
+                {
                     batches.push((lane, tip.seq));
                 }
             }

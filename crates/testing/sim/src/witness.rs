@@ -14,7 +14,7 @@ use tidewater_types::delta::Differ;
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
 use tidewater_types::query::past::Cursor;
 use tidewater_types::vertex::{Gossip, Vertex};
-use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId};
+use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId};
 
 use self::time::Time;
 use crate::MS;
@@ -200,6 +200,10 @@ impl Witness {
             (self.proposing, self.proposal) = (self.proposing.max(vertex.term), Some(anchor.clone().into()));
         }
         self.vertices.insert(replica, vertex);
+        self.time.lacks_a_fourth = self.proposal.as_ref().filter(|it| it.is_few).is_some_and(|anchor| {
+            let left = self.vertices.values().filter(|it| !anchor.struck.contains(it.author.index()));
+            left.filter(|it| it.standing == Standing::Active).count() < QUORUM
+        });
     }
 
     /// A replica that says that it has caught up must hold the batches that were committed before it

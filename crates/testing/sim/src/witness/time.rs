@@ -25,6 +25,8 @@ pub struct Time {
     pub state: ClockState,
     /// The longest outage that a seal has said, since this was last taken.
     pub said_ms: u32,
+    /// Only three that count are caught up. What commits meanwhile was proposed before.
+    pub lacks_a_fourth: bool,
     now_us: Micros,
     /// When the last block was made, and when each shard last had a batch committed.
     made_us: Micros,
@@ -79,7 +81,7 @@ impl Time {
         self.moved_us.resize(anchor.cut.shards().into(), 0);
         let shards = parent.cut.0.chunks(REPLICAS).zip(anchor.cut.0.chunks(REPLICAS));
         for (at_us, (before, after)) in self.moved_us.iter_mut().zip(shards) {
-            *at_us = if before != after { self.now_us } else { *at_us };
+            *at_us = if before != after && !self.lacks_a_fourth { self.now_us } else { *at_us };
         }
         self.is_cold |= anchor.start != Start::Warm;
         // A block of older rules ends as of before the stop. The first of today's must say the outage.
