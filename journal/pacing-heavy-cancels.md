@@ -58,3 +58,17 @@ On those machines this fix took the burst from 153 / 263 (p50 / p99) to 62 / 187
 
 Workers used to guess how many orders a cancel-all would remove, from a list that the executor sent ten times a second, and paced it like that many cancels. Sweeps now cost a constant
 ([lazy-sweeps.md](lazy-sweeps.md)), and a cancel-all that was held back would kill the quotes that passed it, so all of that is gone.
+
+## One law, from the executors' speed
+
+The pacer had two laws. Outside an overload it began at 80 bytes a µs, or 1.7 million cancels a second, and took 400 ms to rise by a factor of e. So by arithmetic it alone would hold a million
+cancels for hundreds of ms, however fast the executors were.
+
+| option | verdict |
+|---|---|
+| Begin at 400 | On slow machines the first 40 ms of an overload would be 800 ms of work, ahead of every quiet cancel. Not built |
+| The measured speed, times the target over the reported wait | The report is 30 ms old, so it would swing. Not built |
+| **Predict the wait from what is already proposed, and hold nothing back until that is 20 ms** | Chosen. The overload's law covers the rest |
+
+A calm executor seems slower than it is, since its commits are small and its caches cold. So one with time to spare is taken to be twice as fast as it seems. I began with three times.
+In the model of `pacer.rs`'s tests, ten times the load on slow executors then queued for 184 ms at first, and with two for under 160.
