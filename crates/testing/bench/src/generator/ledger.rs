@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use slab::Slab;
 use tidewater_check::history::{ConnectionId, CopyId};
 use tidewater_types::client::Verdict;
-use tidewater_types::{Action, Effect, Fate, GatewayId, Key, Micros, TimeInForce};
+use tidewater_types::{Action, Effect, Fate, GatewayId, Key, Micros, TimeInForce, cache};
 use tidewater_workload::{Retry, RetryUntil};
 
 use super::trader::Message;
@@ -144,6 +144,14 @@ impl Ledger {
     pub fn awaited(&self, copy: CopyId) -> Option<Slot> {
         let (slot, _) = (*self.copies.get(copy.0.wrapping_sub(self.first_copy) as usize)?)?;
         self.flights[slot as usize].end.is_none().then_some(slot)
+    }
+
+    /// Starts loading what a reply to this copy needs.
+    #[inline]
+    pub fn prefetch(&self, copy: CopyId) {
+        if let Some(Some((slot, _))) = self.copies.get(copy.0.wrapping_sub(self.first_copy) as usize) {
+            self.flights.get(*slot as usize).inspect(|flight| cache::prefetch_all(*flight));
+        }
     }
 
     /// Keeps a key open for one more copy, which the caller must queue.

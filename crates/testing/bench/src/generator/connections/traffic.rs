@@ -77,6 +77,11 @@ impl Connections {
             self.failovers.pair(number).heard(at_us);
         }
         let (mut pong, mut end) = (None, Connection::Lost);
+        for reply in &self.replies {
+            if let &Reply::Copy { id, .. } = reply {
+                self.ledger.prefetch(CopyId(id));
+            }
+        }
         for reply in self.replies.drain(..) {
             session.unanswered_since_us = None;
             match reply {
