@@ -269,6 +269,13 @@ impl Pending {
             .is_some()
     }
 
+    #[inline]
+    pub fn prefetch_copy(&self, ticket: Ticket) {
+        if self.tags.get(ticket.slot()).is_some_and(|tag| tag.ticket == ticket) {
+            cache::prefetch_all(&self.slots[ticket.slot()]);
+        }
+    }
+
     /// The copies of one key, in no particular order.
     #[inline]
     pub fn of_key(&self, sender: SenderId, key: Key) -> impl Iterator<Item = Ticket> {

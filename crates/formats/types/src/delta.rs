@@ -146,11 +146,12 @@ impl Differ {
             }
             place += 1;
         }
-        let mut encoding = Vec::with_capacity(8 * count);
+        let (mut encoding, mut length) = (vec![0; 8 * count], 0);
         for field in fields {
-            encoding.extend_from_slice(&field.value.to_le_bytes());
-            encoding.truncate(encoding.len() - 8 + usize::from(field.width));
+            encoding[length..length + 8].copy_from_slice(&field.value.to_le_bytes());
+            length += usize::from(field.width);
         }
+        encoding.truncate(length);
         Some(encoding)
     }
 

@@ -80,28 +80,31 @@ impl Link {
         self.channels[channel].stream.notice(readiness);
     }
 
-    /// Queues an encoded message, which may wait up to `wait_us` for another to share its packet.
+    /// Queues the message that `append` encodes. It may wait up to `wait_us` for another to share its packet.
+    /// Returns its length. After an error the link must be dropped unflushed.
     pub(crate) fn send(
         &mut self,
         channel: usize,
-        message: &[u8],
+        append: impl FnOnce(&mut Vec<u8>),
         now_us: Micros,
         wait_us: Micros,
-    ) -> io::Result<()> {
+    ) -> io::Result<usize> {
         let Channel { stream, flush_us, largest_bytes, .. } = &mut self.channels[channel];
-        let due = self.path.due_us(now_us).map(Micros::to_le_bytes);
-        let length = due.map_or(0, |due| due.len()) + message.len();
-        if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES + *largest_bytes {
+        let (backlog_bytes, outbound) = (stream.backlog_bytes(), stream.outbound());
+        outbound.extend_from_slice(&[0; 4]);
+        let frame_at = outbound.len();
+        self.path.due_us(now_us).inspect(|due_us| outbound.extend_from_slice(&due_us.to_le_bytes()));
+        let message_at = outbound.len();
+        append(outbound);
+        let length = outbound.len() - frame_at;
+        if length > MAX_FRAME_BYTES || backlog_bytes > MAX_BACKLOG_BYTES + *largest_bytes {
             return Err(io::Error::other("more is waiting to be sent than a link may hold"));
         }
-        *largest_bytes = length.max(if stream.backlog_bytes() > 0 { *largest_bytes } else { 0 });
-        let others_us = if stream.backlog_bytes() > 0 { *flush_us } else { Micros::MAX };
+        outbound[frame_at - 4..frame_at].copy_from_slice(&(length as u32).to_le_bytes());
+        *largest_bytes = length.max(if backlog_bytes > 0 { *largest_bytes } else { 0 });
+        let others_us = if backlog_bytes > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
-        let outbound = stream.outbound();
-        outbound.extend_from_slice(&(length as u32).to_le_bytes());
-        due.inspect(|due| outbound.extend_from_slice(due));
-        outbound.extend_from_slice(message);
-        Ok(())
+        Ok(outbound.len() - message_at)
     }
 
     pub(crate) fn flush(&mut self, channel: usize, now_us: Micros) {

@@ -269,14 +269,20 @@ impl Net {
         let channel = if message.is_bulk() { BULK } else { URGENT };
         let wait_us = if message.can_wait() { self.pace_us } else { 0 };
         self.encoded.clear();
-        codec::append(&mut self.encoded, message);
+        if peers.len() > 1 {
+            codec::append(&mut self.encoded, message);
+        }
         for &peer in peers {
             if let Some(sibling) = self.sibling(peer) {
                 sibling.send(message.clone());
             }
             let Some(&slot) = self.slots.get(&peer) else { continue };
-            match self.links[slot].send(channel, &self.encoded, now_us, wait_us) {
-                Ok(()) => self.sent_bytes += self.encoded.len() as u64,
+            let append = |outbound: &mut Vec<u8>| match peers {
+                [_] => codec::append(outbound, message),
+                _ => outbound.extend_from_slice(&self.encoded),
+            };
+            match self.links[slot].send(channel, append, now_us, wait_us) {
+                Ok(length) => self.sent_bytes += length as u64,
                 Err(error) => self.close(peer, &error, now_us),
             }
         }

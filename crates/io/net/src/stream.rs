@@ -9,6 +9,7 @@ use mio::net::TcpStream;
 use mio::{Interest, Registry, Token};
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+use tidewater_types::cache;
 
 use crate::Readiness;
 
@@ -72,6 +73,12 @@ impl TlsStream {
         self.writable |= readiness.writable || readiness.closed;
     }
 
+    /// Starts loading what the next read or write needs. A quiet connection has left the cache since its last.
+    pub fn prefetch(&self) {
+        cache::prefetch_all(&*self.tls);
+        cache::prefetch(self.inbound.bytes.as_ptr());
+    }
+
     /// Whether [`Self::receive`] has more to do. No further event comes for it.
     pub fn is_readable(&self) -> bool {
         self.readable
@@ -80,6 +87,11 @@ impl TlsStream {
     /// Whether [`Self::flush`] has something to write and room for it.
     pub fn can_flush(&self) -> bool {
         self.writable && (self.tls.wants_write() || (self.backlog_bytes() > 0 && !self.tls.is_handshaking()))
+    }
+
+    /// Whether the socket was full at the last write, and has not had room since.
+    pub fn is_blocked(&self) -> bool {
+        !self.writable
     }
 
     pub fn is_handshaking(&self) -> bool {

@@ -14,6 +14,7 @@ use crate::pending::Stage;
 
 /// Copies checked on in one turn.
 const COPIES_PER_TURN: usize = 4096;
+const PREFETCHED_COPIES: usize = 8;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
@@ -28,6 +29,7 @@ impl Copies {
             let Some((_, ticket)) = self.checks.pop_front_if(|(due_us, _)| *due_us <= now_us) else {
                 return false;
             };
+            self.checks.get(PREFETCHED_COPIES).inspect(|&&(_, later)| self.pending.prefetch_copy(later));
             let Some(copy) = self.pending.get(ticket) else { continue };
             let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
             // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow

@@ -182,7 +182,7 @@ impl Sockets {
         for &readiness in ready {
             let id = ConnectionId(readiness.token.0 as u64);
             let Some(client) = self.clients.get_mut(&id) else { continue };
-            let was_blocked = !client.stream.can_flush();
+            let was_blocked = client.stream.is_blocked();
             client.stream.notice(readiness);
             client.ending |= readiness.closed;
             if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
@@ -204,10 +204,16 @@ impl Sockets {
                     self.readers[ENDING].push_back((id, now.mono_us));
                     continue;
                 }
+                self.prefetch_next(&self.readers[queue]);
                 budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
             }
         }
         self.readers.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Its session then loads during the system call of the one before it.
+    fn prefetch_next(&self, queue: &VecDeque<(ConnectionId, Micros)>) {
+        queue.front().and_then(|(id, _)| self.clients.get(id)).inspect(|next| next.stream.prefetch());
     }
 
     /// Whether a socket that has become readable has not had its first read yet.
@@ -284,6 +290,7 @@ impl Sockets {
             while budget_bytes > 0
                 && let Some((id, _)) = self.writers[queue].pop_front()
             {
+                self.prefetch_next(&self.writers[queue]);
                 let Some(client) = self.clients.get_mut(&id) else { continue };
                 client.awaits_write[queue] = false;
                 let (before_bytes, was_congested) = (client.stream.backlog_bytes(), client.congested);
