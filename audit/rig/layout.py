@@ -37,7 +37,7 @@ def _port(address: str) -> int:
     return int(address.rpartition(":")[2])
 
 
-def _claim_ports() -> int:
+def _free_ports() -> int:
     """The first of a run of ports that stay this process's, also while their nodes are down.
 
     As in the cluster crate's `ports.rs`, a block is owned by whoever listens on its first port.
@@ -60,7 +60,7 @@ def _host_list(pace_us: int) -> Table:
         "version": 1,
         "shards": SHARDS,
         "pace_us": pace_us,
-        "first_port": _claim_ports(),
+        "first_port": _free_ports(),
         "round_trips_ms": [[0, 2, 2], [2, 0, 2], [2, 2, 0]],
         "history": {"snapshot_every_ms": 3000},
         "replica": [{"region": region, "host": HOST} for region in (0, 0, 0, 1, 1, 2, 2)],
