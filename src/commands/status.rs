@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
-use tidewater_monitor::{Clearance, Lanes, Overview, ReplicaView, Sample};
+use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample};
 
 use super::table::{print, table};
 
@@ -75,6 +75,11 @@ fn describe(overview: &Overview) -> std::io::Result<()> {
         None => "The load is unknown".into(),
     };
     print(format_args!("\n{} of {} nodes are ready. {load}.", overview.ready_nodes, overview.nodes))?;
+    for (place, Build { version, rules, protocol, nodes }) in overview.builds.iter().enumerate() {
+        let names = Vec::from_iter(nodes.iter().map(|node| node.0.to_string()));
+        let which = if place == 0 { format!("{} nodes", nodes.len()) } else { names.join(", ") };
+        print(format_args!("Version {version} (rules up to {rules}, protocol {protocol}) runs on {which}."))?;
+    }
     for height in &overview.diverged {
         print(format_args!("STATE HASHES DIFFER at block {height}"))?;
     }

@@ -31,7 +31,9 @@ fn each_of_the_last_four_restarts_and_the_record_verifies_once_the_others_are_ba
         venue.deposit(1);
     }
     venue.start(in_replicas(&[4, 5, 6]), "");
-    await_status(venue.dir.path(), all_agree);
+    let status = await_status(venue.dir.path(), all_agree);
+    assert_eq!(status["builds"][0]["version"], env!("CARGO_PKG_VERSION"));
+    assert_eq!(status["nodes"], status["builds"][0]["nodes"].as_array().unwrap().len());
     assert_eq!(venue.account().0, "104");
     let host = venue.folder_of(primary(3));
     succeed(host.path(), "backup afterwards");

@@ -26,6 +26,9 @@ pub(crate) struct Credentials {
     /// A random name for this run of the process, and how long it has lasted.
     pub run: u64,
     pub age_us: Micros,
+    /// Of the link to it. Each end works that out for itself.
+    #[borsh(skip)]
+    pub version: u16,
 }
 
 /// The process at the other end of a link.
@@ -88,6 +91,7 @@ impl Admission {
             emulates: cluster.emulate,
             run: rand::random(),
             age_us: 0,
+            version: 0,
         };
         let (newest, news) = Default::default();
         Self {
@@ -172,6 +176,7 @@ impl Admission {
     ) -> Result<(), Refusal> {
         self.check_membership(theirs).inspect_err(|_| self.refused += 1)?;
         self.newest.insert(theirs.node, theirs.generation);
+        tracing::debug!(peer = %theirs.node, protocol = theirs.version, "greeted");
         self.news.push(News::Lineage(theirs.node, theirs.lineage));
         if !self.mine.lineage.is_with(theirs.lineage) {
             return Err(Refusal::OtherEpoch);

@@ -16,10 +16,9 @@ use tidewater_types::{Digest, Micros, NodeId};
 
 use crate::admission::{Admission, Credentials, Incumbent, Refusal};
 use crate::poller::{BOTH_WAYS, Owner};
+use crate::versions::Versions;
 use crate::{Readiness, TlsStream, mono_us, socket};
 
-/// Raised with each change to what nodes send each other.
-const PROTOCOL_VERSION: u16 = 9;
 const MAX_GREETING_BYTES: usize = 256;
 /// The answer to a follower's greeting is followed by the [`Members`], of about ten bytes a node.
 const MAX_ANSWER_BYTES: usize = 1 << 20;
@@ -31,7 +30,7 @@ const PATIENCE_US: Micros = 3_000_000;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Hello {
-    version: u16,
+    versions: Versions,
     venue: Digest,
     from: Credentials,
     /// Why the end that was dialled will not have the link.
@@ -106,7 +105,7 @@ impl Handshakes {
 
     fn hello(&self, now_us: Micros) -> Hello {
         let from = self.admission.credentials(now_us);
-        Hello { version: PROTOCOL_VERSION, venue: self.venue, from, refusal: None, link: 0, bulk: false }
+        Hello { versions: Versions::SPOKEN, venue: self.venue, from, refusal: None, link: 0, bulk: false }
     }
 
     pub(crate) fn notice_caller(&mut self) {
@@ -324,14 +323,9 @@ impl Handshake {
 
     /// Reads a greeting, and holds it against the certificate.
     fn identify(&self, frame: &[u8], mine: &Hello) -> io::Result<(Hello, Option<Members>)> {
-        let version = u16::deserialize(&mut &frame[..])?;
-        if version != mine.version {
-            return Err(io::Error::other(format!(
-                "it speaks protocol {version}, and this node {}",
-                mine.version
-            )));
-        }
-        let (theirs, members): (Hello, _) = borsh::from_slice(frame)?;
+        let version = mine.versions.agree(frame)?;
+        let (mut theirs, members) = <(Hello, _)>::deserialize(&mut &frame[..])?;
+        theirs.from.version = version;
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!(

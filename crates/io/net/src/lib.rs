@@ -20,6 +20,7 @@ mod priority;
 mod sibling;
 mod socket;
 mod stream;
+mod versions;
 mod watch;
 
 pub use admission::News;
@@ -30,4 +31,5 @@ pub use poller::{Poller, Readiness, Wake};
 pub use priority::give_way;
 pub use socket::{listen, network};
 pub use stream::TlsStream;
+pub use versions::Versions;
 pub use watch::{Reading, Unreadable, Watch};

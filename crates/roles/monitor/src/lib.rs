@@ -1,5 +1,6 @@
 //! The operator's view of a whole venue, gathered from its nodes' admin endpoints.
 
+mod builds;
 mod finances;
 mod hashes;
 mod load;
@@ -12,6 +13,7 @@ mod shards;
 mod stopping;
 mod verdict;
 
+pub use builds::Build;
 pub use finances::Finances;
 pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};

@@ -6,6 +6,7 @@ use tidewater_config::{ClusterFile, NodeName};
 use tidewater_types::machine::HolderLoad;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
+use crate::builds::{Build, builds};
 use crate::hashes::Hashes;
 use crate::sample::label;
 use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load, shards};
@@ -33,6 +34,7 @@ pub struct Overview {
     pub cancel_latency: Latency,
     pub order_latency: Latency,
     pub connections: Option<f64>,
+    pub builds: Vec<Build>,
     pub nodes: usize,
     pub ready_nodes: usize,
     /// Why each of the other nodes is not ready, and which nodes do not have the whole archive yet.
@@ -84,6 +86,7 @@ impl Overview {
             cancel_latency: load::latency(before, now, "cancel"),
             order_latency: load::latency(before, now, "order"),
             connections: now.metrics("gateway_connections", &[]).map(|(_, it)| it.value).reduce(f64::add),
+            builds: builds(now),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
             problems: (problems(now).into_iter())

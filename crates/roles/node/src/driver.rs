@@ -5,10 +5,11 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
-use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
+use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::{Mutex, oneshot, watch};
 
@@ -222,6 +223,12 @@ impl Driver {
             (Some(waiting_for), Some(hint)) => *waiting_for = format!("{waiting_for}. {hint}"),
             _ => self.hint = None,
         }
+        let (rules, protocol) = (Rules::CURRENT.0.to_string(), Versions::SPOKEN.to_string());
+        status.add(
+            "build",
+            &[("version", env!("CARGO_PKG_VERSION")), ("rules", &rules), ("protocol", &protocol)],
+            1.0,
+        );
         status.add("epoch", &[], self.epochs.lineage.epoch.0.into());
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);

@@ -30,6 +30,7 @@ archive_store_lag_seconds    How far the copy in the object store trails the arc
 archive_store_up             1 unless the last call to the object store failed
 archive_whole_from_block     The number of the block from which the archive has every one
 authority_violations         Messages that a gateway had no right to send
+build                        1, with the node's version, the newest rules that it can run, and the protocols that its links speak
 cached_batch_bytes           Batches held in memory until their commit is executed
 caught_up                    1 once this replica's votes count
 clock_error_seconds          The difference between the venue's clock and the replicas' wall clocks

@@ -1,0 +1,65 @@
+//! The versions of what nodes send each other. A link uses the highest that both its ends speak.
+//!
+//! A greeting comes before that is known. So its fields never change, and a later version may only add more at its end.
+
+use std::fmt;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+/// `newest` comes first, where earlier releases look for their one version.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Versions {
+    pub newest: u16,
+    pub oldest: u16,
+}
+
+impl Versions {
+    /// `newest` is raised with each release that changes what nodes send.
+    pub const SPOKEN: Self = Self { newest: 9, oldest: 9 };
+
+    /// Reads the other end's from the start of its greeting.
+    pub(crate) fn agree(self, mut greeting: &[u8]) -> std::io::Result<u16> {
+        let theirs = Self::deserialize(&mut greeting)?;
+        let highest = self.newest.min(theirs.newest);
+        let speaks = match highest {
+            _ if highest < self.oldest => format!("{highest} at most"),
+            _ if highest < theirs.oldest => format!("{} at least", theirs.oldest),
+            _ => return Ok(highest),
+        };
+        Err(std::io::Error::other(format!("it speaks protocol {speaks}, and this node {self}")))
+    }
+}
+
+impl fmt::Display for Versions {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.oldest == self.newest {
+            true => write!(f, "{}", self.newest),
+            false => write!(f, "{}-{}", self.oldest, self.newest),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::codec;
+
+    use super::*;
+
+    #[test]
+    fn both_ends_choose_the_highest_that_they_share_or_say_why_there_is_none() {
+        let agree = |[oldest, newest]: [u16; 2], [their_oldest, their_newest]: [u16; 2]| {
+            let greeting = codec::encode(&(their_newest, their_oldest, "the rest"));
+            Versions { newest, oldest }.agree(&greeting).map_err(|error| error.to_string())
+        };
+        assert_eq!(
+            [agree([9, 9], [9, 10]), agree([9, 10], [9, 9]), agree([9, 10], [10, 11])],
+            [Ok(9), Ok(9), Ok(10)]
+        );
+        assert_eq!(agree([9, 9], [10, 11]).unwrap_err(), "it speaks protocol 10 at least, and this node 9");
+        // In 0.3.0 the venue's id follows the version.
+        assert_eq!(
+            agree([9, 10], [0xbeef, 8]).unwrap_err(),
+            "it speaks protocol 8 at most, and this node 9-10"
+        );
+    }
+}
