@@ -53,3 +53,9 @@ must be said, and no outage may be while blocks and batches flow.
 ## What is left
 
 If every replica restarts on clocks that hide the outage, nothing knows its length, and the reopening may be only 2 s.
+
+## What a replica remembers
+
+A replica keeps an outage in mind for a moment after its end, for a new leader to say. It first kept its own view. Spokes that
+had heard only a hub all saw one, so when the hub was cut off just after the links healed, a seal said an outage of 4 s that
+had not been. A replica now remembers the shortest that any witness in reach tells it, as the leader goes by.

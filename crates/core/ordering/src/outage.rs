@@ -15,6 +15,7 @@ use tidewater_types::batch::{LaneId, LaneKind};
 use tidewater_types::dag::Standing;
 use tidewater_types::{Height, Micros, QUORUM, REPLICAS, Shard, UnixMillis};
 
+use crate::peers::Peers;
 use crate::primary::Primary;
 use crate::view::View;
 
@@ -100,7 +101,8 @@ impl Primary {
     pub(crate) fn watch_blocks(&mut self, now_us: Micros) {
         let (own, limit_us) = (self.executed(), limit_us(&self.view));
         let View { outage, peers, chain, .. } = &mut self.view;
-        let running_us = outage.running_us(now_us);
+        // The one witness that knew better may be gone by the time that a new leader asks.
+        let running_us = told_us(now_us, peers).fold(outage.running_us(now_us), Micros::min);
         if running_us > limit_us && outage.has_been_whole {
             outage.last = (running_us, now_us);
         }
@@ -151,13 +153,18 @@ pub fn seen_ms(now_us: Micros, view: &View) -> Option<u32> {
     is_witness.then(|| u32::try_from(view.outage.seen_us(now_us, &view.timers) / 1_000).unwrap_or(u32::MAX))
 }
 
+/// What each witness in reach sees.
+fn told_us(now_us: Micros, peers: &Peers) -> impl Iterator<Item = Micros> {
+    let heard = peers.heard(now_us);
+    heard.filter_map(move |it| {
+        Some(1_000 * Micros::from(it.gossip.blocked_ms?) + now_us - peers.received_us(it.author))
+    })
+}
+
 /// For how long makers have been unable to cancel, if that is an outage.
 pub fn length_us(now_us: Micros, view: &View) -> Option<Micros> {
     let own_us = view.outage.seen_us(now_us, &view.timers);
-    let others_us = view.peers.heard(now_us).filter_map(|it| {
-        Some(1_000 * Micros::from(it.gossip.blocked_ms?) + now_us - view.peers.received_us(it.author))
-    });
-    match others_us.chain(view.outage.has_been_whole.then_some(own_us)).min() {
+    match told_us(now_us, &view.peers).chain(view.outage.has_been_whole.then_some(own_us)).min() {
         Some(seen_us) => (seen_us > limit_us(view)).then_some(seen_us),
         None => Some(own_us),
     }

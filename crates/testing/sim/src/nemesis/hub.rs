@@ -2,6 +2,7 @@
 
 use tidewater_types::ReplicaId;
 
+use super::ambush::beats;
 use super::{Nemesis, Target};
 use crate::probes::Probes;
 use crate::world::{Failure, World};
@@ -30,6 +31,11 @@ impl Nemesis {
         world.run_for(BEATS / 2 * beat_us)?;
         let probes = Probes::send(world, &[]);
         world.run_for(end_us - 1 - world.now_us())?;
-        probes.verdict(world)
+        probes.verdict(world)?;
+        // Only the hub knows that there was no outage.
+        let (after_us, hub) = (beats(world, 0.1, 1.0), Target::replicas(world, &[hub]));
+        world.run_for(after_us)?;
+        self.cut(world, &hub, &hub.elsewhere(world), true, 3 * beat_us);
+        Ok(())
     }
 }
