@@ -42,7 +42,7 @@
 //! | If the venue fires it | A line in `seal`'s `run_phases` |
 //! | It is checked, trades and rests | `books::place` |
 //!
-//! To follow a message, start at `messages`.
+//! To follow a message, start at `messages`. A new check on post-only orders or cancels also belongs in `messages::lean`.
 
 mod access;
 mod accounts;
@@ -72,6 +72,7 @@ mod store;
 pub use changes::Watch;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
+pub use messages::Applied;
 pub use queries::FrozenAudit;
 pub use risk::Pledge;
 pub use snapshot::Snapshot;

@@ -5,7 +5,6 @@ use tidewater_engine::Engine;
 use tidewater_rules_v1 as v1;
 use tidewater_rules_v3 as v3;
 use tidewater_rules_v3_types as old;
-use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::peer::Notice;
 use tidewater_types::query::{Answer, Query};
@@ -29,7 +28,6 @@ pub struct AnyEngine {
     pub(crate) kind: Kind,
     /// Until the first anchor has said which rules the venue began under.
     pub(crate) genesis: Option<Genesis>,
-    entries: Vec<Routed>,
 }
 
 impl AnyEngine {
@@ -39,7 +37,7 @@ impl AnyEngine {
     }
 
     pub(crate) fn of(kind: Kind) -> Self {
-        Self { kind, genesis: None, entries: Vec::new() }
+        Self { kind, genesis: None }
     }
 
     pub fn rules(&self) -> Rules {
@@ -85,10 +83,9 @@ impl AnyEngine {
                 (entries.len(), 0)
             }
             Kind::Live(engine) => {
-                self.entries.clear();
-                bodies.for_each(|it| Routed::decode_all(it, &mut self.entries).unwrap_or_else(report));
-                engine.apply(&self.entries, notify);
-                (self.entries.len(), self.entries.iter().map(|it| u64::from(it.entry.action.cost())).sum())
+                let applied = engine.apply_bodies(&Vec::from_iter(bodies.map(|it| &it[..])), notify);
+                (0..applied.malformed).for_each(|_| report(std::io::ErrorKind::InvalidData.into()));
+                (applied.entries, applied.list_price)
             }
         }
     }

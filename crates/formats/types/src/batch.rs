@@ -1,11 +1,14 @@
 //! Batches, and the lanes that chain them.
 
+mod plain;
+
 use std::io;
 
 use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+pub use self::plain::{Plain, PlainKind};
 use crate::attempt::Attempt;
 use crate::login::Signatory;
 use crate::stamp::Stamp;

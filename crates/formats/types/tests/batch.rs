@@ -153,5 +153,19 @@ fn the_quick_decoder_agrees_with_the_derived_one_whatever_the_damage() {
         let is_whole = Routed::decode_all(&body, &mut entries).is_ok();
         assert_eq!(entries, Vec::from_iter(codec::sequence::<Routed>(&body).flatten()));
         assert_eq!(is_whole, codec::sequence::<Routed>(&body).all(|entry| entry.is_ok()));
+
+        let (mut rest, mut plain) = (&body[..], batch::Plain::default());
+        for routed in &entries {
+            let (action, after) = (&routed.entry.action, &rest[codec::encode(routed).len()..]);
+            let is_plain =
+                matches!(action, Action::Place(_) | Action::Cancel { .. } | Action::Replace { .. });
+            let read = plain
+                .read(&mut rest)
+                .then(|| (plain.decode(plain.kind), plain.fingerprint(plain.kind), rest));
+            let is_plain = is_plain && routed.signatory.is_none();
+            assert_eq!(read, is_plain.then(|| (routed.clone(), action.fingerprint(), after)));
+            rest = after;
+        }
+        assert!(!plain.read(&mut rest));
     }
 }

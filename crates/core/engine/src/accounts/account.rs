@@ -150,7 +150,7 @@ impl Position {
     #[inline(always)]
     pub fn worst_lots(&self) -> i64 {
         let [bids, asks] = self.open_lots;
-        (self.lots + bids).abs().max((self.lots - asks).abs())
+        (self.lots + bids).max(asks - self.lots)
     }
 
     #[inline]

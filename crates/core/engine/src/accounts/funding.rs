@@ -36,10 +36,15 @@ impl Position {
 pub struct Debtors(Option<AccountId>);
 
 impl Debtors {
+    #[inline(always)]
+    pub fn include(self, account: AccountId) -> bool {
+        self.0.is_some_and(|first| account >= first)
+    }
+
     /// What the account's equity leaves out. Every check of margin must take it off.
     #[inline]
     pub fn owed_by(self, account: AccountId, accounts: &Accounts, markets: &Markets) -> i128 {
-        if self.0.is_none_or(|first| account < first) {
+        if !self.include(account) {
             return 0;
         }
         accounts.open_positions(account).filter_map(|(_, it)| it.unpaid_funding(&markets[it.market])).sum()

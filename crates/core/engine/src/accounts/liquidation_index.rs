@@ -7,10 +7,12 @@ use tidewater_types::{AccountId, MarketId, Side};
 
 use super::account::{Guard, Position, closable};
 use crate::markets::Market;
-use crate::store::{Heap, Places, Slot, Tally};
+use crate::store::{Heap, Places, Slot, Tally, prefetch};
 
 /// Changes between one step of loading a change's memory and the next.
-const AHEAD: usize = 8;
+const AHEAD: usize = 3;
+/// As deep as the sizes of 300,000 positions.
+const STEPS: usize = 4;
 
 /// The positions held on one side of one market.
 #[derive(Default)]
@@ -107,12 +109,21 @@ impl LiquidationIndex {
     }
 
     fn prefetch(&self) {
-        if let Some(change) = self.changes.get(2 * AHEAD) {
-            self.price_places.prefetch(change.position);
-        }
-        if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
-            let holders = self.holders(market, side);
-            holders.by_price[Guard::Maintenance as usize].prefetch(&self.price_places, position);
+        for step in 0..STEPS {
+            let Some(change) = self.changes.get((STEPS - step) * AHEAD) else { continue };
+            let Change { position, account, market, before, after, .. } = *change;
+            for side in [before, after.filter(|_| after != before)].into_iter().flatten() {
+                let holders = self.holders(market, side);
+                holders.sizes.prefetch(account.0, step);
+                let heap = &holders.by_price[Guard::Maintenance as usize];
+                match step {
+                    _ if change.liquidation_price.is_none() => {}
+                    0 => prefetch(heap),
+                    1 => self.price_places.prefetch(position),
+                    2 => heap.prefetch(&self.price_places, position),
+                    _ => {}
+                }
+            }
         }
     }
 

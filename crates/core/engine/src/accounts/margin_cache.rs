@@ -12,7 +12,9 @@ impl Position {
     #[inline]
     pub fn least_free(&self, bounds: &Bounds) -> i128 {
         let worth = if self.lots > 0 { bounds.least_worth } else { bounds.most_worth };
-        i128::from(self.lots) * worth - self.cost - i128::from(self.worst_lots()) * bounds.most_margin
+        i128::from(self.lots) * i128::from(worth)
+            - self.cost
+            - i128::from(self.worst_lots()) * i128::from(bounds.most_margin)
     }
 }
 
@@ -68,10 +70,14 @@ impl MarginCache {
     /// Follows a change in [`Position::worst_lots`] alone.
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, position: &Position, lots: i64) {
+        let terms = markets.terms(position.market);
         if self.version == markets.version() {
-            self.standing.initial += i128::from(lots) * i128::from(markets[position.market].initial);
+            self.standing.initial += i128::from(lots) * i128::from(terms.initial);
         }
-        self.add_free(-i128::from(lots) * markets.bounds(position.market).most_margin);
+        match lots.checked_mul(terms.bounds.most_margin).and_then(|more| self.least_free.checked_sub(more)) {
+            Some(left) => self.least_free = left,
+            None => self.add_free(i128::from(-lots) * i128::from(terms.bounds.most_margin)),
+        }
     }
 
     /// Follows a fill.

@@ -299,10 +299,15 @@ impl Accounts {
     /// Follows a change in the resting orders behind a position.
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, slot: Slot, side: Side, lots: i64) {
-        let before = self.positions[slot].worst_lots();
-        self.positions.derived_mut(slot)[side as usize] += lots;
-        let position = &self.positions[slot];
-        self.margins[position.account.0].expose(markets, position, position.worst_lots() - before);
+        let position = self.positions.change_derived(slot, |open_lots| open_lots[side as usize] += lots);
+        let bought = lots * i64::from(side == Side::Buy);
+        let [bids, asks] = position.open_lots;
+        let before = Position { open_lots: [bids - bought, asks - (lots - bought)], ..*position };
+        self.margins[position.account.0].expose(
+            markets,
+            position,
+            position.worst_lots() - before.worst_lots(),
+        );
     }
 
     /// Pays `amount` to the account, or takes it if negative.

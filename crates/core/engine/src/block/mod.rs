@@ -4,9 +4,10 @@ mod body;
 mod details;
 mod meter;
 
-use std::mem;
+use std::mem::{self, ManuallyDrop};
 
 use tidewater_types::balance::BalanceChange;
+use tidewater_types::batch::{Plain, PlainKind};
 use tidewater_types::block::{BlockHeader, Fill, OrderRef, Record, Removal};
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::quick::RAN_TAG;
@@ -154,6 +155,17 @@ impl OpenBlock {
     #[inline]
     pub fn record(&mut self, record: &Record) {
         self.body.append(record);
+    }
+
+    /// Writes a [`Record::Ran`] of a plain entry, which so is never built in memory.
+    #[inline(always)]
+    pub fn ran_plain(&mut self, (plain, kind): (&Plain, PlainKind), account: AccountId, effect: Effect) {
+        let is_written = self.body.try_append(
+            #[inline(always)]
+            |cursor| cursor.ran(&ManuallyDrop::new(plain.decode(kind)).entry, Some(account), effect),
+        );
+        assert!(is_written, "it placed or cancelled an order");
+        self.executed += 1;
     }
 
     /// Writes a [`Record::Ran`] without cloning the entry.

@@ -23,6 +23,8 @@ use crate::store::{Keyed, NONE, Slab, Slot, Table};
 
 /// How many orders that were in order a sort may move back.
 const MOST_OVERTAKEN: usize = sized(64, 1);
+/// No order has this priority.
+const IN_ORDER: Priority = Priority(u64::MAX);
 const LOADED_AHEAD: usize = 16;
 
 /// A market, side and price in one word, which sorts as they do.
@@ -52,7 +54,7 @@ pub struct Level {
     /// No order here has a greater priority.
     newest: Priority,
     /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
-    unsorted_from: Option<Priority>,
+    unsorted_from: Priority,
     /// How many have joined since the queue was last in order.
     unsorted: u32,
     /// It is in `Levels::changed`.
@@ -122,7 +124,8 @@ impl Levels {
         let from = after.map_or(Some(0), |price| rank(side, price.0).checked_add(1))?;
         let (&key, &at) =
             ladder.by_rank.range(from..).next().filter(|&(&key, _)| key <= rank(side, limit.0))?;
-        if let Some(from) = self.slab[at].unsorted_from.take() {
+        let from = std::mem::replace(&mut self.slab[at].unsorted_from, IN_ORDER);
+        if from != IN_ORDER {
             self.sort(orders, at, from);
         }
         Some((Price(rank(side, key)), at))
@@ -202,7 +205,7 @@ impl Levels {
             .flat_map(|(_, &slot)| self.queues.orders(self.slab[slot].orders))
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn best(&self, market: MarketId, side: Side) -> Option<Price> {
         self.ladders[usize::from(market.0)][side as usize].best
     }
@@ -212,17 +215,20 @@ impl Levels {
     pub fn add(&mut self, order: &Resting, slot: Slot, guess: Slot) -> (Slot, QueuePlace) {
         let id = level_id(order.market, order.side, order.price);
         let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
-        self.change(at, |level, queues| {
-            level.lots += u64::from(order.remaining.0);
-            level.count += 1;
-            if order.priority < level.newest {
-                level.unsorted_from =
-                    Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
-            }
-            level.unsorted = level.unsorted.saturating_add(level.unsorted_from.is_some().into());
-            level.newest = level.newest.max(order.priority);
-            (at, queues.join(&mut level.orders, slot))
-        })
+        self.change(
+            at,
+            #[inline(always)]
+            |level, queues| {
+                level.lots += u64::from(order.remaining.0);
+                level.count += 1;
+                let behind =
+                    std::hint::select_unpredictable(order.priority < level.newest, order.priority, IN_ORDER);
+                level.unsorted_from.0 = level.unsorted_from.0.min(behind.0);
+                level.unsorted = level.unsorted.saturating_add((level.unsorted_from != IN_ORDER).into());
+                level.newest.0 = level.newest.0.max(order.priority.0);
+                (at, queues.join(&mut level.orders, slot))
+            },
+        )
     }
 
     /// It may have been [passed](super::sweeps) and left already.
@@ -231,15 +237,19 @@ impl Levels {
         let (at, place) = order.place();
         if place.is_apart() {
             if at != NONE {
-                self.remove_straggler(order);
+                self.remove_straggler(&{ *order });
             }
             return;
         }
-        self.change(at, |level, queues| {
-            level.lots -= u64::from(order.remaining.0);
-            level.count -= 1;
-            queues.leave(&mut level.orders, place);
-        });
+        self.change(
+            at,
+            #[inline(always)]
+            |level, queues| {
+                level.lots -= u64::from(order.remaining.0);
+                level.count -= 1;
+                queues.leave(&mut level.orders, place);
+            },
+        );
     }
 
     #[cold]
@@ -270,8 +280,7 @@ impl Levels {
             self.changed.push((id, slot));
         }
         if level.lots == 0 {
-            self.slab.remove(slot);
-            self.set_rung(id, None);
+            self.close(slot);
         }
         result
     }
@@ -284,12 +293,18 @@ impl Levels {
             lots: 0,
             count: 0,
             newest: Priority::default(),
-            unsorted_from: None,
+            unsorted_from: IN_ORDER,
             unsorted: 0,
             changed: false,
         });
         self.set_rung(id, Some(slot));
         slot
+    }
+
+    #[cold]
+    fn close(&mut self, slot: Slot) {
+        let level = self.slab.remove(slot);
+        self.set_rung(level.id, None);
     }
 
     #[inline(never)]

@@ -3,13 +3,15 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::orders::QuoteSlot;
-use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
+use tidewater_types::{AccountId, Key, MarketId, Order, Price, SenderId, Side, Size};
 
 use super::queue::QueuePlace;
 use super::stakes::StakeId;
 use super::ticks::Priority;
 use crate::accounts::Offer;
 use crate::block::OpenBlock;
+use crate::incoming::may_rest;
+use crate::keys::name_id;
 use crate::store::{Cell, Extended, Keyed, NONE, Row, Slot, Sum, pair};
 
 /// One cache line.
@@ -82,6 +84,15 @@ impl Resting {
     pub fn offer(&self) -> Offer {
         let Self { account, market, side, price, remaining, reduce_only, .. } = *self;
         Offer { account, market, side, price, remaining, reduce_only }
+    }
+
+    /// Whether `order`, with this size, asks for less and nothing else, and so may have this one's place in the queue.
+    #[inline(always)]
+    pub fn has_all_of(&self, order: &Order, size: Size) -> bool {
+        (order.price, order.side, order.market, order.account)
+            == (self.price, self.side, self.market, self.account)
+            && size < self.remaining
+            && may_rest(order)
     }
 
     #[inline(always)]
@@ -163,5 +174,5 @@ pub type OrderId = (u128, SenderId);
 
 #[inline(always)]
 pub fn order_id(sender: SenderId, key: Key) -> OrderId {
-    (u128::from_le_bytes(key.0), sender)
+    name_id(sender, key)
 }

@@ -23,11 +23,7 @@ impl Trading<'_> {
     /// `level` is a guess.
     #[inline]
     pub(super) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
-        let slot = self.books.orders.insert(order);
-        let location = self.books.orders.derived_mut(slot);
-        location.enqueue(self.books.levels.add(&order, slot, level));
-        location.cell = self.books.stakes.add(&order, slot);
-        self.expose(&order, order.remaining.0.into());
+        let slot = self.rest_plain(order, level, 0);
         if order.reduce_only {
             self.books.reduce_only.add(&order, slot);
         }
@@ -37,13 +33,31 @@ impl Trading<'_> {
         slot
     }
 
+    /// All that a [plain](super::plain) order needs to rest. `hash` is that of its name, or 0.
+    #[inline(always)]
+    pub fn rest_plain(&mut self, mut order: Resting, level: Slot, hash: u32) -> Slot {
+        let slot = self.books.orders.next_slot();
+        self.expose(&order, order.remaining.0.into());
+        order.location.cell = self.books.stakes.add(&order, slot);
+        order.location.enqueue(self.books.levels.add(&order, slot, level));
+        self.books.orders.insert_by(hash, order)
+    }
+
+    /// All that a plain order needs to leave.
+    #[inline(always)]
+    pub fn unrest_plain(&mut self, found: Sighting) -> Resting {
+        let order = self.books.orders.remove_found(found);
+        self.books.levels.remove(&order);
+        self.books.stakes.remove(&mut self.books.orders, &order);
+        self.expose(&order, -i64::from(order.remaining.0));
+        order
+    }
+
     /// Takes a live order that was just located off the books.
     #[inline(always)]
     pub fn unrest(&mut self, found: Sighting) -> Resting {
-        let order = self.books.orders.remove_found(found);
-        self.books.unlink(&order);
-        self.books.stakes.remove(&mut self.books.orders, &order);
-        self.expose(&order, -i64::from(order.remaining.0));
+        let order = self.unrest_plain(found);
+        self.books.drop_notes(&order);
         if order.reduce_only {
             self.books.reduce_only.reduce(&{ order }, order.remaining);
         }
@@ -135,10 +149,9 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// What is alike for the living and the dead, once their rows have gone.
+    /// And its label.
     #[inline(always)]
-    pub(super) fn unlink(&mut self, order: &Resting) {
-        self.levels.remove(order);
+    pub(super) fn drop_notes(&mut self, order: &Resting) {
         if order.is_noted() {
             self.notes.take(order.name());
             self.labels.forget(order.name());

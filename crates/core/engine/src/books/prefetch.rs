@@ -1,21 +1,21 @@
 //! What is loaded for an order, a cancel and a sweep at each stage of the [pipeline](crate::pipeline).
 
-use tidewater_types::{Key, Order, SenderId};
+use tidewater_types::block::OrderRef;
+use tidewater_types::{AccountId, MarketId, Order, SenderId};
 
-use super::levels::level_id;
+use super::levels::{LevelId, level_id};
 use super::order::{OrderId, Resting, order_id};
 use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::accounts::Accounts;
-use crate::incoming::Incoming;
-use crate::keys::Keys;
+use crate::keys::{Keys, Probe};
 use crate::markets::Markets;
 use crate::pipeline::{GAP, Prefetch, STAGES};
-use crate::store::{Cell, Keyed, NONE, Sighting, Slab, Slot};
+use crate::store::{Keyed, NONE, Sighting, Slab, Slot};
 
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
-const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
+const MAKERS: [usize; STAGES] = [0, 4, 2, 2];
 
 /// What one stage leaves for the next.
 #[derive(Clone, Copy)]
@@ -24,10 +24,12 @@ pub struct Notes {
     pub named: Sighting,
     stake: Sighting,
     level: Sighting,
-    /// The account must be appraised, its authority checked, or the order's key has a row already.
+    /// Of the message's own name, or 0.
+    pub hash: u32,
+    /// The account must be appraised.
     is_stale: bool,
-    is_new: bool,
-    pub is_known: bool,
+    /// How many steps have been taken to load a stake that is new, or whose authority must be checked again.
+    grant_steps: u8,
 }
 
 impl Default for Notes {
@@ -37,8 +39,8 @@ impl Default for Notes {
             stake: Sighting::NONE,
             level: Sighting::NONE,
             is_stale: false,
-            is_new: false,
-            is_known: false,
+            hash: 0,
+            grant_steps: 0,
         }
     }
 }
@@ -59,6 +61,24 @@ impl Guesses {
     }
 }
 
+/// All that it takes to load what an order will touch.
+#[derive(Clone, Copy)]
+pub struct Placing {
+    account: AccountId,
+    sender: SenderId,
+    market: MarketId,
+    level: LevelId,
+    /// Of its name.
+    hash: u32,
+}
+
+impl Placing {
+    #[inline(always)]
+    pub fn new(sender: SenderId, &Order { account, market, side, price, .. }: &Order, hash: u32) -> Self {
+        Self { account, sender, market, level: level_id(market, side, price), hash }
+    }
+}
+
 impl Books {
     /// Its row is on its way. `step` is 0 and then 1.
     #[inline(always)]
@@ -69,7 +89,9 @@ impl Books {
             self.stakes.prefetch_counts(order.account, order.sender);
             accounts.positions().prefetch_row(order.position());
             accounts.prefetch_margin(order.account);
-        } else if let Some(stake) = self.stakes.slab.get(order.stake()) {
+        } else if order.location.cell.is_linked()
+            && let Some(stake) = self.stakes.slab.get(order.stake())
+        {
             stake.orders.prefetch(order.location.cell);
         }
     }
@@ -84,53 +106,6 @@ impl Books {
     #[inline(always)]
     pub fn prefetch_look_up(&self, id: OrderId) {
         look_up(&self.orders, id);
-    }
-
-    /// Loads what is read for a stake that is new, or whose authority must be checked again.
-    #[inline(never)]
-    fn prefetch_grant(
-        &self,
-        access: &Access,
-        accounts: &Accounts,
-        sender: SenderId,
-        &Order { account, market, .. }: &Order,
-        stage: usize,
-    ) {
-        let (grants, positions) = (&access.grants().table, accounts.positions());
-        let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
-        self.stakes.scopes.prefetch(account, sender, stage == 3);
-        if stage == 2 {
-            accounts.prefetch_account(account);
-        } else if accounts.owner(account).is_ok() {
-            guess(grants, hashes.0);
-            guess(positions, hashes.1);
-            accounts.prefetch_appraisal(account, 2);
-        }
-    }
-
-    #[inline(always)]
-    pub fn prefetch_cancel(
-        &self,
-        (keys, accounts): (&Keys, &Accounts),
-        sender: SenderId,
-        old: Key,
-        stage: usize,
-        Sighting { slot: order, hash }: &mut Sighting,
-    ) {
-        match stage {
-            0 => *hash = look_up(&self.orders, order_id(sender, old)),
-            1 => *order = guess(&self.orders, *hash),
-            2 => {
-                if let Some(resting) = self.orders.get(*order) {
-                    return self.prefetch_removal(accounts, resting, 0);
-                }
-                // An order that is not resting is looked for among the keys.
-                *order = NONE;
-                keys.prefetch(sender, old);
-            }
-            _ if *order == NONE => _ = keys.prefetch_row(sender, old),
-            _ => _ = self.orders.get(*order).inspect(|it| self.prefetch_removal(accounts, it, 1)),
-        }
     }
 }
 
@@ -151,47 +126,94 @@ impl Loader<'_> {
         }
     }
 
+    /// For the order that a cancel or a replace names.
+    #[inline(always)]
+    pub fn prefetch_cancel(
+        self,
+        keys: &Keys,
+        &OrderRef { sender, key }: &OrderRef,
+        stage: usize,
+        Sighting { slot, hash }: &mut Sighting,
+    ) {
+        let orders = &self.books.orders;
+        match stage {
+            0 => *hash = look_up(orders, order_id(sender, key)),
+            1 => {
+                *slot = guess(orders, *hash);
+                // An order that is not resting is looked for among the keys.
+                if *slot == NONE {
+                    keys.prefetch(Probe::new(key, *hash));
+                }
+            }
+            _ => match orders.get(*slot) {
+                Some(order) => self.books.prefetch_removal(self.accounts, order, stage - 2),
+                None if stage == 2 => keys.prefetch_row(Probe::new(key, *hash)),
+                None => {}
+            },
+        }
+    }
+
     #[inline(always)]
     pub fn prefetch_order(
         self,
-        &Incoming { name, terms: order, .. }: &Incoming,
+        order @ &Placing { account, sender, market, .. }: &Placing,
         stage: usize,
-        Notes { stake, level, is_stale, is_new, .. }: &mut Notes,
+        Notes { stake, level, is_stale, grant_steps, .. }: &mut Notes,
     ) {
-        if stage == 1 {
-            *is_stale = self.accounts.is_stale(self.markets, order.account);
-        }
-        if stage > 0 && *is_stale {
-            self.accounts.prefetch_appraisal(order.account, stage);
-        }
+        let Books { stakes, levels, orders, .. } = self.books;
         match stage {
             0 => {
-                stake.hash = look_up(&self.books.stakes.slab, (order.account, name.sender, order.market));
-                level.hash =
-                    look_up(&self.books.levels.slab, level_id(order.market, order.side, order.price));
-                self.books.stakes.prefetch_counts(order.account, name.sender);
-                self.accounts.prefetch_margin(order.account);
+                stake.hash = look_up(&stakes.slab, (account, sender, market));
+                level.hash = look_up(&levels.slab, order.level);
+                stakes.prefetch_counts(account, sender);
+                return self.accounts.prefetch_margin(account);
             }
             1 => {
-                (stake.slot, level.slot) =
-                    (guess(&self.books.stakes.slab, stake.hash), guess(&self.books.levels.slab, level.hash));
+                (stake.slot, level.slot) = (guess(&stakes.slab, stake.hash), guess(&levels.slab, level.hash));
+                *is_stale = self.accounts.is_stale(self.markets, account);
+                *grant_steps = (stake.slot == NONE).into();
             }
             2 => {
-                self.prefetch_position(stake.slot);
-                let found = self.books.stakes.slab.get(stake.slot);
-                *is_new = !found.is_some_and(|it| it.is_authorised_at(self.access.grants().version()));
-                found.inspect(|it| it.orders.prefetch(Cell::default()));
-                self.books.orders.prefetch_free(2 * GAP);
+                if let Some(stake) = stakes.slab.get(stake.slot) {
+                    self.accounts.positions().prefetch_row(stake.position);
+                    stake.orders.prefetch_insertion();
+                    let oldest = self.access.grants().versions.oldest_that_holds(account);
+                    *grant_steps = (!stake.is_authorised_at(oldest)).into();
+                }
+                orders.prefetch_free(2 * GAP);
             }
             _ => {
-                self.books.orders.prefetch_insertion(order_id(name.sender, name.key));
-                if let Some(level) = self.books.levels.slab.get(level.slot) {
-                    self.books.levels.queues.prefetch_end(level.orders);
+                orders.prefetch_insertion_at(order.hash);
+                self.markets.prefetch(market);
+                if let Some(level) = levels.slab.get(level.slot) {
+                    levels.queues.prefetch_end(level.orders);
                 }
             }
         }
-        if stage >= 2 && *is_new {
-            self.books.prefetch_grant(self.access, self.accounts, name.sender, order, stage);
+        if *is_stale {
+            self.accounts.prefetch_appraisal(account, stage);
+        }
+        if *grant_steps > 0 {
+            self.prefetch_grant(order, *grant_steps);
+            *grant_steps += 1;
+        }
+    }
+
+    /// Loads what is read for a stake that is new, or whose authority must be checked again.
+    #[inline(never)]
+    fn prefetch_grant(self, &Placing { account, sender, market, .. }: &Placing, step: u8) {
+        let (grants, positions) = (&self.access.grants().table, self.accounts.positions());
+        if step == 1 {
+            look_up(grants, (account, sender));
+            positions.prefetch_insertion((account, market));
+            self.books.stakes.slab.prefetch_insertion((account, sender, market));
+            self.books.stakes.scopes.prefetch(account, sender, false);
+            self.accounts.prefetch_account(account);
+        } else if step == 2 && self.accounts.owner(account).is_ok() {
+            guess(grants, grants.hash((account, sender)));
+            guess(positions, positions.hash((account, market)));
+            self.books.stakes.scopes.prefetch(account, sender, true);
+            self.accounts.prefetch_appraisal(account, 2);
         }
     }
 
@@ -269,14 +291,7 @@ impl Prefetch<Trading<'_>> for Resting {
                     guess(&trading.books.levels.slab, level.hash),
                 );
             }
-            2 => {
-                _ = trading
-                    .books
-                    .stakes
-                    .slab
-                    .get(stake.slot)
-                    .inspect(|it| it.orders.prefetch(Cell::default()))
-            }
+            2 => _ = trading.books.stakes.slab.get(stake.slot).inspect(|it| it.orders.prefetch_insertion()),
             _ => {
                 trading.books.orders.prefetch_insertion(self.id());
                 if let Some(level) = trading.books.levels.slab.get(level.slot) {

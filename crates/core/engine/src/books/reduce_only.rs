@@ -101,7 +101,7 @@ impl ReduceOnlyOrders {
     /// Call when the account has traded on this side.
     #[inline]
     pub fn note_trade(&mut self, account: AccountId, market: MarketId, side: Side) {
-        if self.groups.contains_key(&(account, market, side)) {
+        if !self.groups.is_empty() && self.groups.contains_key(&(account, market, side)) {
             self.unchecked.push((account, market, side));
         }
     }

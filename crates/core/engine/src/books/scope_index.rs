@@ -14,10 +14,8 @@ use tidewater_types::{AccountId, MarketId, SenderId};
 use super::stakes::Stake;
 use crate::limits::sized;
 use crate::scope::Scope;
-use crate::store::{Pages, Slab, Slot, note_reads, prefetch};
+use crate::store::{Beside, Pages, Slab, Slot, note_reads, prefetch};
 
-/// The places of a stake that is not here.
-pub const UNLISTED: [u32; 2] = [u32::MAX; 2];
 const BY_ACCOUNT: usize = 0;
 const BY_SENDER: usize = 1;
 /// No longer array is searched. One keeps its trees until it is half as long.
@@ -65,6 +63,8 @@ impl Trees {
 pub struct ScopeIndex {
     arrays: [Pages<Vec<Member>>; 2],
     trees: [HashMap<u32, Trees>; 2],
+    /// Where each stake is in its two arrays.
+    places: Beside<[u32; 2]>,
 }
 
 impl ScopeIndex {
@@ -77,20 +77,22 @@ impl ScopeIndex {
     #[inline(never)]
     pub fn insert(&mut self, stake: &mut Stake, slot: Slot) {
         let names = [stake.account.0, stake.sender.0];
-        stake.places = [BY_ACCOUNT, BY_SENDER].map(|by| {
+        stake.is_listed = true;
+        let places = [BY_ACCOUNT, BY_SENDER].map(|by| {
             let entries = &mut self.arrays[by][names[by]];
             let member = Member { stake: slot, other: names[1 - by], market: stake.market };
             entries.push(member);
             self.trees[by].get_mut(&names[by]).into_iter().for_each(|trees| trees.insert(member));
             entries.len() as u32 - 1
         });
+        self.places.set(slot, places);
     }
 
     pub fn remove(&mut self, stakes: &mut Slab<Stake>, slot: Slot) {
-        let places = mem::replace(&mut stakes[slot].places, UNLISTED);
-        if places == UNLISTED {
+        if !mem::take(&mut stakes[slot].is_listed) {
             return;
         }
+        let places = self.places.get(slot);
         for (by, name) in [stakes[slot].account.0, stakes[slot].sender.0].into_iter().enumerate() {
             let (entries, at) = (&mut self.arrays[by][name], places[by] as usize);
             let member = entries.swap_remove(at);
@@ -101,7 +103,9 @@ impl ScopeIndex {
                 }
             }
             if let Some(moved) = entries.get(at) {
-                stakes[moved.stake].places[by] = places[by];
+                let mut its = self.places.get(moved.stake);
+                its[by] = places[by];
+                self.places.set(moved.stake, its);
             }
             if 4 * entries.len() < entries.capacity() {
                 entries.shrink_to(2 * entries.len());
@@ -145,18 +149,16 @@ impl ScopeIndex {
 
     /// Starts loading what [`remove`](Self::remove) touches, in steps 0 to 2.
     pub fn prefetch_removal(&self, stakes: &Slab<Stake>, slot: Slot, step: usize) {
-        let Stake { account, sender, places, .. } = stakes[slot];
-        if places == UNLISTED {
-            return;
-        }
+        let Stake { account, sender, is_listed: true, .. } = stakes[slot] else { return };
+        self.places.prefetch(slot);
         for (by, name) in [account.0, sender.0].into_iter().enumerate() {
             let entries = &self.arrays[by][name];
             match step {
                 0 => prefetch(entries),
-                1 => {
-                    [places[by] as usize, entries.len() - 1].into_iter().for_each(|at| prefetch(&entries[at]))
-                }
-                _ => stakes.prefetch_row(entries[entries.len() - 1].stake),
+                1 => [self.places.get(slot)[by] as usize, entries.len() - 1]
+                    .into_iter()
+                    .for_each(|at| prefetch(&entries[at])),
+                _ => self.places.prefetch(entries[entries.len() - 1].stake),
             }
         }
     }

@@ -6,16 +6,18 @@
 use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 
 use super::order::Resting;
-use super::scope_index::{ScopeIndex, UNLISTED};
+use super::scope_index::ScopeIndex;
 use crate::limits::{MAX_OPEN_ORDERS, MAX_POSITION_LOTS, sized};
 use crate::scope::Scope;
-use crate::store::{Bag, Cell, Keyed, NONE, Pages, Slab, Slot, Table};
+use crate::store::{Bag, Cell, Keyed, NONE, Slab, Slot, Table, prefetch};
 
 /// A larger bag is made anew once only one in so many of its cells is used.
 const LOOSEST_BAG: usize = sized(64, 4);
 /// Reduce-only orders can add a position's size to what is open, and one more order before they are trimmed.
 const LOT_BITS: u32 = (4 * MAX_POSITION_LOTS).ilog2() + 1;
 const _: () = assert!((MAX_OPEN_ORDERS as u64) < 1 << (u64::BITS - LOT_BITS));
+
+const DEAD: u64 = 1 << 63;
 
 #[derive(Clone)]
 #[repr(align(64))]
@@ -25,17 +27,16 @@ pub struct Stake {
     pub market: MarketId,
     /// Whether the sender's grant has limits, once it is authorised.
     pub is_limited: bool,
-    is_dead: bool,
+    /// In the scope index.
+    pub is_listed: bool,
     /// The account's position in this market. That of an empty or dead stake may since have been dropped.
     pub position: Slot,
-    /// The version of the grants at which the sender was last seen to have authority here. Once it is dead, the number of
-    /// its sweep.
+    /// The version of the grants at which the sender was last seen to have authority here. Once it is dead, [`DEAD`] and
+    /// the number of its sweep.
     since: u64,
     /// By side: the number of orders, above their lots.
     sums: [u64; 2],
     pub orders: Bag,
-    /// Where it is in the scope index, among its account's stakes and its sender's.
-    pub places: [u32; 2],
 }
 
 const _: () = assert!(size_of::<Option<Stake>>() == 64);
@@ -64,16 +65,21 @@ impl Stake {
     /// The number of the sweep that killed it.
     #[inline(always)]
     pub fn swept_by(&self) -> Option<u64> {
-        self.is_dead.then_some(self.since)
+        self.since.checked_sub(DEAD)
+    }
+
+    #[inline(always)]
+    fn is_dead(&self) -> bool {
+        self.since >= DEAD
     }
 
     #[inline(always)]
     pub fn is_authorised_at(&self, version: u64) -> bool {
-        self.since >= version && !self.is_dead
+        self.since >= version && !self.is_dead()
     }
 
     pub fn authorise(&mut self, version: u64, is_limited: bool) {
-        assert!(!self.is_dead, "a dead stake is never found");
+        assert!(!self.is_dead(), "a dead stake is never found");
         (self.since, self.is_limited) = (version, is_limited);
     }
 }
@@ -84,14 +90,14 @@ pub struct Stakes {
     pub slab: Slab<Stake>,
     pub scopes: ScopeIndex,
     /// How many orders each has that are not dead.
-    by_account: Pages<u32, 4096>,
-    by_sender: Pages<u32, 4096>,
+    by_account: Vec<u32>,
+    by_sender: Vec<u32>,
 }
 
 impl Stakes {
     pub fn grow(&mut self, senders: usize, accounts: usize) {
-        (self.by_sender.len()..senders).for_each(|_| _ = self.by_sender.push(0));
-        (self.by_account.len()..accounts).for_each(|_| _ = self.by_account.push(0));
+        self.by_sender.resize(senders, 0);
+        self.by_account.resize(accounts, 0);
         self.scopes.grow(senders, accounts);
     }
 
@@ -102,24 +108,23 @@ impl Stakes {
                 sender,
                 market,
                 is_limited: false,
-                is_dead: false,
+                is_listed: false,
                 position: NONE,
                 since: 0,
                 sums: [0; 2],
                 orders: Bag::default(),
-                places: UNLISTED,
             })
         })
     }
 
     #[inline(always)]
     pub fn orders_on(&self, account: AccountId) -> u32 {
-        self.by_account[account.0]
+        self.by_account[account.0 as usize]
     }
 
     #[inline(always)]
     pub fn orders_of(&self, sender: SenderId) -> u32 {
-        self.by_sender[sender.0]
+        self.by_sender[sender.0 as usize]
     }
 
     /// No more live orders than this are in `scope`, and exactly this many if it names only a sender or an account.
@@ -130,12 +135,12 @@ impl Stakes {
 
     #[inline(always)]
     pub fn add(&mut self, order: &Resting, slot: Slot) -> Cell {
-        self.by_account[order.account.0] += 1;
-        self.by_sender[order.sender.0] += 1;
+        self.by_account[order.account.0 as usize] += 1;
+        self.by_sender[order.sender.0 as usize] += 1;
         let stake = &mut self.slab[order.stake()];
-        assert!(!stake.is_dead, "no order joins the dead");
+        assert!(!stake.is_dead(), "no order joins the dead");
         stake.sums[order.side as usize] += 1 << LOT_BITS | u64::from(order.remaining.0);
-        if stake.places == UNLISTED {
+        if !stake.is_listed {
             self.scopes.insert(stake, order.stake());
         }
         stake.orders.insert(slot)
@@ -144,8 +149,8 @@ impl Stakes {
     /// For an order that is alive, and has just left `orders`.
     #[inline(always)]
     pub fn remove(&mut self, orders: &mut Table<Resting>, order: &Resting) {
-        self.by_account[order.account.0] -= 1;
-        self.by_sender[order.sender.0] -= 1;
+        self.by_account[order.account.0 as usize] -= 1;
+        self.by_sender[order.sender.0 as usize] -= 1;
         let stake = self.take_out(order);
         if stake.orders.capacity() > LOOSEST_BAG * (stake.len() as usize + 1) {
             repack(&mut stake.orders, orders);
@@ -174,16 +179,16 @@ impl Stakes {
 
     pub fn kill(&mut self, slot: Slot, sweep: u64) -> &Stake {
         let stake = &mut self.slab[slot];
-        (stake.is_dead, stake.since) = (true, sweep);
-        self.by_account[stake.account.0] -= stake.len();
-        self.by_sender[stake.sender.0] -= stake.len();
+        stake.since = DEAD + sweep;
+        self.by_account[stake.account.0 as usize] -= stake.len();
+        self.by_sender[stake.sender.0 as usize] -= stake.len();
         self.slab.hide(slot);
         &self.slab[slot]
     }
 
     fn close(&mut self, slot: Slot) {
         self.scopes.remove(&mut self.slab, slot);
-        if !self.slab[slot].is_dead {
+        if !self.slab[slot].is_dead() {
             self.slab.hide(slot);
         }
         self.slab.remove_hidden(slot);
@@ -209,7 +214,11 @@ impl Stakes {
     pub fn in_scope(&mut self, scope: Scope) -> Vec<(StakeId, Slot)> {
         let (mut found, mut others) = (Vec::new(), Vec::new());
         for (slot, stake) in self.slab.load_each(&self.scopes.in_scope(&self.slab, scope)) {
-            if stake.is_dead || stake.len() == 0 { others.push(slot) } else { found.push((stake.id(), slot)) }
+            if stake.is_dead() || stake.len() == 0 {
+                others.push(slot)
+            } else {
+                found.push((stake.id(), slot))
+            }
         }
         others.into_iter().rev().for_each(|slot| self.scopes.remove(&mut self.slab, slot));
         found
@@ -218,13 +227,17 @@ impl Stakes {
     /// The account's stakes that have live orders, in no order.
     pub fn of_account(&self, account: AccountId) -> Vec<&Stake> {
         let slots = self.scopes.of_account(account);
-        self.slab.load_each(&slots).map(|(_, stake)| stake).filter(|it| !it.is_dead && it.len() > 0).collect()
+        self.slab
+            .load_each(&slots)
+            .map(|(_, stake)| stake)
+            .filter(|it| !it.is_dead() && it.len() > 0)
+            .collect()
     }
 
     #[inline(always)]
     pub fn prefetch_counts(&self, account: AccountId, sender: SenderId) {
-        self.by_account.prefetch(account.0);
-        self.by_sender.prefetch(sender.0);
+        prefetch(self.by_account.as_ptr().wrapping_add(account.0 as usize));
+        prefetch(self.by_sender.as_ptr().wrapping_add(sender.0 as usize));
     }
 }
 

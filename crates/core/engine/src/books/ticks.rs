@@ -84,6 +84,9 @@ pub struct Ticks {
     draw: u64,
     /// Those from the floor on that have orders, by number.
     open: Vec<OpenTick>,
+    /// What the last order had, and the place of its tick and its priority. Most orders of a batch have the same.
+    #[borsh(skip)]
+    last: Option<((Stamp, GatewayId), usize, Priority)>,
 }
 
 impl Ticks {
@@ -92,11 +95,27 @@ impl Ticks {
         self.raise_floor((now / TICK_MS).saturating_sub(MOST_OPEN_TICKS));
     }
 
-    /// The priority of an order that is committed at `now`.
+    /// The priority of an order that is committed at `now`, which has been [followed](Self::follow).
     #[inline(always)]
     pub fn admit(&mut self, stamp: Stamp, gateway: GatewayId, now: UnixMillis) -> Priority {
+        if let Some((origin, at, Priority(last))) = self.last
+            && origin == (stamp, gateway)
+            && let OpenTick { orders, .. } = &mut self.open[at]
+            && *orders < 1 << COUNT_BITS
+        {
+            *orders += 1;
+            return Priority(last >> COUNT_BITS << COUNT_BITS | u64::from(*orders - 1));
+        }
+        self.admit_another(stamp, gateway, now)
+    }
+
+    #[inline(never)]
+    fn admit_another(&mut self, stamp: Stamp, gateway: GatewayId, now: UnixMillis) -> Priority {
         let tick = (stamp.time(now).min(now) / TICK_MS).max(self.floor);
-        self.join(self.number(tick), |draw| lot(draw, tick, gateway) >> (u64::BITS - LOT_BITS))
+        let priority =
+            self.join(self.number(tick), |draw| lot(draw, tick, gateway) >> (u64::BITS - LOT_BITS));
+        self.last = Some(((stamp, gateway), self.place(priority.tick()), priority));
+        priority
     }
 
     /// A priority as near behind `earlier` as can be given now.
@@ -157,12 +176,14 @@ impl Ticks {
     #[inline(never)]
     fn search(&mut self, number: u64) -> usize {
         self.open.binary_search_by_key(&number, |tick| tick.number).unwrap_or_else(|at| {
+            self.last = None;
             self.open.insert(at, OpenTick { number, draw: self.draw, orders: 0 });
             at
         })
     }
 
     fn raise_floor(&mut self, floor: u64) {
+        self.last = None;
         let (floor, number) = (floor.max(self.floor), self.number(floor));
         if self.open.last().is_none_or(|last| last.number < number) {
             return self.close_all(floor);

@@ -61,12 +61,16 @@ impl KeyFences {
         *cell = key.created().max(*cell);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn stops(&self, sender: SenderId, account: AccountId, market: MarketId, key: Key) -> bool {
         let cell = |number: u32| self.filter[number as usize % FILTER_CELLS];
-        if self.table.len() == 0 || key.created() > cell(sender.0).max(cell(account.0)) {
-            return false;
-        }
+        self.table.len() > 0
+            && key.created() <= cell(sender.0).max(cell(account.0))
+            && self.search(sender, account, market, key)
+    }
+
+    #[inline(never)]
+    fn search(&self, sender: SenderId, account: AccountId, market: MarketId, key: Key) -> bool {
         Scope::around(sender, account, market)
             .any(|scope| self.table.by_id(scope).is_some_and(|fence| key < fence.key))
     }

@@ -33,29 +33,38 @@ pub struct EarlyCancels {
     sorted: BTreeSet<EarlyCancel>,
     /// Every order looks here, which is quicker than the tree.
     keys: HashSet<Key>,
+    /// How many have each [`ending`], which is quicker still. Empty until the first.
+    endings: Vec<u32>,
+}
+
+const ENDINGS: usize = 1 << 10;
+
+#[inline(always)]
+fn ending(key: Key) -> usize {
+    key.as_u128() as usize % ENDINGS
 }
 
 impl EarlyCancels {
     pub fn restore(table: Table<EarlyCancel>) -> Self {
-        let early_cancels = || table.sorted().copied();
-        Self {
-            sorted: early_cancels().collect(),
-            keys: early_cancels().map(|cancel| cancel.key).collect(),
-            table,
-        }
+        let mut all = Self::default();
+        table.sorted().for_each(|cancel| all.raise(cancel.owner, cancel.key));
+        all
     }
 
     pub fn raise(&mut self, owner: SenderId, key: Key) {
         if self.sorted.insert(EarlyCancel { key, owner }) {
             self.table.insert(EarlyCancel { key, owner });
             self.keys.insert(key);
+            self.endings.resize(ENDINGS, 0);
+            self.endings[ending(key)] += 1;
         }
     }
 
     /// Finding the owner misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
     pub fn stops(&self, key: Key, owner: impl FnOnce() -> Option<SenderId>) -> bool {
-        self.keys.contains(&key)
+        self.endings.get(ending(key)).is_some_and(|&count| count > 0)
+            && self.keys.contains(&key)
             && owner().is_some_and(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
     }
 
@@ -65,6 +74,7 @@ impl EarlyCancels {
             self.sorted.pop_first();
             self.table.take(cancel);
             self.keys.remove(&cancel.key);
+            self.endings[ending(cancel.key)] -= 1;
         }
     }
 }

@@ -87,8 +87,9 @@ impl Fences {
         access: &Access,
         accounts: &Accounts,
     ) -> Option<Barrier> {
-        let Candidate { name: OrderRef { sender, key }, account, market, label, ticket, committed } = order;
-        if label.is_some_and(|label| self.by_label.stops(sender, label, key)) {
+        let Candidate { name: OrderRef { sender, key }, account, market, ref label, ticket, committed } =
+            order;
+        if label.as_ref().is_some_and(|&label| self.by_label.stops(sender, label, key)) {
             Some(Barrier::CancelByLabel)
         } else if ticket.is_some_and(|ticket| keys.is_cancelled(ticket)) {
             Some(Barrier::Cancel)

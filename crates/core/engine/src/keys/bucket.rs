@@ -1,16 +1,15 @@
 //! The keys that were created in one short span of time.
 
-use std::hash::BuildHasher;
 use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::quality::RandomState;
 use tidewater_types::{Fate, Height, Key, Outcome, SenderId};
 
 use super::index::{KeyIndex, Vacancy};
+use super::name_id;
 use super::row::{KeyRow, Name};
-use crate::store::{Change, Frozen, FrozenSection, Pages, Reader, Rows, Section, Sum};
+use crate::store::{Change, Frozen, FrozenSection, Pages, Reader, Rows, Section, Sum, or_hash_of};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
@@ -26,31 +25,29 @@ pub struct Bucket {
     pub first_height: Height,
     pub rows: Pages<KeyRow>,
     pub index: KeyIndex,
-    /// Its seed is secret, so clients cannot choose keys that collide.
-    pub hasher: RandomState,
     pub sum: Sum,
 }
 
 impl Bucket {
     pub fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
         let index = KeyIndex::with_capacity(expected_keys);
-        Self {
-            number,
-            first_height,
-            rows: Pages::default(),
-            index,
-            hasher: RandomState::default(),
-            sum: Sum::default(),
-        }
+        Self { number, first_height, rows: Pages::default(), index, sum: Sum::default() }
     }
 
     #[inline(always)]
-    pub fn find(&self, name: Name) -> Result<u32, Vacancy> {
-        self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
+    pub fn find(&self, sender: SenderId, key: Key) -> Result<u32, Vacancy> {
+        self.find_by(0, sender, key)
+    }
+
+    /// `hash` is that of its [`name_id`], or 0.
+    #[inline(always)]
+    pub fn find_by(&self, hash: u32, sender: SenderId, key: Key) -> Result<u32, Vacancy> {
+        let is_it = |slot: u32| self.rows[slot].name() == Name::new(sender, key);
+        self.index.find(or_hash_of(hash, name_id(sender, key)), is_it)
     }
 
     pub fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        self.rows[self.find(Name::new(sender, key)).ok()?].fate(self.first_height)
+        self.rows[self.find(sender, key).ok()?].fate(self.first_height)
     }
 
     #[inline(always)]
@@ -99,7 +96,8 @@ impl BorshDeserialize for Bucket {
         let mut bucket = Self::new(number, first_height, rows as usize);
         for _ in 0..rows {
             let row = KeyRow::deserialize_reader(reader)?;
-            let Err(vacancy) = bucket.find(row.name()) else {
+            let (sender, key) = row.name().expand(Key::new(number.wrapping_mul(BUCKET_MS), 0));
+            let Err(vacancy) = bucket.find(sender, key) else {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
             };
             bucket.push(vacancy, row);

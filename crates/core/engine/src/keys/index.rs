@@ -32,8 +32,8 @@ impl Group {
 
 /// Never 0, which is the tag of an empty cell.
 #[inline(always)]
-fn tag(hash: u64) -> u32 {
-    (hash as u32 >> ROW_BITS).max(1)
+fn tag(hash: u32) -> u32 {
+    (hash % (1 << (u32::BITS - ROW_BITS))).max(1)
 }
 
 struct Table {
@@ -51,13 +51,13 @@ impl Table {
     }
 
     #[inline(always)]
-    fn home(&self, hash: u64) -> usize {
-        (((hash >> 32) * self.groups.len() as u64) >> 32) as usize
+    fn home(&self, hash: u32) -> usize {
+        (u64::from(hash).wrapping_mul(self.groups.len() as u64) >> u32::BITS) as usize
     }
 
     /// The row that `is_match` accepts, or else the empty cell that ends the search.
     #[inline(always)]
-    fn search(&self, hash: u64, is_match: &impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
+    fn search(&self, hash: u32, is_match: &impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
         let mut at = self.home(hash);
         loop {
             let group = &self.groups[at];
@@ -77,14 +77,14 @@ impl Table {
     }
 
     #[inline(always)]
-    fn prefetch(&self, hash: u64) {
+    fn prefetch(&self, hash: u32) {
         prefetch(self.groups.as_ptr().wrapping_add(self.home(hash)));
     }
 }
 
 /// Where a new key belongs. Good until the next insertion.
 pub struct Vacancy {
-    hash: u64,
+    hash: u32,
     group: usize,
     cell: usize,
 }
@@ -101,11 +101,13 @@ impl KeyIndex {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
-        match self.full.iter().find_map(|table| table.search(hash, &is_match).ok()) {
-            Some(slot) => Ok(slot),
-            None => self.newest.search(hash, &is_match),
+    pub fn find(&self, hash: u32, is_match: impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
+        for table in &self.full {
+            if let Ok(slot) = table.search(hash, &is_match) {
+                return Ok(slot);
+            }
         }
+        self.newest.search(hash, &is_match)
     }
 
     /// Slots must count up from 0.
@@ -118,7 +120,7 @@ impl KeyIndex {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, hash: u64) {
+    pub fn prefetch(&self, hash: u32) {
         self.newest.prefetch(hash);
         self.full.iter().for_each(|table| table.prefetch(hash));
     }

@@ -9,7 +9,6 @@ mod retired;
 mod row;
 mod stranded;
 
-use std::hash::BuildHasher;
 use std::mem;
 
 use tidewater_types::action::Fingerprint;
@@ -18,6 +17,7 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
 
 use self::bucket::{BUCKET_MS, Bucket, bucket_number};
+use self::index::Vacancy;
 pub use self::retired::RetiredKeys;
 use self::row::{KeyRow, Name, Stage};
 use self::stranded::Stranded;
@@ -34,6 +34,29 @@ pub struct Ticket {
     bucket: u64,
     slot: u32,
 }
+
+/// What is hashed to find a message among the keys, and its order on the books.
+#[inline(always)]
+pub fn name_id(sender: SenderId, key: Key) -> (u128, SenderId) {
+    (u128::from_le_bytes(key.0), sender)
+}
+
+/// All that it takes to load a key's row.
+#[derive(Clone, Copy)]
+pub struct Probe {
+    pub created: UnixMillis,
+    pub hash: u32,
+}
+
+impl Probe {
+    #[inline(always)]
+    pub fn new(key: Key, hash: u32) -> Self {
+        Self { created: key.created(), hash }
+    }
+}
+
+/// Where a new key's row goes. Good until the keys next change.
+pub struct Opening(usize, Vacancy);
 
 #[derive(Default)]
 pub struct Keys {
@@ -78,6 +101,9 @@ impl Keys {
 
     #[inline(never)]
     fn search(&self, number: u64) -> Result<usize, usize> {
+        if self.buckets.first().is_none_or(|first| number < first.number) {
+            return Err(0);
+        }
         self.buckets.binary_search_by_key(&number, |bucket| bucket.number)
     }
 
@@ -120,7 +146,7 @@ impl Keys {
         height: Height,
     ) -> Option<(Ticket, bool)> {
         let (bucket, name) = (self.bucket_for(key, now, height)?, Name::new(sender, key));
-        let (slot, is_cancelled) = match bucket.find(name) {
+        let (slot, is_cancelled) = match bucket.find(sender, key) {
             Err(vacancy) => (bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content)), false),
             Ok(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
                 bucket.update(slot, |_| KeyRow::new(name, Stage::QueuedAndCancelled, content));
@@ -143,10 +169,31 @@ impl Keys {
     ) -> bool {
         let Some(bucket) = self.bucket_for(key, now, outcome.height) else { return false };
         let name = Name::new(sender, key);
-        let Err(vacancy) = bucket.find(name) else { return false };
+        let Err(vacancy) = bucket.find(sender, key) else { return false };
         let blocks = outcome.height.since(bucket.first_height);
         bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content).ran(blocks, outcome.effect));
         true
+    }
+
+    /// `None` unless the key is surely new, and its bucket open. It reads no row.
+    #[inline(always)]
+    pub fn opening(&self, Probe { created, hash }: Probe) -> Option<Opening> {
+        let place = self.place(created / BUCKET_MS).ok()?;
+        Some(Opening(place, self.buckets[place].index.find(hash, |_| true).err()?))
+    }
+
+    /// Claims a key and settles it, in one step.
+    #[inline(always)]
+    pub fn fill(
+        &mut self,
+        Opening(place, vacancy): Opening,
+        (sender, key): (SenderId, Key),
+        content: Fingerprint,
+        outcome: Outcome,
+    ) {
+        let (bucket, row) =
+            (&mut self.buckets[place], KeyRow::new(Name::new(sender, key), Stage::Queued, content));
+        bucket.push(vacancy, row.ran(outcome.height.since(bucket.first_height), outcome.effect));
     }
 
     /// `None` if the key's deadline has passed.
@@ -172,14 +219,14 @@ impl Keys {
     }
 
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
-        let stage = |bucket: &Bucket| Some(bucket.rows[bucket.find(Name::new(sender, key)).ok()?].stage());
+        let stage = |bucket: &Bucket| Some(bucket.rows[bucket.find(sender, key).ok()?].stage());
         self.bucket(key).and_then(stage) == Some(Stage::QueuedAndCancelled)
     }
 
     /// The ticket of a key that is queued with this content, and not cancelled.
     pub fn queued(&self, sender: SenderId, key: Key, content: Fingerprint) -> Option<Ticket> {
         let (bucket, name) = (self.bucket(key)?, Name::new(sender, key));
-        let slot = bucket.find(name).ok()?;
+        let slot = bucket.find(sender, key).ok()?;
         let is_queued =
             codec::encode(&bucket.rows[slot]) == codec::encode(&KeyRow::new(name, Stage::Queued, content));
         is_queued.then_some(Ticket { bucket: bucket.number, slot })
@@ -194,7 +241,7 @@ impl Keys {
             Err(_) => return false,
         };
         let bucket = &mut self.buckets[place];
-        match bucket.find(name) {
+        match bucket.find(sender, key) {
             // A queued key runs even if its deadline passes before the seal.
             Ok(slot) if bucket.rows[slot].stage() == Stage::Queued => {
                 bucket.update(slot, |row| KeyRow::new(name, Stage::QueuedAndCancelled, row.content()));
@@ -256,18 +303,20 @@ impl Keys {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, sender: SenderId, key: Key) {
-        if let Some(bucket) = self.bucket(key) {
-            bucket.index.prefetch(bucket.hasher.hash_one(Name::new(sender, key)));
+    pub fn prefetch(&self, Probe { created, hash }: Probe) {
+        if let Ok(place) = self.place(created / BUCKET_MS) {
+            self.buckets[place].index.prefetch(hash);
         }
     }
 
-    /// For a key whose cell of the index is on its way. Says whether it seems to have a row.
-    #[inline(always)]
-    pub fn prefetch_row(&self, sender: SenderId, key: Key) -> bool {
-        let Some(bucket) = self.bucket(key) else { return false };
-        let slot = bucket.index.find(bucket.hasher.hash_one(Name::new(sender, key)), |_| true);
-        slot.map(|slot| bucket.rows.prefetch(slot)).is_ok()
+    /// For a key whose cell of the index has been loaded.
+    #[inline(never)]
+    pub fn prefetch_row(&self, Probe { created, hash }: Probe) {
+        if let Ok(bucket) = self.place(created / BUCKET_MS).map(|place| &self.buckets[place])
+            && let Ok(slot) = bucket.index.find(hash, |_| true)
+        {
+            bucket.rows.prefetch(slot);
+        }
     }
 
     #[inline(always)]

@@ -1,7 +1,5 @@
 //! One remembered key in 32 bytes. At full rate there are 18 million of them.
 
-use std::hash::Hash;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size};
@@ -20,7 +18,7 @@ const QUOTED: u16 = PLACED + MAX_MARKETS as u16;
 const _: () = assert!(Stage::Ran as usize + (QUOTED as usize) < 1 << (u128::BITS - NAME_BITS));
 
 /// From the top: free bits, the sender, and the key's tail.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Name(u128);
 
 impl Name {

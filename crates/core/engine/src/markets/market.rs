@@ -21,7 +21,8 @@ pub const BILLION: i128 = 1_000_000_000;
 /// Whether an order on `side` with this limit may trade at `price`.
 #[inline(always)]
 pub fn reaches(side: Side, limit: Price, price: Price) -> bool {
-    if side == Side::Buy { price <= limit } else { price >= limit }
+    // Sides come in no order that a processor could predict.
+    std::hint::select_unpredictable(side == Side::Buy, price <= limit, price >= limit)
 }
 
 /// Rounds towards positive infinity. `divisor` must be positive.

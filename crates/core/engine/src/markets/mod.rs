@@ -6,6 +6,7 @@ mod funding;
 mod market;
 mod old_leverages;
 mod oracle;
+mod terms;
 
 use std::mem;
 use std::ops::Index;
@@ -18,8 +19,9 @@ pub use self::bounds::Bounds;
 pub use self::funding::Funding;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 pub use self::oracle::Prices;
+use self::terms::OrderTerms;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
-use crate::store::{Table, Visit};
+use crate::store::{Table, Visit, prefetch};
 
 pub struct Markets {
     // State.
@@ -28,7 +30,7 @@ pub struct Markets {
     // Derived.
     /// Rises whenever the worth or margin of some lot changes.
     version: u64,
-    bounds: Vec<Bounds>,
+    terms: Vec<OrderTerms>,
     /// The version at which a market last left its bounds, and got new ones.
     bounded_since: u64,
     frozen: usize,
@@ -59,9 +61,9 @@ impl Markets {
     }
 
     fn restore(table: Table<Market>) -> Self {
-        let bounds = table.iter().map(Bounds::around).collect();
+        let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        Self { table, version: 1, bounds, bounded_since: 1, frozen }
+        Self { table, version: 1, terms, bounded_since: 1, frozen }
     }
 
     #[inline]
@@ -81,12 +83,22 @@ impl Markets {
 
     #[inline(always)]
     pub fn bounds(&self, market: MarketId) -> &Bounds {
-        &self.bounds[usize::from(market.0)]
+        &self.terms(market).bounds
+    }
+
+    #[inline(always)]
+    pub fn terms(&self, market: MarketId) -> &OrderTerms {
+        &self.terms[usize::from(market.0)]
     }
 
     #[inline]
     pub fn get(&self, market: MarketId) -> Result<&Market, Rejection> {
         self.table.get(u32::from(market.0)).ok_or(Rejection::UnknownMarket)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, market: MarketId) {
+        prefetch(self.terms.as_ptr().wrapping_add(market.0.into()));
     }
 
     /// The market, unless it is unknown or delisted.
@@ -117,7 +129,7 @@ impl Markets {
         if self.table.iter().any(|listed| listed.spec.symbol.eq_ignore_ascii_case(&spec.symbol)) {
             return Err(Rejection::AlreadyExists);
         }
-        self.bounds.push(Bounds::around(&market));
+        self.terms.push(OrderTerms::of(&market));
         let id = market.id;
         self.table.insert(market);
         Ok(id)
@@ -146,9 +158,10 @@ impl Markets {
             self.frozen += usize::from(market.is_frozen());
             market.set_margins();
             self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
-            let bounds = &mut self.bounds[usize::from(market.id.0)];
-            if !bounds.hold(market) {
-                (*bounds, self.bounded_since) = (Bounds::around(market), self.version);
+            let terms = &mut self.terms[usize::from(market.id.0)];
+            match mem::replace(terms, OrderTerms::of(market)).bounds {
+                bounds if bounds.hold(market) => terms.bounds = bounds,
+                _ => self.bounded_since = self.version,
             }
             result
         })

@@ -6,10 +6,15 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::peer::Refused;
-use tidewater_types::{Class, Entry, Fate, HolderId};
+use tidewater_types::{Class, Entry, Fate, HolderId, Key};
 
 use crate::Engine;
 use crate::books::Notes;
+
+#[inline(always)]
+fn is_doomed((key, attempt, class): (Key, Attempt, Class)) -> bool {
+    attempt.is_trial || refuses_at_random(key, attempt.serial, class)
+}
 
 impl Engine {
     /// The attempts that were refused since the last call. Those that are not taken before the next
@@ -22,31 +27,36 @@ impl Engine {
     /// own answers and use no share. A trial is always refused.
     #[inline(always)]
     pub(super) fn admit(&mut self, routed: &Routed) -> Result<(), Refused> {
-        let Routed { attempt, entry: Entry { key, ref action, .. }, .. } = *routed;
+        let Routed { attempt, entry: Entry { sender, key, ref action }, .. } = *routed;
         let (Some(attempt), Some(class)) = (attempt, action.class()) else { return Ok(()) };
-        let is_doomed = attempt.is_trial || refuses_at_random(key, attempt.serial, class);
-        if !is_doomed && self.shares.ledger.charge_anyone(action.cost()) {
+        if self.admit_unjudged((key, attempt, class), action.cost()) {
             return Ok(());
         }
-        self.judge_share(routed, attempt, class, is_doomed)
+        if !attempt.is_trial && self.fate(sender, key) != Fate::Unseen {
+            return Ok(());
+        }
+        self.judge_share(routed, attempt, class)
     }
 
+    /// Admits an entry if it makes no difference whose it is. False, with nothing done, if it does.
+    #[inline(always)]
+    pub(super) fn admit_unjudged(&mut self, entry: (Key, Attempt, Class), cost: u32) -> bool {
+        !is_doomed(entry) && self.shares.ledger.charge_anyone(cost)
+    }
+
+    /// For a trial, or an entry that would claim its key.
     #[inline(never)]
-    fn judge_share(
+    pub(super) fn judge_share(
         &mut self,
         routed: &Routed,
         attempt: Attempt,
         class: Class,
-        is_doomed: bool,
     ) -> Result<(), Refused> {
         let Routed { gateway, stamp, entry: ref entry @ Entry { sender, key, .. }, .. } = *routed;
         let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
-        if !is_trial && self.fate(sender, key) != Fate::Unseen {
-            return Ok(());
-        }
         let offer = self.offer(entry, stamp);
         let verdict = match offer {
-            _ if is_doomed => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
+            _ if is_doomed((key, attempt, class)) => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
             Some(offer) => {
                 self.shares.ledger.judge(Offer { waited_ms: waited_ms.into(), is_repeat, is_heavy, ..offer })
             }

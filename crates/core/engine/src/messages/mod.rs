@@ -8,6 +8,8 @@ mod cancels;
 mod claim;
 mod cost;
 mod grants;
+mod intake;
+mod lean;
 mod markets;
 mod money;
 mod operator;
@@ -20,49 +22,21 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
-use tidewater_types::peer::Notice;
-use tidewater_types::quick::fingerprint_all;
-use tidewater_types::{Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId};
+use tidewater_types::{Action, Class, Effect, Entry, Fate, Outcome, Rejection, SenderId};
 
 pub use self::admin::hash_of;
 use self::cancels::cancelled;
 use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
+pub use self::intake::Applied;
 use self::outcome::Verdict;
 pub use self::queues::SealQueues;
 use crate::Engine;
 use crate::block::name_of;
 use crate::books::{Guesses, Notes, order_id};
 use crate::incoming::Incoming;
-use crate::pipeline::pipeline;
-
-/// The most entries that go through the pipeline together.
-const CHUNK: usize = 1024;
 
 impl Engine {
-    /// Takes in committed entries, and gives each a notice. Cancels, exits, operator actions that move no
-    /// money and most post-only orders run at once. The rest get a second notice at a seal. How entries are
-    /// split over calls changes nothing.
-    pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
-        for entries in entries.chunks(CHUNK) {
-            // Hashing reads back what it has just written. Among the messages' own writes, which miss
-            // the cache, that would wait for all of them.
-            let mut contents = [Fingerprint::default(); CHUNK];
-            fingerprint_all(entries, &mut contents);
-            pipeline(
-                self,
-                entries,
-                #[inline(always)]
-                |engine, at, routed @ Routed { gateway, entry, .. }, notes| {
-                    engine.commit(routed, contents[at], notes, |fate| {
-                        notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
-                    });
-                },
-            );
-        }
-        self.block.catch_up();
-    }
-
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
     fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {

@@ -1,74 +1,29 @@
 //! What is loaded for a message at each stage of the [pipeline](crate::pipeline).
 
-use tidewater_types::batch::Routed;
+use tidewater_types::Entry;
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Action, Entry};
 
 use super::claim::Claim;
 use crate::Engine;
-use crate::books::{Loader, Notes};
+use crate::books::{Loader, Notes, Placing, order_id};
 use crate::incoming::Incoming;
 use crate::pipeline::Prefetch;
+use crate::store::{Sighting, hash_of};
 
 impl Engine {
     #[inline(always)]
-    fn loader(&self) -> Loader<'_> {
+    pub(super) fn loader(&self) -> Loader<'_> {
         Loader { markets: &self.markets, accounts: &self.accounts, access: &self.access, books: &self.books }
     }
 }
 
-/// A message at its commit.
-impl Prefetch<Engine> for Routed {
-    type Notes = Notes;
-
-    #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
-        let Entry { sender, key, ref action } = self.entry;
-        if stage == 0 {
-            engine.keys.prefetch(sender, key);
-        }
-        if let Action::Cancel { order } = *action {
-            return engine.books.prefetch_cancel(
-                (&engine.keys, &engine.accounts),
-                sender,
-                order,
-                stage,
-                &mut notes.named,
-            );
-        }
-        let Some(order) = Incoming::of(&self.entry) else { return };
-        if let Some(&old) = order.after {
-            engine.books.prefetch_cancel(
-                (&engine.keys, &engine.accounts),
-                sender,
-                old,
-                stage,
-                &mut notes.named,
-            );
-        }
-        if stage < 2 {
-            // Its cancel has most likely overtaken it, so it will not rest.
-            notes.is_known = stage == 1 && engine.keys.prefetch_row(sender, key);
-        }
-        if order.is_post_only() && !notes.is_known {
-            engine.loader().prefetch_order(&order, stage, notes);
-        }
-    }
-}
-
-/// One of the orders that a message cancels.
+/// An order that a message cancels.
 impl Prefetch<Engine> for OrderRef {
-    type Notes = Notes;
+    type Notes = Sighting;
 
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
-        engine.books.prefetch_cancel(
-            (&engine.keys, &engine.accounts),
-            self.sender,
-            self.key,
-            stage,
-            &mut notes.named,
-        );
+    fn prefetch(&self, engine: &Engine, stage: usize, sighting: &mut Sighting) {
+        engine.loader().prefetch_cancel(&engine.keys, self, stage, sighting);
     }
 }
 
@@ -86,7 +41,11 @@ impl Prefetch<Engine> for (Entry, Claim) {
         if claim.is_doomed {
             return engine.loader().prefetch_authority(entry.sender, order.terms, stage, notes);
         }
-        engine.loader().prefetch_order(&order, stage, notes);
+        engine.loader().prefetch_order(
+            &Placing::new(entry.sender, order.terms, hash_of(order_id(entry.sender, entry.key))),
+            stage,
+            notes,
+        );
         if !order.is_post_only() {
             engine.loader().prefetch_take(order.terms, stage, notes);
         }

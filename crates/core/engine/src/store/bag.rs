@@ -2,7 +2,9 @@
 
 use super::{Slot, prefetch};
 
-/// Marks a cell that holds no slot. Its other bits are the next vacant cell, or 0.
+/// So many cells have a bit that says whether they are used, so a slot leaves one without touching it.
+const MARKED: u32 = u64::BITS;
+/// Marks a later cell that holds no slot. Its other bits are the next such cell, or 0.
 const VACANT: u32 = 1 << 31;
 const LEAST_CELLS: usize = 4;
 
@@ -10,48 +12,102 @@ const LEAST_CELLS: usize = 4;
 #[derive(Clone, Copy, Default)]
 pub struct Cell(u32);
 
-/// Cell 0 is always vacant, and leads to the others that are.
+impl Cell {
+    /// Whether a removal reads it.
+    #[inline(always)]
+    pub fn is_linked(self) -> bool {
+        self.0 >= MARKED
+    }
+}
+
 #[derive(Clone, Default)]
-pub struct Bag(Box<[u32]>);
+pub struct Bag {
+    used: u64,
+    /// The first after those that are marked is always vacant, and leads to the others that are.
+    cells: Box<[u32]>,
+}
 
 impl Bag {
     pub fn capacity(&self) -> usize {
-        self.0.len()
+        self.cells.len()
     }
 
     #[inline(always)]
     pub fn insert(&mut self, slot: Slot) -> Cell {
-        let cell = match self.0.first() {
-            Some(&first) if first != VACANT => first & !VACANT,
-            _ => self.grow(),
-        };
-        self.0[0] = std::mem::replace(&mut self.0[cell as usize], slot.0);
+        let cell = self.used.trailing_ones();
+        if cell as usize == self.cells.len() || cell == MARKED && self.cells[MARKED as usize] == VACANT {
+            self.grow();
+        }
+        if cell < MARKED {
+            (self.used, self.cells[cell as usize]) = (self.used | 1 << cell, slot.0);
+            return Cell(cell);
+        }
+        let cell = self.cells[MARKED as usize] & !VACANT;
+        self.cells[MARKED as usize] = std::mem::replace(&mut self.cells[cell as usize], slot.0);
         Cell(cell)
     }
 
     #[inline(always)]
     pub fn remove(&mut self, Cell(cell): Cell) {
-        self.0[cell as usize] = std::mem::replace(&mut self.0[0], VACANT | cell);
+        if cell < MARKED {
+            self.used &= !(1 << cell);
+        } else {
+            self.cells[cell as usize] = std::mem::replace(&mut self.cells[MARKED as usize], VACANT | cell);
+        }
     }
 
     /// In an order that differs between replicas.
     pub fn iter(&self) -> impl Iterator<Item = Slot> {
-        self.0.iter().filter(|&&cell| cell < VACANT).map(|&cell| Slot(cell))
+        let is_used = |&(&held, cell): &(&u32, u32)| {
+            if cell < MARKED { self.used >> cell & 1 == 1 } else { held < VACANT }
+        };
+        self.cells.iter().zip(0..).filter(is_used).map(|(&held, _)| Slot(held))
     }
 
-    /// For an insertion, or the removal of `cell`.
+    /// For a walk from this cell on, or its removal.
     #[inline(always)]
     pub fn prefetch(&self, Cell(cell): Cell) {
-        prefetch(self.0.as_ptr());
-        prefetch(self.0.as_ptr().wrapping_add(cell as usize));
+        prefetch(self.cells.as_ptr().wrapping_add(cell as usize));
+        prefetch(self.cells.as_ptr().wrapping_add(cell.min(MARKED) as usize));
     }
 
-    /// Returns the first of the new cells.
+    #[inline(always)]
+    pub fn prefetch_insertion(&self) {
+        prefetch(self.cells.as_ptr().wrapping_add(self.used.trailing_ones() as usize));
+    }
+
     #[inline(never)]
-    fn grow(&mut self) -> u32 {
-        let (len, new_len) = (self.0.len() as u32, (2 * self.0.len()).max(LEAST_CELLS) as u32);
+    fn grow(&mut self) {
+        let (len, new_len) = (self.cells.len() as u32, (2 * self.cells.len()).max(LEAST_CELLS) as u32);
         let added = (len..new_len).map(|cell| VACANT | (cell + 1) & (new_len - 1));
-        self.0 = self.0.iter().copied().chain(added).collect();
-        len.max(1)
+        self.cells = self.cells.iter().copied().chain(added).collect();
+        if len > MARKED {
+            self.cells[MARKED as usize] = VACANT | len;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+    use rand_xoshiro::Xoshiro256PlusPlus;
+
+    use super::*;
+
+    #[test]
+    fn it_agrees_with_a_list_and_reuses_its_cells_as_it_fills_and_empties() {
+        let rng = &mut Xoshiro256PlusPlus::seed_from_u64(0);
+        let (mut bag, mut list, mut most) = (Bag::default(), Vec::new(), 0);
+        for step in 0..10_000 {
+            if list.is_empty() || rng.random_bool(if step / 1_000 % 2 == 0 { 0.7 } else { 0.3 }) {
+                list.push((step, bag.insert(Slot(step))));
+            } else {
+                bag.remove(list.remove(rng.random_range(0..list.len())).1);
+            }
+            most = most.max(list.len());
+            let mut held = Vec::from_iter(bag.iter().map(|slot| slot.0));
+            held.sort_unstable();
+            assert!(list.iter().map(|it| it.0).eq(held) && bag.capacity() <= 2 * most + 2);
+        }
     }
 }

@@ -1,31 +1,47 @@
-//! A hash index that grows one small segment at a time (extendible hashing).
+//! A hash index that grows one segment at a time.
 //!
 //! A library hash map stops for milliseconds when it doubles at a million entries, and cannot be
 //! prefetched. Here the top bits of a hash pick a segment, the low bits a cache line in it, and a full
-//! segment splits in two without reading any row.
+//! segment doubles without reading any row.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, Hash, Hasher};
+use std::sync::LazyLock;
 
 use foldhash::quality::RandomState;
 use wide::u32x8;
 
 use super::prefetch;
+use crate::limits::sized;
 
-const GROUPS: usize = 128;
+/// A segment of a million entries' index doubles in 30 µs.
+const SEGMENTS: usize = sized(256, 2);
 const CELLS: usize = 7;
 /// Five eighths full, at which one group in twelve overflows.
-const SPLIT_AT: u32 = 560;
+const EIGHTHS_USED: usize = 5;
 /// No hash has this value.
 const EMPTY: u32 = 0;
 
-/// Maps hashes to slots. The seed is secret, so clients cannot choose keys that collide; and the index
-/// cannot be iterated, so the seed changes nothing but speed.
+/// The hash by which every index finds this id. The seed is secret, so clients cannot choose keys that collide; and no
+/// index can be iterated, so the seed changes nothing but speed.
+#[inline(always)]
+#[expect(clippy::manual_hash_one, reason = "that is not always inlined")]
+pub fn hash_of(id: impl Hash) -> u32 {
+    static HASHER: LazyLock<RandomState> = LazyLock::new(RandomState::default);
+    let mut hasher = HASHER.build_hasher();
+    id.hash(&mut hasher);
+    (hasher.finish() as u32).max(EMPTY + 1)
+}
+
+/// `hash`, unless it is 0 and so has yet to be worked out.
+#[inline(always)]
+pub fn or_hash_of(hash: u32, id: impl Hash + Copy) -> u32 {
+    debug_assert!(hash == EMPTY || hash == hash_of(id));
+    if hash == EMPTY { hash_of(id) } else { hash }
+}
+
+/// Maps hashes to slots.
 pub struct Index {
-    hasher: RandomState,
-    /// The segment for each value of a hash's top `depth` bits.
-    directory: Vec<u32>,
-    depth: u32,
-    segments: Vec<Segment>,
+    segments: Box<[Segment; SEGMENTS]>,
 }
 
 /// One cache line, searched without a branch per cell.
@@ -48,68 +64,81 @@ impl Group {
 }
 
 struct Segment {
-    groups: Box<[Group; GROUPS]>,
+    /// A power of two.
+    groups: Box<[Group]>,
     len: u32,
-    /// How many top bits all of its hashes share.
-    depth: u32,
-}
-
-/// The groups that may hold `hash`, in the order to try them.
-#[inline(always)]
-fn path(hash: u32) -> impl Iterator<Item = usize> {
-    (0..GROUPS).map(move |step| (hash as usize).wrapping_add(step) % GROUPS)
 }
 
 impl Segment {
-    fn new(depth: u32) -> Self {
+    fn new(groups: usize) -> Self {
         let group = Group { hashes: [EMPTY; CELLS + 1], slots: [0; CELLS], passed: 0 };
-        Self { groups: Box::new([group; GROUPS]), len: 0, depth }
+        Self { groups: vec![group; groups].into(), len: 0 }
     }
 
-    /// The group and cell with this hash whose slot `is_match` accepts.
+    /// The group with this number, counting round.
     #[inline(always)]
-    fn find(&self, hash: u32, mut is_match: impl FnMut(u32) -> bool) -> Option<(usize, usize)> {
-        for at in path(hash) {
+    fn at(&self, number: u32) -> usize {
+        number as usize & self.groups.len().wrapping_sub(1)
+    }
+
+    #[inline(always)]
+    fn is_full(&self) -> bool {
+        self.len as usize >= self.groups.len().wrapping_mul(CELLS * EIGHTHS_USED) / 8
+    }
+
+    /// The group, cell and slot with this hash that `is_match` accepts.
+    #[inline(always)]
+    fn find(&self, hash: u32, mut is_match: impl FnMut(u32) -> bool) -> Option<(usize, usize, u32)> {
+        let mut at = self.at(hash);
+        loop {
             let group = &self.groups[at];
             let mut cells = group.matches(hash);
             while cells != 0 {
                 let cell = cells.trailing_zeros() as usize;
                 if is_match(group.slots[cell]) {
-                    return Some((at, cell));
+                    return Some((at, cell, group.slots[cell]));
                 }
                 cells &= cells - 1;
             }
-            if group.passed == 0 {
-                break;
+            at = self.at(at as u32 + 1);
+            if group.passed == 0 || at == self.at(hash) {
+                return None;
             }
         }
-        None
     }
 
     #[inline(always)]
     fn insert(&mut self, hash: u32, slot: u32) {
         self.len += 1;
-        for at in path(hash) {
+        let mut at = self.at(hash);
+        loop {
             let group = &mut self.groups[at];
             let cell = group.matches(EMPTY).trailing_zeros() as usize;
             if cell < CELLS {
-                (group.hashes[cell], group.slots[cell]) = (hash, slot);
-                return;
+                return (group.hashes[cell], group.slots[cell]) = (hash, slot);
             }
             group.passed += 1;
+            at = self.at(at as u32 + 1);
         }
-        unreachable!("a segment splits before it is full");
     }
 
     #[inline(always)]
     fn take(&mut self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let (at, cell) = self.find(hash, is_match)?;
+        let (at, cell, slot) = self.find(hash, is_match)?;
         self.groups[at].hashes[cell] = EMPTY;
         self.len -= 1;
-        for passed in path(hash).take_while(|&passed| passed != at) {
+        let mut passed = self.at(hash);
+        while passed != at {
             self.groups[passed].passed -= 1;
+            passed = self.at(passed as u32 + 1);
         }
-        Some(self.groups[at].slots[cell])
+        Some(slot)
+    }
+
+    #[cold]
+    fn double(&mut self) {
+        let half = std::mem::replace(self, Self::new(2 * self.groups.len()));
+        half.entries().for_each(|(hash, slot)| self.insert(hash, slot));
     }
 
     fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
@@ -120,78 +149,53 @@ impl Segment {
 
 impl Default for Index {
     fn default() -> Self {
-        Self { hasher: RandomState::default(), directory: vec![0], depth: 0, segments: vec![Segment::new(0)] }
+        Self { segments: Box::new(std::array::from_fn(|_| Segment::new(1))) }
     }
 }
 
 impl Index {
-    #[inline(always)]
-    pub fn hash(&self, id: impl Hash) -> u32 {
-        (self.hasher.hash_one(id) as u32).max(EMPTY + 1)
-    }
-
     /// The slot with this hash that `is_match` accepts.
     #[inline(always)]
     pub fn find(&self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let segment = &self.segments[self.segment_of(hash)];
-        segment.find(hash, is_match).map(|(at, cell)| segment.groups[at].slots[cell])
+        self.segments[segment_of(hash)].find(hash, is_match).map(|(.., slot)| slot)
     }
 
     #[inline(always)]
     pub fn insert(&mut self, hash: u32, slot: u32) {
-        while self.segments[self.segment_of(hash)].len >= SPLIT_AT {
-            self.split(hash);
+        let segment = &mut self.segments[segment_of(hash)];
+        if segment.is_full() {
+            segment.double();
         }
-        let segment = self.segment_of(hash);
-        self.segments[segment].insert(hash, slot);
+        segment.insert(hash, slot);
     }
 
     /// Removes what [`find`](Self::find) would return.
     #[inline(always)]
     pub fn take(&mut self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
-        let segment = self.segment_of(hash);
-        self.segments[segment].take(hash, is_match)
+        self.segments[segment_of(hash)].take(hash, is_match)
     }
 
     #[inline(always)]
     pub fn prefetch(&self, hash: u32) {
-        prefetch(&self.segments[self.segment_of(hash)].groups[hash as usize % GROUPS]);
+        prefetch(self.home(hash));
     }
 
     /// Also loads the next group, since several insertions in a hundred find the first one full.
     #[inline(always)]
     pub fn prefetch_insertion(&self, hash: u32) {
-        let groups = &self.segments[self.segment_of(hash)].groups;
-        path(hash).take(2).for_each(|at| prefetch(&groups[at]));
+        let home = self.home(hash);
+        prefetch(home);
+        prefetch(home.wrapping_add(1));
     }
 
     #[inline(always)]
-    fn segment_of(&self, hash: u32) -> usize {
-        self.directory[top_bits(hash, self.depth)] as usize
-    }
-
-    #[cold]
-    fn split(&mut self, hash: u32) {
-        let low = self.segment_of(hash);
-        let depth = self.segments[low].depth + 1;
-        if depth > self.depth {
-            self.directory = self.directory.iter().flat_map(|&segment| [segment; 2]).collect();
-            self.depth = depth;
-        }
-        let mut halves = [Segment::new(depth), Segment::new(depth)];
-        for (hash, slot) in self.segments[low].entries() {
-            halves[top_bits(hash, depth) & 1].insert(hash, slot);
-        }
-        let span = 1 << (self.depth - depth);
-        let first = (top_bits(hash, depth) | 1) * span;
-        self.directory[first..first + span].fill(self.segments.len() as u32);
-        let [low_half, high_half] = halves;
-        self.segments[low] = low_half;
-        self.segments.push(high_half);
+    fn home(&self, hash: u32) -> *const Group {
+        let segment = &self.segments[segment_of(hash)];
+        segment.groups.as_ptr().wrapping_add(segment.at(hash))
     }
 }
 
 #[inline(always)]
-fn top_bits(hash: u32, bits: u32) -> usize {
-    (u64::from(hash) << bits >> 32) as usize
+fn segment_of(hash: u32) -> usize {
+    (hash >> (u32::BITS - SEGMENTS.ilog2())) as usize
 }

@@ -17,12 +17,13 @@ pub use bag::{Bag, Cell};
 pub use bits::Bits;
 pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
+pub use index::{hash_of, or_hash_of};
 pub use pages::{Frozen, Pages};
 #[cfg(test)]
 pub use reads::READS;
 pub use reads::note_reads;
 pub use section::{FrozenSection, Reader, Section, Visit, Whole};
-pub use slab::{Cursor, Keyed, Sighting, Slab};
+pub use slab::{Beside, Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tally::Tally;

@@ -19,6 +19,8 @@ pub struct Pages<T, const N: usize = 1024> {
     /// `None` for a page that is in `shared`. Every message reads dozens of items, so this is kept plain.
     own: Vec<Option<Page<T, N>>>,
     shared: Vec<Option<Shared<T, N>>>,
+    /// Where each page is, whoever has it. Only for prefetching.
+    addresses: Vec<usize>,
     len: usize,
     /// `None` unless the pages are watched.
     overwritten: Option<Overwritten<T>>,
@@ -84,7 +86,7 @@ fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
 
 impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
-        Self { own: Vec::new(), shared: Vec::new(), len: 0, overwritten: None }
+        Self { own: Vec::new(), shared: Vec::new(), addresses: Vec::new(), len: 0, overwritten: None }
     }
 }
 
@@ -108,8 +110,13 @@ impl<T, const N: usize> Pages<T, N> {
 
     #[inline(always)]
     pub fn prefetch(&self, place: u32) {
-        if let Some(item) = self.get(place) {
+        if let Some(&page) = self.addresses.get(place as usize / N) {
+            let item = std::ptr::without_provenance::<T>(page).wrapping_add(place as usize % N);
             prefetch(item);
+            // It may end in another cache line.
+            if !size_of::<T>().is_power_of_two() {
+                prefetch(item.wrapping_add(1).wrapping_byte_sub(1));
+            }
         }
     }
 
@@ -134,7 +141,9 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
 
     #[cold]
     fn add_page(&mut self) {
-        self.own.push(Some(boxed(vec![T::default(); N])));
+        let page: Page<T, N> = boxed(vec![T::default(); N]);
+        self.addresses.push(page.as_ptr().addr());
+        self.own.push(Some(page));
         if self.overwritten.is_some() {
             self.share(self.own.len() - 1);
         }
@@ -149,7 +158,11 @@ impl<T: Clone, const N: usize> Pages<T, N> {
             return self.get_watched_mut(place);
         }
         match self.shared[number].take_if(|shared| shared.is_worn()) {
-            Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
+            Some(shared) => {
+                let page = self.own[number].insert(shared.into_page());
+                self.addresses[number] = page.as_ptr().addr();
+                &mut page[at]
+            }
             None => self.shared[number].as_mut().expect("the page is shared").patch(at),
         }
     }
@@ -170,6 +183,7 @@ impl<T: Clone, const N: usize> Pages<T, N> {
         let (own, shared) = (&mut self.own[number], &mut self.shared[number]);
         let patched = shared.take_if(|shared| !shared.patches.is_empty());
         if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
+            self.addresses[number] = page.as_ptr().addr();
             // An odd step visits every value of a byte.
             *shared = Some(Shared::new(page, (number * 159) as u8));
         }

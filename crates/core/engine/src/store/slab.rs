@@ -3,7 +3,7 @@
 use std::hash::Hash;
 use std::ops::{Index as IndexOp, IndexMut};
 
-use super::index::Index;
+use super::index::{Index, hash_of, or_hash_of};
 use super::{Address, NONE, Numbered, Pages, Slot};
 
 /// Rows that a walk loads before it reaches them.
@@ -16,7 +16,7 @@ pub trait Keyed: Clone {
 }
 
 /// The hash of an id, and a guess at its slot.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Sighting {
     pub slot: Slot,
     pub hash: u32,
@@ -29,6 +29,26 @@ impl Sighting {
 /// How far a walk round a slab has come.
 #[derive(Default)]
 pub struct Cursor(u32);
+
+/// What is seldom needed of a slab's rows, and so is kept out of their cache lines.
+#[derive(Default)]
+pub struct Beside<T>(Pages<T, 4096>);
+
+impl<T: Copy + Default> Beside<T> {
+    /// It must have been set.
+    pub fn get(&self, slot: Slot) -> T {
+        self.0[slot.0]
+    }
+
+    pub fn set(&mut self, slot: Slot, value: T) {
+        (self.0.len()..=slot.0 as usize).for_each(|_| _ = self.0.push(T::default()));
+        self.0[slot.0] = value;
+    }
+
+    pub fn prefetch(&self, slot: Slot) {
+        self.0.prefetch(slot.0);
+    }
+}
 
 pub struct Slab<T> {
     pub(super) rows: Pages<Option<T>>,
@@ -60,9 +80,15 @@ impl<T: Keyed> Slab<T> {
         self.rows.get(at.slot().0)?.as_ref()
     }
 
+    /// The slot that the next row will get.
+    #[inline(always)]
+    pub fn next_slot(&self) -> Slot {
+        self.free.last().copied().unwrap_or(Slot(self.rows.len() as u32))
+    }
+
     #[inline(always)]
     pub fn hash(&self, id: T::Id) -> u32 {
-        self.index.hash(id)
+        hash_of(id)
     }
 
     #[inline(always)]
@@ -115,12 +141,23 @@ impl<T: Keyed> Slab<T> {
     /// The row's id must be new.
     #[inline(always)]
     pub fn insert(&mut self, row: T) -> Slot {
-        let hash = self.hash(row.id());
-        let slot = self.free.pop().unwrap_or_else(|| Slot(self.rows.push(None)));
+        self.insert_by(0, row)
+    }
+
+    /// `hash` is that of its id, or 0.
+    #[inline(always)]
+    pub fn insert_by(&mut self, hash: u32, row: T) -> Slot {
+        let hash = or_hash_of(hash, row.id());
+        let slot = self.free.pop().unwrap_or_else(|| self.add_slot());
         self.rows[slot.0] = Some(row);
         self.index.insert(hash, slot.0);
         self.len += 1;
         slot
+    }
+
+    #[inline(never)]
+    fn add_slot(&mut self) -> Slot {
+        Slot(self.rows.push(None))
     }
 
     #[inline(always)]
@@ -164,7 +201,12 @@ impl<T: Keyed> Slab<T> {
 
     #[inline(always)]
     pub fn prefetch_insertion(&self, id: T::Id) {
-        self.index.prefetch_insertion(self.hash(id));
+        self.prefetch_insertion_at(self.hash(id));
+    }
+
+    #[inline(always)]
+    pub fn prefetch_insertion_at(&self, hash: u32) {
+        self.index.prefetch_insertion(hash);
     }
 
     /// Starts loading the slot that will be reused after `others` have been.

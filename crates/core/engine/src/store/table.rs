@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot};
+use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot, or_hash_of};
 
 /// Rows that are read from a snapshot before any is indexed, so that their cache misses overlap.
 const READ_TOGETHER: u32 = 32;
@@ -90,8 +90,14 @@ impl<T: Row> Table<T> {
 
     #[inline(always)]
     pub fn insert(&mut self, row: T) -> Slot {
+        self.insert_by(0, row)
+    }
+
+    /// `hash` is that of its id, or 0.
+    #[inline(always)]
+    pub fn insert_by(&mut self, hash: u32, row: T) -> Slot {
         self.sum.add(row.sum());
-        self.slab.insert(row)
+        self.slab.insert_by(hash, row)
     }
 
     #[inline(always)]
@@ -111,7 +117,7 @@ impl<T: Row> Table<T> {
     pub fn locate(&self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<(Sighting, &T)> {
         let guessed = self.get(slot).filter(|row| row.id() == id).map(|row| (slot, row));
         let (slot, row) = guessed.or_else(|| self.search(id))?;
-        Some((Sighting { slot, hash }, row))
+        Some((Sighting { slot, hash: or_hash_of(hash, id) }, row))
     }
 
     /// Removes a row that was just located.
@@ -144,6 +150,17 @@ impl<T: Row> Table<T> {
         T: Extended,
     {
         self.slab[at.slot()].derived_mut()
+    }
+
+    /// Returns the row as it then is.
+    #[inline(always)]
+    pub fn change_derived(&mut self, slot: Slot, change: impl FnOnce(&mut T::Derived)) -> &T
+    where
+        T: Extended,
+    {
+        let row = &mut self.slab[slot];
+        change(row.derived_mut());
+        row
     }
 
     pub(super) fn pages(&mut self) -> &mut Pages<Option<T>> {

@@ -1,9 +1,11 @@
 //! Amounts laid end to end in the order of their keys, so that one can be found by its place in their sum.
 
+use tidewater_types::cache::prefetch_all;
+
 use crate::limits::sized;
 
 /// The most entries in a node.
-const WIDTH: usize = sized(64, 3);
+const WIDTH: usize = sized(31, 3);
 
 /// A B-tree whose nodes know their sums. Its shape depends on its history, and no answer does.
 #[derive(Default)]
@@ -16,9 +18,10 @@ pub struct Tally {
 #[derive(Default)]
 struct Node {
     /// In a branch, no key below a child is less than the child's. Its first child also takes all lesser keys.
-    keys: Vec<u32>,
-    /// None is 0.
-    amounts: Vec<u64>,
+    keys: [u32; WIDTH + 1],
+    /// None of the first `len` is 0.
+    amounts: [u64; WIDTH + 1],
+    len: usize,
     /// Empty in a leaf.
     children: Vec<Node>,
 }
@@ -37,12 +40,22 @@ impl Tally {
         let before = self.root.set(key, amount);
         self.total = self.total - before + amount;
         self.len = self.len - usize::from(before > 0) + usize::from(amount > 0);
-        if self.root.keys.len() > WIDTH {
+        if self.root.len > WIDTH {
             let only = std::mem::take(&mut self.root);
-            self.root = Node { keys: vec![only.keys[0]], amounts: vec![self.total], children: vec![only] };
+            self.root.insert(0, only.keys[0], self.total);
+            self.root.children.push(only);
             self.root.split(0);
         }
         before
+    }
+
+    /// Starts loading the node at this depth on the way to `key`. Those above it should have been loaded.
+    #[inline]
+    pub fn prefetch(&self, key: u32, depth: usize) {
+        let node = (0..depth).try_fold(&self.root, |node, _| {
+            if node.children.is_empty() { None } else { Some(&node.children[node.child_for(key)]) }
+        });
+        node.inspect(|node| prefetch_all(*node));
     }
 
     /// The key whose amount covers `place`, which must be below the total, and where that amount ends.
@@ -61,42 +74,52 @@ impl Tally {
 }
 
 impl Node {
+    #[inline(always)]
+    fn child_for(&self, key: u32) -> usize {
+        self.keys[1..self.len].partition_point(|&least| least <= key)
+    }
+
     fn set(&mut self, key: u32, amount: u64) -> u64 {
         let (at, before) = if self.children.is_empty() {
-            let at = self.keys.binary_search(&key).unwrap_or_else(|at| {
-                self.keys.insert(at, key);
-                self.amounts.insert(at, 0);
+            let at = self.keys[..self.len].binary_search(&key).unwrap_or_else(|at| {
+                self.insert(at, key, 0);
                 at
             });
             (at, self.amounts[at])
         } else {
-            let at = self.keys[1..].partition_point(|&least| least <= key);
+            let at = self.child_for(key);
             (at, self.children[at].set(key, amount))
         };
         self.amounts[at] = self.amounts[at] - before + amount;
         if self.amounts[at] == 0 {
-            self.keys.remove(at);
-            self.amounts.remove(at);
+            self.keys.copy_within(at + 1..self.len, at);
+            self.amounts.copy_within(at + 1..self.len, at);
+            self.len -= 1;
             if !self.children.is_empty() {
                 self.children.remove(at);
             }
-        } else if self.children.get(at).is_some_and(|child| child.keys.len() > WIDTH) {
+        } else if self.children.get(at).is_some_and(|child| child.len > WIDTH) {
             self.split(at);
         }
         before
     }
 
+    fn insert(&mut self, at: usize, key: u32, amount: u64) {
+        self.keys.copy_within(at..self.len, at + 1);
+        self.amounts.copy_within(at..self.len, at + 1);
+        (self.keys[at], self.amounts[at], self.len) = (key, amount, self.len + 1);
+    }
+
     fn split(&mut self, at: usize) {
         let (left, half) = (&mut self.children[at], WIDTH.div_ceil(2));
-        let right = Self {
-            keys: left.keys.split_off(half),
-            amounts: left.amounts.split_off(half),
-            children: left.children.split_off(half.min(left.children.len())),
-        };
-        let moved: u64 = right.amounts.iter().sum();
+        let children = left.children.split_off(half.min(left.children.len()));
+        let mut right = Self { len: left.len - half, children, ..*left };
+        right.keys.rotate_left(half);
+        right.amounts.rotate_left(half);
+        left.len = half;
+        let moved: u64 = right.amounts[..right.len].iter().sum();
         self.amounts[at] -= moved;
-        self.keys.insert(at + 1, right.keys[0]);
-        self.amounts.insert(at + 1, moved);
+        self.insert(at + 1, right.keys[0], moved);
         self.children.insert(at + 1, right);
     }
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::dag::Anchor;
 use tidewater_types::seal::Seal;
@@ -249,7 +250,8 @@ impl Traffic {
         let shard = HolderId(sender.0).shard(SHARDS);
         let lane = LaneId { shard, replica: ReplicaId(replica), kind, incarnation: Incarnation(1) };
         let entry = Entry { sender, key, action };
-        let routed = Routed::new(GatewayId(replica.into()), Stamp::at(time), entry);
+        let attempt = Some(Attempt { is_heavy: kind == LaneKind::Heavy, ..Attempt::default() });
+        let routed = Routed { attempt, ..Routed::new(GatewayId(replica.into()), Stamp::at(time), entry) };
         codec::append(beat.bodies.entry(lane).or_default(), &routed);
         key
     }

@@ -48,7 +48,8 @@ impl Trading<'_> {
     pub(in crate::books) fn bury(&mut self, found: Sighting) {
         let order = &self.books.orders.remove_found(found);
         let sweep = self.books.stakes.slab[order.stake()].swept_by().expect("the order is dead");
-        self.books.unlink(order);
+        self.books.levels.remove(order);
+        self.books.drop_notes(order);
         self.books.stakes.remove_dead(order);
         if order.reduce_only {
             self.books.reduce_only.forget(order, found.slot);

@@ -4,20 +4,11 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::{Key, Order, Rejection, SenderId, Size};
 
 use crate::Engine;
-use crate::books::{Priority, Resting, order_id};
+use crate::books::{Priority, order_id};
 use crate::incoming::{Incoming, may_rest};
 use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::messages::claim::Claim;
 use crate::store::Sighting;
-
-/// Whether `order` asks for nothing that `old` did not have, and so may have its place in the queue.
-#[inline(always)]
-fn is_smaller(order: &Order, size: u32, old: &Resting) -> bool {
-    size < old.remaining.0
-        && (order.price, order.side, order.market, order.account)
-            == (old.price, old.side, old.market, old.account)
-        && may_rest(order)
-}
 
 impl Engine {
     /// The cancel half of a replace or an amendment. It runs even if the new order is itself cancelled.
@@ -48,7 +39,7 @@ impl Engine {
         };
         match ended {
             Ok(Some(old))
-                if is_smaller(order.terms, order.terms.size.0.saturating_sub(claim.filled.0), &old) =>
+                if old.has_all_of(order.terms, Size(order.terms.size.0.saturating_sub(claim.filled.0))) =>
             {
                 self.keep_place(order, claim, old.priority);
             }
