@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::SeedableRng;
 use rand::seq::index;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_types::MarketId;
+use tidewater_types::{MarketId, Side};
 
 use crate::{Group, Workload};
 
@@ -40,6 +40,11 @@ struct Tally {
 }
 
 impl Population {
+    /// Where a leveraged account has its position, given its sender's [`markets`](Self::markets).
+    pub fn position(markets: &[MarketId], account: u32) -> (MarketId, Side) {
+        (markets[account as usize / 2 % markets.len()], [Side::Buy, Side::Sell][account as usize % 2])
+    }
+
     pub fn new(workload: Workload) -> Self {
         let skew = workload.venue.market_skew;
         let market_weights: Vec<f64> =

@@ -20,6 +20,8 @@ use crate::{Burst, Kind, Member, Population, Prices};
 pub const LARGEST_ORDER: Size = Size(10);
 /// More than rests within a take's reach, unless a book holds millions of orders there.
 const PROBE_SIZE: Size = Size(100_000_000);
+/// About ten quotes' worth, or more orders where there is dust.
+const CLOSE_SIZE: Size = Size(50);
 /// A quote is 1 to this many ticks behind the reference price.
 const QUOTE_DEPTH: i32 = 8;
 /// A limit order is up to this many ticks either side of it.
@@ -231,7 +233,7 @@ fn draw(
 ) -> Intent {
     let point: f32 = random.random();
     let market = markets.partition_point(|&(_, chance)| chance <= point).min(markets.len() - 1);
-    Intent {
+    let mut intent = Intent {
         due_us,
         sender,
         kind,
@@ -240,13 +242,21 @@ fn draw(
         side: if random.random() { Side::Buy } else { Side::Sell },
         size: match Size(random.random_range(1..=LARGEST_ORDER.0)) {
             _ if kind == Kind::Probe => PROBE_SIZE,
+            _ if kind == Kind::Close => CLOSE_SIZE,
+            _ if kind == Kind::Dust => Size(1),
             size => size,
         },
         ticks_behind: match kind {
-            Kind::Take | Kind::Probe => -2 * QUOTE_DEPTH,
+            Kind::Take | Kind::Probe | Kind::Close => -2 * QUOTE_DEPTH,
+            Kind::Dust => 1,
             Kind::Limit => random.random_range(-LIMIT_REACH..=LIMIT_REACH),
             _ => random.random_range(1..=QUOTE_DEPTH),
         },
         pick: random.random(),
+    };
+    if kind == Kind::Close {
+        let (market, side) = Population::position(&population.markets(member), intent.account);
+        (intent.market, intent.side) = (market, side.opposite());
     }
+    intent
 }

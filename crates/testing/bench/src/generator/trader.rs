@@ -153,6 +153,10 @@ impl Traders {
                 let order = self.order(drawn, lasts, &intent, prices);
                 (drawn.voice, Action::Place(order), None)
             }
+            Kind::Close => {
+                let order = self.order(drawn, TimeInForce::ImmediateOrCancel, &intent, prices);
+                (drawn.voice, Action::Place(Order { reduce_only: true, ..order }), None)
+            }
             Kind::Flash => {
                 let order = self.order(drawn, TimeInForce::PostOnly, &intent, prices);
                 let quote = self.message(sender, drawn.voice, key, Action::Place(order), None);
@@ -175,7 +179,7 @@ impl Traders {
                 (old.voice, Action::Replace { old: old.key, order }, Some(old))
             }
             // With nothing to move, a replace becomes a quote.
-            Kind::Quote | Kind::Replace | Kind::Limit => {
+            Kind::Quote | Kind::Dust | Kind::Replace | Kind::Limit => {
                 self.remember(sender, drawn);
                 let lasts =
                     if kind == Kind::Limit { TimeInForce::GoodTillCancelled } else { TimeInForce::PostOnly };

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use tidewater_types::action::SelfTrade;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Side, Size, TimeInForce};
-use tidewater_workload::{Group, LARGEST_ORDER, OPENING_PRICE};
+use tidewater_workload::{Group, LARGEST_ORDER, OPENING_PRICE, Population};
 
 use super::{LOT_MICROS, Setup, TAKER_FEE_PPM, TICK_MICROS};
 use crate::conductor::Oracle;
@@ -32,10 +32,10 @@ pub(super) async fn open(setup: &Setup<'_>, roster: &Roster, house_account: Acco
     let mut wanted = Vec::new();
     for member in population.members().filter(|&member| population.group(member).leverage > 1.0) {
         let markets = population.markets(member);
-        for place in population.accounts(member).map(|place| place as usize) {
-            let (account, owner) = roster.accounts[place];
-            let market = roster.markets[usize::from(markets[place / 2 % markets.len()].0)];
-            let side = [Side::Buy, Side::Sell][place % 2];
+        for place in population.accounts(member) {
+            let (account, owner) = roster.accounts[place as usize];
+            let (market, side) = Population::position(&markets, place);
+            let market = roster.markets[usize::from(market.0)];
             wanted.push((owner, order(account, market, side, lots(population.group(member)))));
         }
     }
