@@ -24,6 +24,13 @@ impl Trading<'_> {
         if added <= 0 || fits(added) { Ok(()) } else { Err(Rejection::OpenInterest) }
     }
 
+    /// Whether that check could reject a taker that only closes.
+    #[inline]
+    pub(super) fn may_bar_closing(&self, taker: &Taker) -> bool {
+        let market = &self.markets[taker.market];
+        market.is_unsettled && market.winners() == Some(taker.side.opposite())
+    }
+
     #[cold]
     fn adds_to(&self, side: Side, taker: &Taker, lots: u64) -> bool {
         self.planned(taker, lots).any(|(before, after)| side.sign() * after > (side.sign() * before).max(0))

@@ -119,8 +119,10 @@ impl Trading<'_> {
         let is_whole = order.time_in_force == TimeInForce::FillOrKill;
         // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
         let is_closing = order.reduce_only && !is_whole;
+        // But one that open interest rejects removes nothing, so a holder with no share left must not try again and again.
+        let is_probing = is_closing && self.block.meter.room == 0 && self.may_bar_closing(taker);
         let paid_for = match () {
-            () if is_closing => usize::MAX,
+            () if is_closing && !is_probing => usize::MAX,
             // Once it is known to fill, it may overdraw for the trades.
             () if is_whole => self.block.meter.orders_paid_for(STEPS_PER_ORDER_MET),
             () => self.block.meter.orders_paid_for(2 * STEPS_PER_ORDER_MET),
@@ -131,6 +133,9 @@ impl Trading<'_> {
         if is_whole && reach.lots < taker.lots {
             self.block.meter.is_cut = reach.is_cut;
             return Err(if reach.is_cut { Rejection::Overloaded } else { Rejection::CannotFill });
+        }
+        if is_probing && reach.is_cut {
+            return Err(Rejection::OpenInterest);
         }
         self.check_open_interest(taker, reach.lots)?;
         self.block.meter.steps += steps;

@@ -220,3 +220,29 @@ fn a_reduce_only_order_that_is_fill_or_kill_is_no_closing_order() {
     venue.seal_on(terms(100_000));
     assert_eq!(venue.effect(sender, key), Effect::Rejected(Rejection::Overloaded));
 }
+
+#[test]
+fn closing_orders_that_open_interest_rejects_cannot_use_up_a_seals_steps() {
+    let (mut venue, [_, (short, account), _]) = book(4_000);
+    let (long, longs) = venue.open(41_000_000_000);
+    venue.seal();
+    venue.send(short, Action::Place(post_only(account, Side::Sell, 4_000, 9_999)));
+    venue.send(long, Action::Place(order(longs, Side::Buy, 4_000, 9_999)));
+    venue.seal();
+    venue.operate(action::Operation::Halt { market: MarketId(0) });
+    for _ in 0..10 {
+        venue.wait(500);
+        venue.send(SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(8_900))]));
+        venue.seal();
+    }
+    let (maker, makers) = venue.open(RICH);
+    venue.operate(action::Operation::Resume { market: MarketId(0) });
+    venue.seal();
+    (0..4_000).for_each(|_| _ = venue.send(maker, Action::Place(post_only(makers, Side::Sell, 1, 9_000))));
+    let close = Action::Place(Order { reduce_only: true, ..order(account, Side::Buy, 4_000, 9_000) });
+    let keys = Vec::from_iter((0..1_000).map(|_| venue.send(short, close.clone())));
+    venue.seal();
+    assert!(
+        keys.into_iter().all(|key| venue.effect(short, key) == Effect::Rejected(Rejection::OpenInterest))
+    );
+}
