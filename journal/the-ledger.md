@@ -75,8 +75,31 @@ With the cut alone, 17,432 of 20,000 closing orders were cut in the model's cras
 orders of dust would have used those up. So a closing order costs its list price: all but the last of the orders that it
 meets leave the book, and their makers paid for that. A seal's million steps bound the stall.
 
+That left a hole: one that open interest rejects removes nothing. One holder's 10,000 of them used up every seal's steps,
+and a bystander's takes waited 7 to 15 blocks. Holding every winner's close to its share would have cut honest ones, so
+only a holder with no share left is rejected early.
+
+On idle machines, in one run each, `crash-closers` had 47,042 late messages before the ledger, and none with it and the
+workers' forecast. The closers' p99 fell from 888 to 518 ms. Quiet cancels' p99 was 222 ms in both, which suggests that a
+million steps are too many for one seal.
+
 ## Keys
 
 A key that has had less than its part may overdraw by a tenth of the allowance, and the owner by two. That was not enough
 behind a runaway agent's messages of 200 at a share of 200 a second: 9 of another agent's 15 were refused, since the
 large message filled the overdraft until it was paid off. Now a starved key goes ahead of it.
+
+## What it costs
+
+`cargo bench -p tidewater-engine -- shares`, twice, on a machine with five times more to run than it has cores. Only the
+ratios mean anything.
+
+| ns a message | asleep | awake |
+|---|---|---|
+| The usual mix | 504, 585 | 891, 796 |
+| Quotes of 600,000 holders, evenly | 1,041, 1,054 | 3,522, 3,174 |
+| A refusal | | 257, 174 |
+
+So a refusal costs 0.3 to 0.5 of a message, before decoding, where 0.15 was the first guess. An awake ledger's time went
+on three cache misses in a row (the sender, a hash map, the row) and on an allocation for each row that a seal hashed. The
+map is now an array, and that allocation is gone.

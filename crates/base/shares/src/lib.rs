@@ -30,6 +30,7 @@ use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::counts::Counts;
 use self::ledger::Ledger;
+use self::table::Id;
 
 /// Cost, in [`UNIT`]s for each message.
 pub type Amount = i64;
@@ -161,6 +162,18 @@ impl Shares {
             self.owed += u64::from(cost);
         }
         is_asleep
+    }
+
+    /// Starts loading where a holder's row is. It changes no result.
+    #[inline]
+    pub fn prefetch_place(&self, holder: HolderId, class: Class) {
+        self.ledger.iter().for_each(|ledger| ledger.holders.prefetch_place(Id::new(holder.0, class)));
+    }
+
+    /// Starts loading the row itself, some time after [`prefetch_place`](Self::prefetch_place).
+    #[inline]
+    pub fn prefetch_row(&self, holder: HolderId, class: Class) {
+        self.ledger.iter().for_each(|ledger| ledger.holders.prefetch_row(Id::new(holder.0, class)));
     }
 
     /// Counts a copy, and charges its list price if it may run.

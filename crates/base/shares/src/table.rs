@@ -1,26 +1,34 @@
 //! Rows that are forgotten when they fall idle, with a running checksum. Their places reach neither it nor any result.
 
 use std::collections::VecDeque;
-use std::collections::hash_map::Entry;
 use std::io;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
+use tidewater_types::cache::{prefetch, prefetch_all};
 use tidewater_types::{Class, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 /// How often a row is looked at, to see whether it has fallen idle.
 const REVIEW_MS: u64 = 2_000;
+/// Senders are numbered without gaps, so the index is an array, in pages of so many.
+const PAGE: usize = 4_096;
+/// How far ahead a pass over some rows starts loading them.
+const AHEAD: usize = 8;
 
 /// A holder or a sender, in a class.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Id(u64);
 
 impl Id {
     #[inline]
     pub fn new(number: u32, class: Class) -> Self {
         Self(u64::from(number) * 4 + class as u64)
+    }
+
+    #[inline]
+    fn page(self) -> (usize, usize) {
+        (self.0 as usize / PAGE, self.0 as usize % PAGE)
     }
 
     pub fn class(self) -> usize {
@@ -30,6 +38,8 @@ impl Id {
 
 #[derive(Clone, Copy)]
 pub struct Place(u32);
+
+const NOWHERE: Place = Place(u32::MAX);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Slot<R> {
@@ -45,7 +55,8 @@ struct Slot<R> {
 pub struct Table<R> {
     slots: Vec<Slot<R>>,
     free: Vec<Place>,
-    places: HashMap<Id, Place>,
+    /// By id.
+    places: Vec<Option<Box<[Place; PAGE]>>>,
     /// Every row, in order of review.
     reviews: VecDeque<Place>,
     /// These may since have been freed.
@@ -65,22 +76,56 @@ impl<R> Default for Table<R> {
 
 impl<R> Table<R> {
     pub fn len(&self) -> usize {
-        self.places.len()
+        self.reviews.len()
+    }
+
+    #[inline]
+    fn cell(&self, id: Id) -> Option<&Place> {
+        let (page, at) = id.page();
+        Some(&self.places.get(page)?.as_ref()?[at])
+    }
+
+    fn set_place(&mut self, id: Id, place: Place) {
+        let (page, at) = id.page();
+        self.places.resize(self.places.len().max(page + 1), None);
+        self.places[page].get_or_insert_with(|| Box::new([NOWHERE; PAGE]))[at] = place;
+    }
+
+    #[inline]
+    fn find(&self, id: Id) -> Option<Place> {
+        self.cell(id).copied().filter(|place| place.0 != NOWHERE.0)
     }
 
     #[inline]
     pub fn get(&self, id: Id) -> Option<&R> {
-        self.places.get(&id).map(|&place| &self[place])
+        self.find(id).map(|place| &self[place])
+    }
+
+    #[inline]
+    pub fn prefetch_place(&self, id: Id) {
+        self.cell(id).inspect(|&cell| prefetch(cell));
+    }
+
+    #[inline]
+    pub fn prefetch_row(&self, id: Id) {
+        self.prefetch(self.find(id).as_ref());
+    }
+
+    #[inline]
+    fn prefetch(&self, place: Option<&Place>) {
+        place.inspect(|place| prefetch_all(&self.slots[place.0 as usize]));
     }
 
     #[inline]
     pub fn find_or_add(&mut self, id: Id, now_ms: u64, new: impl FnOnce() -> R) -> Place {
-        let vacancy = match self.places.entry(id) {
-            Entry::Occupied(found) => return *found.get(),
-            Entry::Vacant(vacancy) => vacancy,
-        };
-        let slot = Slot { id, reviewed_ms: now_ms.min(FREE - 1), row: new(), hash: 0 };
-        let place = *vacancy.insert(self.free.last().copied().unwrap_or(Place(self.slots.len() as u32)));
+        self.find(id).unwrap_or_else(|| self.add(id, now_ms, new()))
+    }
+
+    fn add(&mut self, id: Id, now_ms: u64, row: R) -> Place {
+        let slot = Slot { id, reviewed_ms: now_ms.min(FREE - 1), row, hash: 0 };
+        let place = self.free.last().copied().unwrap_or(Place(self.slots.len() as u32));
+        self.set_place(id, place);
+        self.prefetch(self.free.iter().nth_back(AHEAD));
         if self.free.pop().is_some() {
             *self.change(place) = slot;
         } else {
@@ -106,11 +151,12 @@ impl<R> Table<R> {
         while let Some(place) =
             self.reviews.pop_front_if(|it| now_ms - self.slots[it.0 as usize].reviewed_ms >= REVIEW_MS)
         {
+            self.prefetch(self.reviews.get(AHEAD));
             let slot = self.change(place);
             let id = slot.id;
             if is_idle(id, &slot.row) {
                 slot.reviewed_ms = FREE;
-                self.places.remove(&id);
+                self.set_place(id, NOWHERE);
                 self.free.push(place);
             } else {
                 slot.reviewed_ms = now_ms.min(FREE - 1);
@@ -128,13 +174,17 @@ impl<R> Table<R> {
     where
         R: BorshSerialize,
     {
-        for place in self.changed.drain(..) {
-            let slot = &mut self.slots[place.0 as usize];
+        let mut bytes = Vec::new();
+        for at in 0..self.changed.len() {
+            self.prefetch(self.changed.get(at + AHEAD));
+            let slot = &mut self.slots[self.changed[at].0 as usize];
+            bytes.clear();
+            codec::append(&mut bytes, &*slot);
             // A free slot must not stay marked as listed, so it adds 1, which is taken off below.
-            slot.hash =
-                if slot.reviewed_ms == FREE { 1 } else { codec::with_encoding(&*slot, xxh3_64).max(1) };
+            slot.hash = if slot.reviewed_ms == FREE { 1 } else { xxh3_64(&bytes).max(1) };
             self.checksum = self.checksum.wrapping_add(slot.hash);
         }
+        self.changed.clear();
         self.checksum.wrapping_sub(self.free.len() as u64)
     }
 }
@@ -167,6 +217,12 @@ impl<R: BorshDeserialize> BorshDeserialize for Table<R> {
         let mut table = Self::default();
         for _ in 0..u32::deserialize_reader(reader)? {
             let Slot { id, reviewed_ms, row, .. } = Slot::deserialize_reader(reader)?;
+            if id.0 / 4 > u32::MAX.into() {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "a row of the ledger names no sender",
+                ));
+            }
             table.find_or_add(id, reviewed_ms, || row);
         }
         Ok(table)

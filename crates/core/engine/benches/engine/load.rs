@@ -8,6 +8,7 @@ use rand_distr::Zipf;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_engine::Engine;
 use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Block;
 use tidewater_types::seal::Seal;
@@ -48,6 +49,8 @@ pub struct Load {
     pub rng: Xoshiro256PlusPlus,
     /// The makers come first.
     pub traders: Vec<Trader>,
+    /// With one, the engine judges messages by their shares.
+    pub attempt: Option<Attempt>,
     now: UnixMillis,
     keys: u128,
     senders: u32,
@@ -73,6 +76,7 @@ impl Load {
             timing: Timing::default(),
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
             traders: Vec::new(),
+            attempt: None,
             now: 1_800_000_000_000,
             keys: 0,
             senders: 2,
@@ -126,7 +130,7 @@ impl Load {
         SenderId(self.senders - 1)
     }
 
-    fn operate(&mut self, operation: Operation) {
+    pub fn operate(&mut self, operation: Operation) {
         self.send(SenderId::OPERATOR, Action::Operate(operation.into()));
     }
 
@@ -139,7 +143,7 @@ impl Load {
             gateway: GatewayId((sender.0 % 6) as u16),
             stamp: Stamp::at(self.now - u64::from(sender.0 % 3) * 4),
             entry: Entry { sender, key, action },
-            attempt: None,
+            attempt: self.attempt,
             signatory: None,
         });
         key

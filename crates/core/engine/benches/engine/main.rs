@@ -27,8 +27,8 @@ const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
 /// The scenarios that need gigabytes.
-const LARGE: [&str; 6] = ["sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot"];
-const SCENARIOS: [(&str, fn()); 13] = [
+const LARGE: [&str; 7] = ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot"];
+const SCENARIOS: [(&str, fn()); 14] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -36,6 +36,7 @@ const SCENARIOS: [(&str, fn()); 13] = [
     ("deep", || mix("mix, a book of a million", QUIET, 6.0, 25_000, 300)),
     ("calm", calm),
     ("takes", takes),
+    ("shares", shares),
     ("sweeps", sweeps),
     ("large-sweeps", large_sweeps),
     ("many-sweeps", || [0, 500].into_iter().for_each(many_sweeps)),
@@ -156,6 +157,33 @@ fn takes() {
         };
         Some((0..100).map(block).sum())
     });
+}
+
+/// Each row offers 1.5 million messages a second. The ledger sleeps at the first capacity, and at the last it refuses nearly all.
+fn shares() {
+    let rows = [
+        ("mix, ledger asleep", QUIET, 2_000_000, Load::mixed as fn(&mut Load)),
+        ("mix, a tenth refused", QUIET, 1_350_000, Load::mixed),
+        ("quotes of 600,000, asleep", 595_000, 2_000_000, anyones_quote),
+        ("quotes of 600,000, overloaded", 595_000, 1_350_000, anyones_quote),
+        ("refusals", QUIET, 1_000, |load| {
+            let maker = any_maker(load);
+            load.quote(maker, None);
+        }),
+    ];
+    for (name, quiet, per_second, message) in rows {
+        let mut load = warm(quiet, SKEW, 8000);
+        load.operate(action::Operation::SetCapacity { per_second });
+        load.run(130, 0, message);
+        load.attempt = Some(Default::default());
+        load.run(40, FULL_BLOCK, message);
+        messages(name, &mut load, 100, FULL_BLOCK, message);
+    }
+}
+
+fn anyones_quote(load: &mut Load) {
+    let trader = load.rng.random_range(0..load.traders.len());
+    load.quote(trader, None);
 }
 
 fn sweeps() {
