@@ -35,3 +35,11 @@ it, and each of a gateway's judgements of workers would have spanned two dealing
 order, as in a failover. That doubles about a round trip's worth of their traffic, once.
 
 A worker whose lanes were dropped and are wanted again exits, like any whose lanes have ended, and its unit starts it afresh.
+
+## In an overload
+
+Workers indexed holders by the number of shards that they had started with, so after a change neighbours shared a debt. They now
+index by holder, and their primary tells them how many siblings to wait for.
+
+**Still open.** Of six simulated changes at three times the capacity, one broke `unfair`, on `global`: twice, 2 s admitted 3,580
+where the least is 3,600. The cause is not known, and the simulator does not draw that case.

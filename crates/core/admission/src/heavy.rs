@@ -38,13 +38,12 @@ struct Sending {
 }
 
 pub struct Heavy {
-    shards: u32,
     holders: Table<[Sending; 4]>,
 }
 
 impl Heavy {
-    pub fn new(shards: u8) -> Self {
-        Self { shards: shards.into(), holders: Table::default() }
+    pub fn new() -> Self {
+        Self { holders: Table::default() }
     }
 
     /// Counts an admitted message, and says whether its holder is beyond both rates.
@@ -82,6 +81,6 @@ impl Heavy {
 
     #[inline]
     fn sending(&mut self, holder: HolderId, class: Class) -> &mut Sending {
-        &mut self.holders.entry((holder.0 / self.shards) as usize)[class as usize]
+        &mut self.holders.entry(holder.0 as usize)[class as usize]
     }
 }

@@ -104,7 +104,6 @@ struct ClassLedger {
 }
 
 pub struct Ledger {
-    shards: u32,
     delay_s: f64,
     /// How long after its message a bill may come.
     bill_s: f64,
@@ -118,7 +117,7 @@ pub struct Ledger {
 }
 
 impl Ledger {
-    pub fn new(shards: u8, delay_us: Micros, seed: u64) -> Self {
+    pub fn new(delay_us: Micros, seed: u64) -> Self {
         let capacity_per_s = f64::from(Policy::default().capacity);
         let class = |_| ClassLedger {
             holders: Table::default(),
@@ -133,7 +132,6 @@ impl Ledger {
             busiest: Busiest::default(),
         };
         Self {
-            shards: u32::from(shards),
             delay_s: seconds(delay_us),
             bill_s: (BILL_DELAYS * seconds(delay_us)).min(LONGEST_BILL_S),
             weights: Vec::new(),
@@ -159,8 +157,7 @@ impl Ledger {
     pub fn roll(&mut self, now_us: Micros) {
         self.settle(now_us);
         self.markups.age(now_us, |id, class, prepaid| {
-            let Slot { holder, .. } =
-                self.classes[class as usize].holders.entry((id.0 / self.shards) as usize);
+            let Slot { holder, .. } = self.classes[class as usize].holders.entry(id.0 as usize);
             holder.deficit.refund(prepaid, holder.weight);
         });
         for ledger in &mut self.classes {
@@ -192,7 +189,7 @@ impl Ledger {
         for used in self.unsettled.entries.drain(..) {
             let ledger = &mut self.classes[used.class as usize];
             let demand = demand(&used, self.markups.note(&used));
-            ledger.offer(now_us, &used, demand, self.shards, &self.weights).holder.count_here(demand);
+            ledger.offer(now_us, &used, demand, &self.weights).holder.count_here(demand);
             self.unreported.add(used);
         }
     }
@@ -209,7 +206,7 @@ impl Ledger {
 
     pub fn ration_per_s(&self, id: HolderId, class: Class) -> u32 {
         let ledger = &self.classes[class as usize];
-        let slot = ledger.holders.get((id.0 / self.shards) as usize).filter(|_| ledger.refill.enforced);
+        let slot = ledger.holders.get(id.0 as usize).filter(|_| ledger.refill.enforced);
         let share_per_s = self.share_per_s(id, class) / self.markups.of(id, class);
         slot.map_or(0, |slot| slot.holder.ration_per_s(share_per_s, self.floor_per_s(id, class) as f64))
     }
@@ -227,7 +224,7 @@ impl Ledger {
     /// What the holder offers at all replicas.
     pub fn offered_per_s(&self, now_us: Micros, id: HolderId, class: Class) -> f64 {
         let ledger = &self.classes[class as usize];
-        let Some(Slot { holder, .. }) = ledger.holders.get((id.0 / self.shards) as usize) else { return 0.0 };
+        let Some(Slot { holder, .. }) = ledger.holders.get(id.0 as usize) else { return 0.0 };
         let mut counts = holder.slow;
         if holder.slow_epoch != ledger.slow.epoch {
             counts.shift(ledger.slow.epoch.wrapping_sub(holder.slow_epoch));
@@ -254,12 +251,12 @@ impl Ledger {
             return true;
         }
         let nothing = Used { offered: 0, pulls: 0, ..offer.into() };
-        let account = ledger.offer(now_us, &nothing, 0, self.shards, &self.weights);
+        let account = ledger.offer(now_us, &nothing, 0, &self.weights);
         let (holder, share) = (&*account.holder, account.share(now_us));
         let lead_s = holder.floor_done_s.old - seconds(now_us) - f64::from(offer.cost) / account.floor_per_s;
         let is_within = lead_s <= holder.allowed_lead_s(self.bill_s) + self.delay_s
             || f64::from(holder.slow.old) <= share.allows(account.slow.age_s(now_us) + account.waited_s);
-        let repeats = ledger.repeats.entry((offer.holder.0 / self.shards) as usize);
+        let repeats = ledger.repeats.entry(offer.holder.0 as usize);
         let is_taken = is_within && share.credit(*repeats) >= 1.0;
         if is_taken {
             share.spend(repeats, offer.cost.into());
@@ -278,7 +275,7 @@ impl Ledger {
         let ledger = &mut self.classes[used.class as usize];
         let markup = self.markups.of(used.holder, used.class);
         let expected = marked_up(used.offered, markup);
-        let mut account = ledger.offer(now_us, &used, used.offered, self.shards, &self.weights);
+        let mut account = ledger.offer(now_us, &used, used.offered, &self.weights);
         account.holder.count_here(used.offered);
         // Copies that went elsewhere were counted late, which makes them look bunched.
         account.lead_s -= account.holder.allowed_lead_s(self.bill_s)
@@ -286,7 +283,7 @@ impl Ledger {
         let verdict = account.judge(now_us, used.offered, markup, &mut self.dice);
         if verdict.is_err() && expected > used.offered {
             let (unlisted, rest) = (Used { offered: 0, pulls: 0, ..used }, expected - used.offered);
-            ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
+            ledger.offer(now_us, &unlisted, rest, &self.weights).holder.count_here(rest);
         }
         let [admitted, relieved] = [verdict.is_ok(), matches!(verdict, Ok((Grant::Relief, _)))]
             .map(|is_so| used.offered * u32::from(is_so));
@@ -303,7 +300,7 @@ impl Ledger {
         let markup = self.markups.note(used);
         let demand = demand(used, markup);
         let ledger = &mut self.classes[used.class as usize];
-        let mut account = ledger.offer(now_us, used, demand, self.shards, &self.weights);
+        let mut account = ledger.offer(now_us, used, demand, &self.weights);
         let is_charged = account.refill.enforced && used.admitted > 0;
         let prepaid = if is_charged { account.charge(now_us, used, markup) } else { 0 };
         self.markups.note_prepaid(used.holder, used.class, prepaid);
@@ -314,8 +311,7 @@ impl Ledger {
     pub fn pay(&mut self, now_us: Micros, bill @ Bill { holder, sender, class, extra, .. }: Bill) -> u32 {
         let unpaid = self.markups.note_bill(now_us, bill);
         let nothing = Used::from(Offer::new(holder, sender, class, 0));
-        let mut account =
-            self.classes[class as usize].offer(now_us, &nothing, extra, self.shards, &self.weights);
+        let mut account = self.classes[class as usize].offer(now_us, &nothing, extra, &self.weights);
         let outlives_promise = self.bill_s + account.slow.young_lasts_s(now_us) > PROMISED_S;
         account.holder.count_bill(seconds(now_us), f64::from(extra) / account.floor_per_s, outlives_promise);
         // A bill does not say where its messages came in, and must not change the part that seems to come here.
@@ -343,10 +339,9 @@ impl ClassLedger {
         now_us: Micros,
         used: &Used,
         demand: u32,
-        shards: u32,
         weights: &[(HolderId, u32)],
     ) -> Account<'_> {
-        let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
+        let Slot { holder, owner } = self.holders.entry(used.holder.0 as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
             holder.catch_up(&mut self.fast, &mut self.slow, self.floor_s, || weight_of(weights, used.holder));
         }

@@ -98,10 +98,10 @@ impl Admission {
             offered_us: 0,
             reported_us: 0,
             limits_are_news: false,
-            ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
+            ledger: Ledger::new(delay_us, u64::from(replica.0)),
             restrictions: Restrictions::default(),
             controller: Controller::new(delay_us),
-            heavy: Heavy::new(layout.shards),
+            heavy: Heavy::new(),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),
             judged: Flow::default(),
@@ -273,6 +273,11 @@ impl Admission {
         }
         let demand = self.step(now_us);
         (self.siblings.len() > 1).then(|| codec::encode(&demand).into())
+    }
+
+    /// Holders are now dealt to this many shards, so only those have demand to tell of.
+    pub fn set_shards(&mut self, shards: u8) {
+        self.siblings.resize_with(shards.max(self.shard.0 + 1).into(), || Source::new(self.step_us));
     }
 
     /// Takes in another shard's [`tick`](Self::tick). Bytes that don't decode are ignored.

@@ -398,6 +398,7 @@ impl Primary {
         let lanes = view.holdings.lanes(&view.chain, base, &view.peers);
         for shard in self.shards() {
             let progress = Progress {
+                shards: view.holdings.dealt,
                 base: base.map_or(0, |base| base.id.index),
                 committed: view.chain.committed().id.index,
                 time: view.chain.committed().time,

@@ -357,7 +357,9 @@ impl Worker {
         if self.since.is_some_and(|since| progress.committed >= since)
             && !is_listed(self.intake.authors[0].lane)
         {
-            return Err(Halt::Superseded("another process has run as this worker, and has ended its lanes"));
+            return Err(Halt::Superseded(
+                "its lanes have ended, since its shard was dropped or another process has run as this worker",
+            ));
         }
         if self.since.is_none() {
             self.owed = progress.lanes.iter().filter_map(|it| Some((it.lane, it.committed?))).collect();
@@ -374,6 +376,7 @@ impl Worker {
                 author.commit(seq);
             }
         }
+        self.intake.admission.set_shards(progress.shards);
         self.intake.admission.set_working_capacity(progress.capacity);
         self.missing_batches.note(now_us, &progress.lanes, &self.batch_store);
         self.lanes = progress.lanes;

@@ -49,6 +49,7 @@ fn first_committed(has_ended: bool) -> Progress {
     let mut lanes = Vec::from(LaneKind::ALL.map(|kind| listed(lane(ME, kind), 0, false)));
     lanes.push(listed(lane(PEER, LaneKind::Cancels), 1, has_ended));
     Progress {
+        shards: 1,
         base: 0,
         committed: 1,
         time: NOW.wall_ms,

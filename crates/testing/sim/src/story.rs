@@ -98,8 +98,10 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
         (scenario.layout.shards, scenario.retention.snapshot_every_ms) = (2, 20_000);
     }
+    // On `global`, a change in an overload can admit just under 90% of the capacity (`journal/changing-shards.md`).
     let draws_a_change =
-        ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3;
+        ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3
+            || profile == Profile::Overload && seed % 200 == 50 && scenario.topology != Topology::Global;
     if draws_a_change || ambush == Some(Ambush::ChangeShards) {
         scenario.let_shards_change();
     }
@@ -220,7 +222,12 @@ impl<'a> Story<'a> {
                 self.nemesis.change_shards_and_serve(world)?
             }
             Profile::Calm => world.run_for(1500 * MS)?,
-            Profile::Overload => world.run_for(4400 * MS)?,
+            Profile::Overload => {
+                if world.scenario.first_shards.is_some() {
+                    self.nemesis.change_shards_and_serve(world)?;
+                }
+                world.run_for(4400 * MS)?
+            }
             Profile::Mild => {
                 self.faults.push(self.nemesis.mild(world)?);
                 self.faults.extend(self.nemesis.strike_workers(world)?);

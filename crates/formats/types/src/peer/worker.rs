@@ -106,6 +106,8 @@ pub struct Bill {
 /// What a primary tells a worker about its shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
+    /// How many shards holders are dealt to.
+    pub shards: u8,
     /// The indexes of the oldest anchor that the primary keeps, and of the newest committed one.
     pub base: u64,
     pub committed: u64,
