@@ -77,7 +77,9 @@ fn an_archive_uses_the_store_with_its_own_keys_and_runs_without_any() {
     ClusterFile { store, ..venue.cluster.clone() }.save(&venue.folder_of(OLD)).unwrap();
     let log = venue.dir.path().join("keyless.log");
     let mut keyless = command(venue.folder_of(OLD).path(), "node follower-0");
-    keyless.env_clear().envs(std::env::vars().filter(|(name, _)| !name.starts_with("AWS_")));
+    for (name, _) in std::env::vars().filter(|(name, _)| name.starts_with("AWS_")) {
+        keyless.env_remove(name);
+    }
     keyless.stderr(fs::File::create(&log).unwrap());
     venue.nodes.insert(OLD, Running(keyless.spawn().unwrap()));
     await_status(venue.dir.path(), all_agree);

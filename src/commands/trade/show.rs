@@ -136,7 +136,7 @@ pub fn detail_lines(details: Details) -> Vec<String> {
         band.map(|(lowest, highest)| format!("the band is from {} to {}", lowest.0, highest.0)),
         details.margin_lacking.map(|lacking| format!("the account lacks {}", lacking.0)),
         details.cost.map(|cost| format!("it cost {cost} of your share")),
-        details.cut.map(|_| "it was cut short, because your share was spent".to_owned()),
+        details.cut.then(|| "it was cut short, because your share was spent".to_owned()),
     ];
     let refused = details.refused_prices.into_iter();
     let refused =

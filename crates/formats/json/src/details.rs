@@ -34,8 +34,8 @@ pub struct Details {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub cost: Option<u32>,
     /// True if a take was cut short because its holder's share was spent.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub cut: Option<bool>,
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub cut: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -69,7 +69,7 @@ impl Details {
                     let (market, message) = (catalog.symbol(market).ok(), reason.to_string());
                     all.refused_prices.push(RefusedPrice { place, market, reason: reason.into(), message });
                 }
-                Detail::CUT => all.cut = Some(true),
+                Detail::CUT => all.cut = true,
                 Detail::Cost(cost) => all.cost = Some(cost),
                 Detail::Unknown(_) => {}
             }
