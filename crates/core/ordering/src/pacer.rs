@@ -125,6 +125,7 @@ mod tests {
     const COMMIT_US: Micros = 20_000;
     /// The leader hears of the executors this many paces late.
     const NEWS_PACES: usize = 5;
+    const BLOCK_US: Micros = 100_000;
     const CALM_US: Micros = 1_000_000;
 
     #[derive(Debug, Default)]
@@ -137,6 +138,11 @@ mod tests {
 
     /// A calm second, and then `offered` bytes a microsecond for `span_us`, to executors of this `speed`.
     fn play(speed: u64, offered: u64, span_us: Micros) -> Run {
+        play_with_seals(speed, offered, span_us, 0)
+    }
+
+    /// After the calm second, they spend `seal_us` of each block on its seal.
+    fn play_with_seals(speed: u64, offered: u64, span_us: Micros, seal_us: Micros) -> Run {
         let (mut pacer, mut load, mut run) = (Pacer::new(0, PACE_US), Load::new(1), Run::default());
         let mut news = VecDeque::from([Pressure::default(); NEWS_PACES]);
         let (mut commits, mut held, mut done) = (VecDeque::<(Micros, u64)>::new(), 0, Done::default());
@@ -155,7 +161,8 @@ mod tests {
             }
             let wait_us = commits.front().and_then(|&(at_us, _)| now_us.checked_sub(at_us));
             load.note_backlog(now_us, wait_us);
-            for _ in 0..speed * STEP_US / 1_000 {
+            let is_sealing = now_us >= CALM_US && now_us % BLOCK_US < seal_us;
+            for _ in 0..if is_sealing { 0 } else { speed * STEP_US / 1_000 } {
                 done.bytes += commits.pop_front_if(|(at_us, _)| *at_us <= now_us).map_or(0, |it| it.1);
             }
             load.note_done(now_us, done);
@@ -176,6 +183,14 @@ mod tests {
     #[test]
     fn executors_far_faster_than_they_seem_lose_less_than_one_commits_time() {
         assert!(play(1_000, 900, 200_000).most_held_bytes < 900 * COMMIT_US);
+    }
+
+    #[test]
+    fn long_seals_hold_a_steady_load_back_for_less_than_a_block() {
+        for (speed, offered, seal_us) in [(100, 36, 40_000), (100, 50, 40_000), (200, 50, 60_000)] {
+            let run = play_with_seals(speed, offered, 5_000_000, seal_us);
+            assert!(run.most_held_bytes < offered * BLOCK_US, "{speed} {offered} {run:?}");
+        }
     }
 
     #[test]
