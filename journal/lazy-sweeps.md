@@ -1,5 +1,8 @@
 # Sweeps that kill at once and clear later
 
+Rules 4 mark stakes dead after all, since a cut cannot free margin: see
+[the bug](bugs/engine/sweeps-cleared-at-once.md).
+
 ## The problem
 
 A sweep removed every order in its own block: 29 ms for 100,000, behind which all cancels waited.

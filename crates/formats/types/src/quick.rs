@@ -14,7 +14,7 @@ use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use self::records::Records;
-use crate::action::{Fingerprint, SelfTrade};
+use crate::action::SelfTrade;
 use crate::attempt::Attempt;
 use crate::balance::{BalanceChange, Cause};
 use crate::batch::{Routed, SIGNATORY_TAG};
@@ -87,44 +87,6 @@ impl Routed {
     pub fn rewrite(encoded: &mut [u8], attempt: Attempt) {
         encoded[KEY_AT + size_of::<Key>()..][..Attempt::BYTES].copy_from_slice(&attempt.to_bytes());
     }
-
-    /// Appends the entries of a batch's body, up to the first that is malformed.
-    pub fn decode_all(mut body: &[u8], entries: &mut Vec<Self>) -> io::Result<()> {
-        while !body.is_empty() {
-            match Self::decode_common(body, entries) {
-                Some(rest) => body = rest,
-                None => entries.push(Self::deserialize(&mut body)?),
-            }
-        }
-        Ok(())
-    }
-
-    /// Appends the first entry if it is a sound order or cancel, and returns what follows it.
-    #[inline(always)]
-    fn decode_common<'a>(mut bytes: &'a [u8], entries: &mut Vec<Self>) -> Option<&'a [u8]> {
-        let rest = &mut bytes;
-        let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
-        let stamp = Stamp(u16::from_le_bytes(take(rest)?));
-        let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
-        let attempt =
-            if Attempt::begins_with(*rest.first()?) { Some(Attempt::from_bytes(take(rest)?)) } else { None };
-        let mut push = |action| {
-            entries.push(Self {
-                gateway,
-                stamp,
-                attempt,
-                entry: Entry { sender, key, action },
-                signatory: None,
-            })
-        };
-        match take(rest)? {
-            [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
-            [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),
-            [REPLACE_TAG] => push(Action::Replace { old: Key(take(rest)?), order: take_order(rest)? }),
-            _ => return None,
-        }
-        Some(bytes)
-    }
 }
 
 #[inline(always)]
@@ -156,34 +118,6 @@ fn take_order(bytes: &mut &[u8]) -> Option<Order> {
         price: Price(u32::from_le_bytes(take(bytes)?)),
         size: Size(u32::from_le_bytes(take(bytes)?)),
     })
-}
-
-/// Actions that are encoded before the first of them is hashed.
-const HASHED_TOGETHER: usize = 16;
-
-/// Gives each entry its fingerprint. A hash that reads back small fields which were just written must wait for
-/// them to reach the cache, so several are written before any is read.
-pub fn fingerprint_all(entries: &[Routed], fingerprints: &mut [Fingerprint]) {
-    let mut encoded = [([0; MOST_BYTES], None); HASHED_TOGETHER];
-    for (entries, fingerprints) in
-        entries.chunks(HASHED_TOGETHER).zip(fingerprints.chunks_mut(HASHED_TOGETHER))
-    {
-        for ((bytes, len), Routed { entry, .. }) in encoded.iter_mut().zip(entries) {
-            *len = Cursor::new(bytes).action(&entry.action, |cursor| cursor.len);
-        }
-        for ((fingerprint, (bytes, len)), Routed { entry, .. }) in
-            fingerprints.iter_mut().zip(&encoded).zip(entries)
-        {
-            // The hash is compiled for each length.
-
-            *fingerprint = match *len {
-                Some(CANCEL_BYTES) => Fingerprint(xxh3_64(&bytes[..CANCEL_BYTES]) as u32),
-                Some(PLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..PLACE_BYTES]) as u32),
-                Some(REPLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..REPLACE_BYTES]) as u32),
-                _ => entry.action.fingerprint(),
-            };
-        }
-    }
 }
 
 /// The most that a [`Cursor`] is asked to hold.

@@ -30,6 +30,16 @@ fn encodings() -> [Vec<u8>; 4] {
     })
 }
 
+/// As the engine does.
+fn read_all(mut body: &[u8]) -> Vec<Routed> {
+    let mut plain = batch::Plain::default();
+    let next = || match plain.read(&mut body) {
+        true => Some(plain.decode(plain.kind)),
+        false => (!body.is_empty()).then(|| borsh::BorshDeserialize::deserialize(&mut body).unwrap()),
+    };
+    std::iter::from_fn(next).collect()
+}
+
 #[test]
 fn a_signatory_takes_room_only_where_there_is_one() {
     for plain in encodings() {
@@ -38,9 +48,9 @@ fn a_signatory_takes_room_only_where_there_is_one() {
         for link in [LinkTerms::default(), LinkTerms { agent: Some([7; 20]), expires: Some(9) }] {
             let signatory = Signatory { generation: Generation(3), link }.unless_default();
             let signed = Routed { signatory, ..routed.clone() };
-            let (one, mut decoded) = (codec::encode(&signed), Vec::new());
+            let one = codec::encode(&signed);
             let body = [&one[..], &plain].concat();
-            Routed::decode_all(&body, &mut decoded).unwrap();
+            let decoded = read_all(&body);
             assert_eq!(decoded, [signed, routed.clone()]);
             assert_eq!(Routed::split_off(&mut &body[..]), Some((routed.entry.key, &one[..])));
         }
@@ -56,13 +66,13 @@ fn an_attempt_takes_six_bytes_and_is_no_part_of_the_content() {
         let [is_repeat, is_heavy, is_trial] = [1, 2, 8].map(|flag| flags & flag > 0);
         let attempt = Some(Attempt { serial: u32::MAX - 1, waited_ms: 5_000, is_trial, is_repeat, is_heavy });
         let routed = [Routed { attempt, ..old.clone() }, old];
-        let ([new, old], mut decoded) = (routed.each_ref().map(codec::encode), Vec::new());
+        let [new, old] = routed.each_ref().map(codec::encode);
         assert_eq!(new.len(), old.len() + 6);
         assert_eq!(Routed::content(&new), (SenderId(7), &old[24..]));
         assert_eq!([Routed::is_trial(&new), Routed::is_trial(&old)], [is_trial, false]);
         assert_eq!(Routed::content(&old), Routed::content(&new));
         let body = [&new[..], &old].concat();
-        Routed::decode_all(&body, &mut decoded).unwrap();
+        let decoded = read_all(&body);
         assert_eq!(decoded, routed);
         assert_eq!(Vec::from_iter(codec::sequence::<Routed>(&body).flatten()), routed);
         assert_eq!(Routed::split_off(&mut &body[..]), Some((Key::new(8, 9), &new[..])));
@@ -149,11 +159,7 @@ fn the_quick_decoder_agrees_with_the_derived_one_whatever_the_damage() {
     let cut = (0..=sound.len()).map(|length| sound[..length].to_vec());
     let changed = (0..sound.len()).flat_map(|at| (0..=12).chain([255]).map(move |byte| (at, byte)));
     for body in cut.chain(changed.map(|(at, byte)| [&sound[..at], &[byte], &sound[at + 1..]].concat())) {
-        let mut entries = Vec::new();
-        let is_whole = Routed::decode_all(&body, &mut entries).is_ok();
-        assert_eq!(entries, Vec::from_iter(codec::sequence::<Routed>(&body).flatten()));
-        assert_eq!(is_whole, codec::sequence::<Routed>(&body).all(|entry| entry.is_ok()));
-
+        let entries = Vec::from_iter(codec::sequence::<Routed>(&body).flatten());
         let (mut rest, mut plain) = (&body[..], batch::Plain::default());
         for routed in &entries {
             let (action, after) = (&routed.entry.action, &rest[codec::encode(routed).len()..]);
