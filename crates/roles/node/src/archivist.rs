@@ -15,6 +15,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::watch;
 
+use crate::courier::Courier;
 use crate::driver::Driver;
 use crate::shutdown::Shutdown;
 
@@ -41,10 +42,11 @@ pub(crate) fn run(
     driver: Driver,
     shutdown: Shutdown,
 ) -> Result<()> {
+    let courier = Courier::start(&driver)?;
     let (publish, status) = watch::channel(Arc::new(archivist.status()));
     let (must_close, (end, ended)) = (Arc::new(AtomicBool::new(false)), bounded::<()>(1));
     let (wake_executor, is_asked_to_close, ring_to_close) =
-        (driver.net.waker(), must_close.clone(), ring.clone());
+        (courier.waker(), must_close.clone(), ring.clone());
     thread::Builder::new().name("archivist".into()).spawn(move || {
         loop {
             if is_asked_to_close.load(Relaxed) {
@@ -67,7 +69,7 @@ pub(crate) fn run(
             tracing::warn!("stopping before the archive's last writes have ended");
         }
     });
-    driver.run(shutdown.watch(WithArchivist { executor, ring, status }))
+    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, status }))
 }
 
 struct WithArchivist {

@@ -1,6 +1,7 @@
 //! Runs one state machine against real links and a real clock.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
@@ -69,27 +70,29 @@ pub(crate) struct Driver {
     cluster: watch::Sender<ClusterFile>,
     members_digest: u32,
     guard: Guard,
-    turns: Turns,
+    pub turns: Arc<Turns>,
+    /// The machine is on another thread, which records its own turns.
+    pub is_lent: bool,
     /// The thread moves there at its first wait, once it has started all of its own.
     core: Option<usize>,
 }
 
 /// How hard the thread works. A turn runs from the end of one sleep to the start of the next.
 #[derive(Default)]
-struct Turns {
-    count: u64,
-    busy_us: Micros,
+pub(crate) struct Turns {
+    count: AtomicU64,
+    busy_us: AtomicU64,
     /// Turns longer than [`Turns::LONG_US`].
-    long: u64,
+    long: AtomicU64,
 }
 
 impl Turns {
     const LONG_US: Micros = 2_000;
 
-    fn record(&mut self, length_us: Micros) {
-        self.count += 1;
-        self.busy_us += length_us;
-        self.long += u64::from(length_us > Self::LONG_US);
+    pub(crate) fn record(&self, length_us: Micros) {
+        self.count.fetch_add(1, Relaxed);
+        self.busy_us.fetch_add(length_us, Relaxed);
+        self.long.fetch_add(u64::from(length_us > Self::LONG_US), Relaxed);
     }
 }
 
@@ -119,7 +122,8 @@ impl Driver {
                 cluster: current,
                 members_digest: cluster.members_digest(),
                 guard,
-                turns: Turns::default(),
+                turns: Arc::default(),
+                is_lent: false,
                 core,
             },
             remote,
@@ -156,7 +160,9 @@ impl Driver {
             tracing::warn!(core, %error, "cannot move to its core");
         }
         self.renew_greeting();
-        self.turns.record(mono_us() - self.net.woke_us());
+        if !self.is_lent {
+            self.turns.record(mono_us() - self.net.woke_us());
+        }
         let events = self.net.wait(deadline_us)?;
         let now = now();
         for event in events {
@@ -236,9 +242,9 @@ impl Driver {
         status.add("links", &[], self.net.link_count() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
         status.add("authority_violations_total", &[], self.guard.violations as f64);
-        status.add("loop_turns_total", &[], self.turns.count as f64);
-        status.add("loop_long_turns_total", &[], self.turns.long as f64);
-        status.add("loop_busy_seconds_total", &[], self.turns.busy_us as f64 / 1e6);
+        status.add("loop_turns_total", &[], self.turns.count.load(Relaxed) as f64);
+        status.add("loop_long_turns_total", &[], self.turns.long.load(Relaxed) as f64);
+        status.add("loop_busy_seconds_total", &[], self.turns.busy_us.load(Relaxed) as f64 / 1e6);
         status
     }
 }

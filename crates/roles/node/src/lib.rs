@@ -4,6 +4,7 @@
 mod admin;
 mod archivist;
 pub mod backup;
+mod courier;
 mod data;
 mod driver;
 mod epochs;
