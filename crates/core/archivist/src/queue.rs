@@ -83,7 +83,6 @@ pub struct Conditions {
     pub is_caught_up: bool,
     pub is_serving: bool,
     pub is_surging: bool,
-    pub is_heavy: bool,
     /// The anchor that a peer's snapshot must cover, if the executor needs one.
     pub needs_snapshot: Option<u64>,
 }

@@ -24,7 +24,6 @@ use crate::catch_up::{CatchUp, Step};
 use crate::doubt::Doubt;
 use crate::feed::Feed;
 use crate::follower::FollowerFeed;
-use crate::load::Load;
 use crate::replica::ReplicaFeed;
 use crate::reruns::Reruns;
 use crate::schedule::Schedule;
@@ -68,7 +67,6 @@ pub struct Executor {
     doubt: Option<Doubt>,
     restored_into: Epoch,
     surge: Surge,
-    load: Load,
     notices: Notices,
     refusals: Refusals,
     requests: Requests,
@@ -143,7 +141,6 @@ impl Executor {
             feed,
             runner,
             surge: Surge::default(),
-            load: Load::default(),
             notices: Notices::default(),
             requests: Requests::new(),
             blocks,
@@ -251,7 +248,6 @@ impl Executor {
         self.queue.hand_over(sealed)?;
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
         self.surge.note_block(entries);
-        self.load.note_block(entries, header.time, now_us);
         if self.schedule.is_due_after(entries, &self.runner.anchor, self.feed.is_caught_up(), now_us)
             && !self.surge.is_surging()
         {
@@ -336,7 +332,6 @@ impl Executor {
             is_caught_up: self.feed.is_caught_up(),
             is_serving: self.is_serving(),
             is_surging: self.surge.is_surging(),
-            is_heavy: self.load.is_heavy(now_us),
             needs_snapshot: impassable.or(uncovered).max(self.doubtful_anchor()),
         };
         if std::mem::replace(&mut self.conditions, conditions) != conditions {

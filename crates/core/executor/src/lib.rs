@@ -18,7 +18,6 @@ mod doubt;
 mod executor;
 mod feed;
 mod follower;
-mod load;
 mod logouts;
 mod one_thread;
 mod replica;
