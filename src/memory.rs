@@ -18,7 +18,7 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// `mi_option_purge_delay`, which the bindings leave unnamed.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// mimalloc fills its arena in chunks of this size, taking the lowest that is free. An arena may begin anywhere.
+/// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
 const CHUNK_BYTES: usize = 32 << 20;
 /// One huge page.
 const STEP_BYTES: usize = 2 << 20;
@@ -27,13 +27,8 @@ const MOST_PREPARED_BYTES: usize = 896 << 20;
 const PREPARING_THREADS: usize = 3;
 const MAX_GAP_CHUNKS: usize = 16;
 const INTERVAL: Duration = Duration::from_millis(20);
-/// Touching slows the whole machine, so the reserve is refilled only after a burst. A snapshot has by then given back what it took.
-const REFILL_AFTER: Duration = Duration::from_millis(1500);
-const LOOKS_PER_COUNT: usize = 25;
-/// Only a chunk that is wholly free has room for this.
-const WHOLE_CHUNK_BYTES: usize = CHUNK_BYTES - (128 << 10);
-/// This takes as much room as a page for blocks of 10 to 64 KiB, which tables are made of, and in the same chunks.
-const TABLE_PAGE_BYTES: usize = 480 << 10;
+/// Touching slows the whole machine, so a reserve that a burst draws on is refilled after the burst.
+const REFILL_AFTER: Duration = Duration::from_millis(500);
 
 /// Call it before any other thread starts.
 pub fn keep_freed_memory() {
@@ -48,51 +43,36 @@ pub fn prepare_for(bytes: usize) -> io::Result<()> {
     let end = first + bytes.min(MOST_PREPARED_BYTES);
     (first..end).step_by(STEP_BYTES).take(PREPARING_THREADS).try_for_each(|start| {
         let steps = (start..end).step_by(PREPARING_THREADS * STEP_BYTES);
-        spawn(Duration::ZERO, move || steps.for_each(touch))
+        spawn(Duration::ZERO, move || steps.for_each(|step| touch(step, 1)))
     })
 }
 
-/// Keeps this much free memory touched, or an eighth of the heap if that is more. Holes in the heap count. Up to a third of it
-/// begins a chunk that is wholly free, since a burst asks for blocks of every size.
+/// Keeps this much free memory touched. It goes by whole chunks, since a burst asks for blocks of every size.
 pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
     // By the end of the delay the heap has left its first chunks, with parts of them still untouched.
-    let (start, bytes) = (next_address(64), megabytes << 20);
+    let start = next_address(64) / CHUNK_BYTES;
+    let (mut touched, mut short_since) = (BTreeSet::from([start]), None);
     spawn(delay, move || {
-        let (mut touched, mut refill_at) = (Touched([start / STEP_BYTES].into()), Some(Instant::now()));
-        for look in (0..LOOKS_PER_COUNT).cycle() {
-            let bytes = bytes.max(touched.0.len() * STEP_BYTES / 8);
-            touched.extend_to(next_address(WHOLE_CHUNK_BYTES) + WHOLE_CHUNK_BYTES.min(bytes / 3));
-            if look == 0 {
-                let lacking = touched.lacking_for(bytes);
-                refill_at = lacking.first().map(|_| refill_at.unwrap_or(Instant::now() + REFILL_AFTER));
-                if refill_at.take_if(|at| *at <= Instant::now()).is_some() {
-                    lacking.into_iter().for_each(|address| touched.extend_to(address));
+        touch(start * CHUNK_BYTES, CHUNK_BYTES);
+        loop {
+            let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
+            let short = !touched.contains(&(far / CHUNK_BYTES));
+            short_since = short.then(|| short_since.unwrap_or_else(Instant::now));
+            let refill = short_since.is_some_and(|since| since.elapsed() > REFILL_AFTER);
+            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
+            for bytes in [64, 64 << 10, if refill { megabytes << 20 } else { CHUNK_BYTES / 2 }] {
+                let start = next_address(bytes);
+                let (first, last) = (start / CHUNK_BYTES, (start + bytes - 1) / CHUNK_BYTES);
+                // The heap may have grown past whole chunks since the last look.
+                let below = touched.range(first.saturating_sub(MAX_GAP_CHUNKS)..first).next();
+                let chunks = below.copied().unwrap_or(first)..=last;
+                for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
+                    touch(chunk * CHUNK_BYTES, CHUNK_BYTES);
                 }
             }
             thread::sleep(INTERVAL);
         }
     })
-}
-
-/// The numbers of the steps.
-struct Touched(BTreeSet<usize>);
-
-impl Touched {
-    /// The heap may have grown past whole chunks since the last look, or into a new arena.
-    fn extend_to(&mut self, address: usize) {
-        let (last, per_chunk) = (address / STEP_BYTES, CHUNK_BYTES / STEP_BYTES);
-        let below = self.0.range(last.saturating_sub(MAX_GAP_CHUNKS * per_chunk)..=last).next_back();
-        let first = below.copied().unwrap_or(last.saturating_sub(2 * per_chunk));
-        (first..=last).filter(|&step| self.0.insert(step)).for_each(|step| touch(step * STEP_BYTES));
-    }
-
-    /// The untouched addresses that tables would reach if they grew by this much.
-    fn lacking_for(&self, bytes: usize) -> Vec<usize> {
-        let page = |_| black_box(Vec::<u8>::with_capacity(TABLE_PAGE_BYTES));
-        let pages = Vec::from_iter((0..bytes / TABLE_PAGE_BYTES.next_power_of_two()).map(page));
-        let addresses = pages.iter().map(|page| page.as_ptr().addr());
-        addresses.filter(|address| !self.0.contains(&(address / STEP_BYTES))).collect()
-    }
 }
 
 /// Touching takes half a second, which a restart must not wait for.
@@ -110,10 +90,13 @@ fn next_address(bytes: usize) -> usize {
     probe.as_ptr().addr()
 }
 
-/// One step at a time, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
+/// In small steps, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
 /// call costs only time.
-fn touch(address: usize) {
-    let start = std::ptr::without_provenance_mut(address - address % STEP_BYTES);
-    // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
-    unsafe { libc::madvise(start, STEP_BYTES, libc::MADV_POPULATE_WRITE) };
+fn touch(from: usize, bytes: usize) {
+    for start in (from - from % STEP_BYTES..from + bytes).step_by(STEP_BYTES) {
+        // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
+        unsafe {
+            libc::madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, libc::MADV_POPULATE_WRITE)
+        };
+    }
 }
