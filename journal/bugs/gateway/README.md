@@ -6,6 +6,7 @@
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](answers-from-the-past.md) |
 | Retiring one key stopped a large client's cancels | [cancel-waited-for-all-logins](cancel-waited-for-all-logins.md) |
 | Cancels waited so long for a frozen worker that a timing test could fail by chance | [cancels-waited-for-a-frozen-worker](cancels-waited-for-a-frozen-worker.md) |
+| A gateway's change of executor made the next one slow, for good | [change-of-executor-fed-itself](change-of-executor-fed-itself.md) |
 | Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](dead-queries-blocked-reads.md) |
 | Outcomes came without their details when a gateway changed its executor | [details-lost-in-a-failover](details-lost-in-a-failover.md) |
 | `operator disconnect` missed a gateway whose links were down for a moment | [disconnect-was-lost](disconnect-was-lost.md) |
