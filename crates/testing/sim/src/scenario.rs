@@ -43,6 +43,11 @@ impl Profile {
         }
     }
 
+    /// One storm in 50 seeds comes during an overload of costly messages.
+    pub fn is_overloaded_storm(self, seed: u64) -> bool {
+        self == Self::Storm && seed % 50 == 29
+    }
+
     pub fn judges_service(self) -> bool {
         !matches!(self, Self::Storm | Self::Ambush | Self::Siege)
     }
@@ -97,7 +102,11 @@ impl Scenario {
             is_strict: seed % 7 == 6,
             strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
                 .then_some(seed % 4 * 20 * MS),
-            capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
+            capacity: if profile == Profile::Overload || profile.is_overloaded_storm(seed) {
+                2000
+            } else {
+                Policy::default().capacity
+            },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }
     }

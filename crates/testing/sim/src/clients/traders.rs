@@ -5,6 +5,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Expect, Group, Sender};
 use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
@@ -18,6 +19,8 @@ const OWNERS: Range<u32> = 2..5;
 const AGENTS: Range<u32> = 5..8;
 /// These flood the venue in an overload. The first has twice the weight.
 const FLOODERS: Range<u32> = 8..11;
+/// In a storm they offer about three times the capacity, by cost.
+const STORM_FLOOD_GAP_US: Micros = 2_500;
 const ACCOUNTS: u32 = OWNERS.end - OWNERS.start;
 const MARKETS: u16 = 2;
 const FIRST_PRICE: u32 = 1000;
@@ -37,6 +40,8 @@ pub struct Traders {
     random: Random,
     profile: Profile,
     capacity: u32,
+    /// In a storm during an overload: how much the flooders have sent.
+    flooded: Option<u32>,
     price: u32,
     /// Orders that may still rest.
     orders: Vec<(SenderId, Key)>,
@@ -54,6 +59,7 @@ impl Traders {
             random,
             profile,
             capacity,
+            flooded: profile.is_overloaded_storm(scenario.seed).then_some(0),
             price: FIRST_PRICE,
             orders: Vec::new(),
             next_us: now_us,
@@ -127,6 +133,41 @@ impl Traders {
             let (sender, key) = (SenderId(self.random.random_range(FLOODERS)), clients.key(now_us, 0));
             let action = Action::Cancel { order: clients.key(now_us, 0) };
             clients.submit(now_us, Entry { sender, key, action }, None, 0);
+        }
+        while let Some(sent) = self.flooded.filter(|_| self.next_flood_us <= now_us) {
+            (self.flooded, self.next_flood_us) = (Some(sent + 1), self.next_flood_us + STORM_FLOOD_GAP_US);
+            let (key, (sender, action)) =
+                (clients.key(now_us, 0), self.costly_action(sent, clients.key(now_us, 0)));
+            clients.submit(now_us, Entry { sender, key, action }, None, if sent == 0 { 10 } else { 0 });
+        }
+    }
+
+    /// One flooder gets an account, rests dust far from the mark, and probes it. All send large cancels.
+    fn costly_action(&mut self, sent: u32, unused: Key) -> (SenderId, Action) {
+        let prober = SenderId(FLOODERS.start);
+        let dust = Order {
+            account: AccountId(ACCOUNTS),
+            market: MarketId(0),
+            side: Side::Sell,
+            time_in_force: TimeInForce::PostOnly,
+            reduce_only: false,
+            self_trade: SelfTrade::CancelResting,
+            price: Price(FIRST_PRICE + FIRST_PRICE / 10),
+            size: Size(1),
+        };
+        let probe =
+            Order { side: Side::Buy, time_in_force: TimeInForce::FillOrKill, size: Size(10_000), ..dust };
+        match self.random.random_range(0..4) {
+            _ if sent == 0 => {
+                let open = Operation::OpenAccount { owner: prober, deposit: Money(1 << 40) };
+                (SenderId::OPERATOR, Action::Operate(open.into()))
+            }
+            0 => (prober, Action::Place(dust)),
+            1 => (prober, Action::Place(probe)),
+            _ => (
+                SenderId(self.random.random_range(FLOODERS)),
+                Action::CancelMany { orders: vec![OrderRef { sender: prober, key: unused }; 20] },
+            ),
         }
     }
 
