@@ -6,8 +6,7 @@ Eleven tests of fairness failed, and a round of patches to the workers had not e
 cost was billed after it had been spent, so a flood of costly takes got up to 207 shares before its first bill. And seven
 workers spent one share on late gossip, so a burst at every replica got up to 2.2.
 
-All of a holder's copies meet in one place, with their real costs: the engine. So the exact decision moved there, and
-workers only thin a flood.
+All of a holder's copies meet in one place, with their real costs: the engine. So the exact decision moved there.
 
 ## How it was tested
 
@@ -79,8 +78,8 @@ That left a hole: one that open interest rejects removes nothing. One holder's 1
 and a bystander's takes waited 7 to 15 blocks. Holding every winner's close to its share would have cut honest ones, so
 only a holder with no share left is rejected early.
 
-On idle machines, in one run each, `crash-closers` had 47,042 late messages before the ledger, and none with it and the
-workers' forecast. The closers' p99 fell from 888 to 518 ms. Quiet cancels' p99 was 222 ms in both, which suggests that a
+On idle machines, in one run each, `crash-closers` had 47,042 late messages before the ledger, and none with it, a new
+pacer and the workers' forecast, which was later taken out. The closers' p99 fell from 888 to 518 ms. Quiet cancels' p99 was 222 ms in both, which suggests that a
 million steps are too many for one seal.
 
 ## Keys
@@ -91,15 +90,15 @@ large message filled the overdraft until it was paid off. Now a starved key goes
 
 ## What it costs
 
-`cargo bench -p tidewater-engine -- shares`, twice, on a machine with five times more to run than it has cores. Only the
-ratios mean anything.
+`cargo bench -p tidewater-engine -- shares`, on a machine with several times more to run than it has cores. Only the ratios
+within a run mean anything. Each cell is ns a message, asleep and then awake.
 
-| ns a message | asleep | awake |
-|---|---|---|
-| The usual mix | 504, 585 | 891, 796 |
-| Quotes of 600,000 holders, evenly | 1,041, 1,054 | 3,522, 3,174 |
-| A refusal | | 257, 174 |
+| run | the usual mix | quotes of 600,000 holders, evenly | a refusal |
+|---|---|---|---|
+| As first built | 504, 891 | 1,041, 3,522 | 257 |
+| The same again | 585, 796 | 1,054, 3,174 | 174 |
+| An array for the hash map, and no allocation for each row hashed | 327, 401 | 559, 2,307 | 143 |
+| Rows loaded ahead too | 308, 427 | 602, 1,417 | 230 |
 
-So a refusal costs 0.3 to 0.5 of a message, before decoding, where 0.15 was the first guess. An awake ledger's time went
-on three cache misses in a row (the sender, a hash map, the row) and on an allocation for each row that a seal hashed. The
-map is now an array, and that allocation is gone.
+So a refusal costs 0.3 to 0.75 of a message, where 0.15 was the first guess. An awake ledger still adds about a third to
+a message, and more than doubles it when all 600,000 holders send at once. Its rows are about 190 bytes.

@@ -3,11 +3,11 @@
 use std::mem;
 
 use tidewater_shares::Offer;
-use tidewater_types::batch::Routed;
+use tidewater_types::batch::{Plain, PlainKind, Routed};
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
 use tidewater_types::stamp::{Stamp, TICK_MS};
-use tidewater_types::{Entry, GatewayId};
+use tidewater_types::{Class, Entry, GatewayId};
 
 use super::claim::Claim;
 use crate::Engine;
@@ -36,6 +36,19 @@ impl Engine {
             is_heavy: false,
             is_pull: entry.action.is_pull(),
         })
+    }
+
+    /// Loads what the ledger's verdict will read, in the stages of the [pipeline](crate::pipeline).
+    #[inline(always)]
+    pub(super) fn prefetch_share(&self, plain: &Plain, stage: usize) {
+        let (ledger, senders, sender) = (&self.shares.ledger, self.access.senders(), plain.sender());
+        let class = || if plain.kind == PlainKind::Cancel { Class::Cancel } else { plain.order().class() };
+        match stage {
+            0 => senders.table.prefetch_row(sender.0),
+            1 if let Some(holder) = senders.holder(sender) => ledger.prefetch_place(holder, class()),
+            2 if let Some(holder) = senders.holder(sender) => ledger.prefetch_row(holder, class()),
+            _ => {}
+        }
     }
 
     #[inline]

@@ -178,6 +178,9 @@ impl Engine {
 
     #[inline(never)]
     fn load<const STAGE: usize>(&self, Window { entries, len, naming, placing, .. }: &mut Window) {
+        if self.shares.ledger.is_awake() {
+            entries[..*len].iter().for_each(|(plain, _)| self.prefetch_share(plain, STAGE));
+        }
         if STAGE == 2 {
             for (plain, notes) in &mut entries[..*len] {
                 notes.hash = hash_of(order_id(plain.sender(), plain.key()));
