@@ -85,7 +85,8 @@ impl Engine {
         }
         self.refusals.push(refused);
         if Bug::RunWhatWasRefused.is_planted() {
-            self.commit(&Routed { attempt: None, ..routed.clone() }, content, &Notes::default(), tell);
+            let again = [Routed { attempt: None, ..routed.clone() }];
+            self.apply(&again, &mut ((|_, _| {}) as fn(_, _)));
         }
     }
 }
