@@ -8,7 +8,7 @@ use crate::census::{Census, Period};
 use crate::counts::Counts;
 use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals};
-use crate::payment::{Debt, MOST_SPARE_MS, idle_figures, most_owed};
+use crate::payment::{ALLOWANCE_MS, Debt, MOST_SPARE_MS, idle_figures, most_owed};
 use crate::table::{Id, Place, Table};
 use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, price};
 
@@ -64,12 +64,16 @@ pub struct Venue {
     pub busy_ms: u64,
     /// To light copies while the arrears have room, and to heavy ones while some capacity has gone unused.
     pub gives_credit: [bool; 2],
+    /// The `excess` is so small that it may be only a stall on the way in.
+    pub has_room: bool,
 
     // Sums, which no verdict reads.
     pub owed: [Amount; 4],
     pub crowds: [Census; 4],
     /// What copies have drawn on payments from before they were judged, less the capacity that went unused lately.
     pub arrears: Amount,
+    /// An imagined queue of all that was offered, but for what ran on credit, served at the capacity.
+    pub excess: Amount,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -123,10 +127,11 @@ impl Venue {
         }
     }
 
-    /// The other half of the time for a cancel is for the refusal's way back.
+    /// The other half of the time for a cancel is for the refusal's way back. One that lay unread for all that time met a fault.
     #[inline]
     fn is_too_old_to_refuse(&self, offer: &Offer) -> bool {
-        let is_urgent = matches!(offer.class, Class::Exit | Class::Cancel);
+        let is_urgent = matches!(offer.class, Class::Exit | Class::Cancel)
+            && u64::from(offer.waited_ms) < self.terms.stall_ms();
         self.age_ms(offer) > if is_urgent { self.terms.stall_ms() / 2 } else { MEMORY_MS }
     }
 
@@ -152,6 +157,8 @@ impl Ledger {
             history: History::new(now_ms, terms.capacity_per_ms()),
             busy_ms: now_ms,
             gives_credit: [true; 2],
+            has_room: true,
+            excess: 0,
             owed,
             crowds,
             arrears: -terms.capacity_per_ms() * MOST_SPARE_MS,
@@ -174,6 +181,9 @@ impl Ledger {
         let (venue, room) = (&self.venue, self.share_room(&standing, offer));
         let figures = &venue.figures[offer.class as usize];
         if room > 0
+            || venue.has_room
+                && standing.debt
+                    < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
             || venue.is_too_old_to_refuse(offer)
             || venue.floor_room(&self.holders[standing.place], offer, figures.crowd) >= uncounted.into()
         {
@@ -269,6 +279,7 @@ impl Ledger {
 
     #[inline(always)]
     fn count(&mut self, standing: &Standing, offer: &Offer, cost: u32) {
+        self.venue.excess += price(cost, 1);
         if cost > 0 && !offer.is_pull {
             self.holders[standing.place].counts.add(self.venue.arrived_ms(offer), cost);
         }
@@ -283,6 +294,7 @@ impl Ledger {
         (row.due, row.drawn) = (row.due.wrapping_add(price - drawn), row.drawn + drawn);
         venue.owed[class] += (price - drawn) * Amount::from(offer.weight);
         venue.arrears += drawn * Amount::from(offer.weight);
+        venue.excess -= drawn * Amount::from(offer.weight);
         if debt == 0 && price > drawn {
             self.debtors[class].push(place);
         }

@@ -12,7 +12,7 @@ use crate::ledger::Ledger;
 use crate::{Amount, Figures, Terms, UNIT, price};
 
 /// A holder may owe so much of the level.
-const ALLOWANCE_MS: u64 = 100;
+pub const ALLOWANCE_MS: u64 = 100;
 const LONGEST_WAIT_MS: u64 = 50;
 /// A class's budget follows what the others leave over about this time.
 const BUDGET_MS: i64 = 25;
@@ -21,6 +21,12 @@ const ARREARS_MS: i64 = 500;
 /// More are forgiven, so that over half of the capacity is always left for the debts.
 const MOST_ARREARS_MS: i64 = ARREARS_MS * 2 / 5;
 pub const MOST_SPARE_MS: i64 = 1_000;
+/// Until so much more than the capacity has been offered, or this time's worth if that is less, each holder has the allowance
+/// of one that is alone. That costs a small venue little to run.
+const CHEAP_EXCESS: Amount = 20_000 * UNIT;
+const CHEAP_EXCESS_MS: i64 = 200;
+/// No more is remembered. It outlasts the gap between pulses.
+const MOST_EXCESS_MS: i64 = 1_200;
 /// A row that has not been seen for so many periods has nothing left that a verdict could read.
 const IDLE_PERIODS: u64 = 4;
 
@@ -52,6 +58,10 @@ impl Ledger {
     pub fn advance(&mut self, now_ms: u64, terms: Terms) {
         let (venue, now) = (&mut self.venue, Period::at(now_ms));
         let (before_per_ms, per_ms) = (venue.terms.capacity_per_ms(), terms.capacity_per_ms());
+        let served = per_ms * (now_ms - venue.now_ms).min(MEMORY_MS) as i64;
+        venue.excess = (venue.excess - served).clamp(0, per_ms * MOST_EXCESS_MS);
+        venue.has_room =
+            venue.excess <= if venue.has_room { CHEAP_EXCESS.min(per_ms * CHEAP_EXCESS_MS) } else { 0 };
         (venue.now_ms, venue.terms) = (now_ms, terms);
         venue.history.note_capacity(now_ms, before_per_ms, per_ms);
         if per_ms < before_per_ms {

@@ -36,7 +36,7 @@ impl Intake {
     pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
         let author = |kind| Author::new(LaneId { shard, replica, kind, incarnation });
         Self {
-            admission: Admission::new(layout, replica, shard),
+            admission: Admission::new(layout, shard),
             authors: LaneKind::ALL.map(author),
             arrivals: Arrivals::default(),
             filter: DuplicateFilter::new(incarnation.0),
@@ -110,11 +110,12 @@ impl Intake {
     }
 
     /// Frees the key of an attempt that the engine refused. Returns it if a copy may be waiting for that attempt.
-    pub fn note_refused(&mut self, refused: &Refused) -> Option<(SenderId, Key)> {
+    pub fn note_refused(&mut self, now_us: Micros, refused: &Refused) -> Option<(SenderId, Key)> {
         if Bug::KeepRefusedKeys.is_planted() {
             return None;
         }
         let removed = self.filter.remove(refused.sender, refused.key);
+        self.admission.note_refused(now_us, refused, removed.is_own);
         self.refused += u64::from(removed.is_own);
         removed.has_turned_away.then_some((refused.sender, refused.key))
     }

@@ -57,10 +57,10 @@ impl Venue {
     fn run(&mut self, per_s: f64, end_ms: u64) -> f64 {
         let (mut longest_s, step_s) = (0.0_f64, STEP_MS as f64 / 1e3);
         while self.cluster.now_ms < end_ms {
-            let before = (self.cluster.record.admitted, self.cluster.judged);
+            let before = (self.cluster.ran, self.cluster.judged);
             self.cluster.run_until(self.cluster.now_ms + STEP_MS);
             let (admitted, judged) =
-                ((self.cluster.record.admitted - before.0) as f64, (self.cluster.judged - before.1) as f64);
+                ((self.cluster.ran - before.0) as f64, (self.cluster.judged - before.1) as f64);
             let work =
                 if let Bottleneck::Workers = self.bottleneck { (admitted + judged) / 2.0 } else { admitted };
             let served = (self.queued + work).min(per_s * step_s);
@@ -91,6 +91,7 @@ impl Venue {
             let load = tidewater_admission::Load { backlog_us, done_per_s, busy_part, is_throttling };
             self.figures.push_back(self.finder.step(now_us, load));
             self.cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(self.figures[0]));
+            self.cluster.engine.working_per_s = self.figures[0];
             longest_s = longest_s.max(self.queued / per_s);
         }
         longest_s

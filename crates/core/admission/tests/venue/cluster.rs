@@ -1,4 +1,4 @@
-//! Seven replicas of two workers, stepped a millisecond at a time.
+//! Seven replicas of two workers, and the engine behind them, stepped a millisecond at a time.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -8,12 +8,13 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_admission::{Admission, Offer, Shedder};
-use tidewater_types::peer::{Ration, Throttle};
+use tidewater_admission::{Admission, Admitted, Offer, Shedder};
+use tidewater_types::peer::{Ration, Refused, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
 use crate::comparison::FirstCome;
+use crate::engine::Engine;
 use crate::load::Load;
 use crate::record::{Copy, Record};
 
@@ -30,6 +31,8 @@ pub type Worker = (ReplicaId, Shard);
 enum Note {
     Usage(ReplicaId, Bytes),
     Demand(Shard, Bytes),
+    /// With whether the worker passed that copy itself.
+    Refused(Refused, bool),
 }
 
 enum Answer {
@@ -47,6 +50,9 @@ struct Stream {
 pub struct Cluster {
     layout: Layout,
     pub workers: BTreeMap<Worker, Admission>,
+    pub engine: Engine,
+    /// By the millisecond of their commit: the streams' copies that have passed, each with its place in the record.
+    lanes: BTreeMap<u64, Vec<(Worker, tidewater_shares::Offer, usize)>>,
     /// Of the gateway in front of each worker.
     shedders: BTreeMap<Worker, Shedder>,
     streams: Vec<Stream>,
@@ -67,6 +73,9 @@ pub struct Cluster {
     pub now_ms: u64,
     /// Copies that have reached a worker.
     pub judged: u64,
+    /// Copies that have reached the engine, and those of the streams that have run.
+    pub ordered: u64,
+    pub ran: u64,
     pub record: Record,
 }
 
@@ -92,7 +101,7 @@ impl Cluster {
         };
         let workers = ReplicaId::all()
             .flat_map(|replica| (0..SHARDS).map(move |shard| (replica, Shard(shard))))
-            .map(|(replica, shard)| ((replica, shard), Admission::new(&layout, replica, shard)))
+            .map(|(replica, shard)| ((replica, shard), Admission::new(&layout, shard)))
             .collect();
         let stream = |load: &Load| Stream {
             load: load.clone(),
@@ -106,6 +115,8 @@ impl Cluster {
         let mut cluster = Self {
             layout,
             workers,
+            engine: Engine::new(topology[2]),
+            lanes: BTreeMap::new(),
             shedders: BTreeMap::new(),
             streams: loads.iter().map(stream).collect(),
             notes: BTreeMap::new(),
@@ -118,6 +129,8 @@ impl Cluster {
             first_come: None,
             now_ms: 0,
             judged: 0,
+            ordered: 0,
+            ran: 0,
             record: Record::default(),
         };
         cluster.set_policy(Policy { capacity, ..Policy::default() });
@@ -126,11 +139,13 @@ impl Cluster {
 
     pub fn set_policy(&mut self, policy: Policy) {
         self.workers.values_mut().for_each(|worker| worker.set_policy(&policy));
+        self.engine.policy = policy.clone();
         self.record.policy = policy;
     }
 
     pub fn run_until(&mut self, end_ms: u64) {
         while self.now_ms < end_ms {
+            self.commit();
             self.deliver();
             self.first_come.iter_mut().for_each(|queue| queue.next_ms(self.record.policy.capacity));
             if self.now_ms == self.stall_ms.end {
@@ -154,6 +169,26 @@ impl Cluster {
         self.now_ms * 1_000 + u64::from(replica.0) * 1_357_000 + u64::from(shard.0) * 173_300
     }
 
+    fn commit(&mut self) {
+        self.engine.advance(self.now_ms);
+        for (from, entry, place) in self.lanes.remove(&self.now_ms).unwrap_or_default() {
+            if self.judge(from, entry) {
+                self.ran += 1;
+            } else {
+                self.record.refuse(entry.holder.0, entry.class, place);
+            }
+        }
+    }
+
+    fn judge(&mut self, (author, shard): Worker, entry: tidewater_shares::Offer) -> bool {
+        self.ordered += 1;
+        let Err(refused) = self.engine.judge(entry) else { return true };
+        let notes =
+            ReplicaId::all().map(|replica| ((replica, shard), Note::Refused(refused, replica == author)));
+        self.notes.entry(self.now_ms + 1).or_default().extend(notes);
+        false
+    }
+
     fn deliver(&mut self) {
         while let Some((_, to, answer)) = self.throttles.pop_front_if(|it| it.0 <= self.now_ms) {
             let now_us = self.clock_us(to);
@@ -172,6 +207,7 @@ impl Cluster {
             let worker = self.workers.get_mut(&to).unwrap();
             match note {
                 Note::Usage(from, bytes) => worker.apply_usage(now_us, from, &bytes),
+                Note::Refused(refused, is_own) => worker.note_refused(now_us, &refused, is_own),
                 Note::Demand(from, bytes) => worker.apply_demand(now_us, from, &bytes),
             }
         }
@@ -193,31 +229,48 @@ impl Cluster {
                 }
                 let waited_us = 1_000 * (self.now_ms - sent_ms) as u32 * u32::from(self.is_stall_seen);
                 let offer = Offer { waited_us, ..Offer::new(HolderId(holder), SenderId(sender), class, 1) };
-                let admitted = self.admit(to, offer);
-                let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
-                self.record.add(holder, class, copy);
+                let lane = self.pass(to, offer);
+                let copy =
+                    Copy { sent_ms: sent_ms as u32, sender, admitted: lane.is_some(), served: load.served };
+                let place = self.record.add(holder, class, copy);
+                if let Some(lane) = lane.filter(|_| self.first_come.is_none()) {
+                    let way_ms = 2 + self.layout.round_trip_us(to.0, ReplicaId(0)) / 2_000;
+                    let entry = self.engine.entry(self.now_ms, offer, lane);
+                    self.lanes.entry(self.now_ms + way_ms).or_default().push((to, entry, place));
+                }
             }
         }
         self.streams = streams;
     }
 
+    /// Whether a copy runs. Unlike those of the streams, it is committed at once.
     pub fn admit(&mut self, to: Worker, offer: Offer) -> bool {
+        self.pass(to, offer).is_some_and(|lane| self.judge(to, self.engine.entry(self.now_ms, offer, lane)))
+    }
+
+    /// What a take that needs `extra` steps costs. It runs at once.
+    pub fn take(&mut self, to: Worker, offer: Offer, extra: u32) -> u32 {
+        if self.admit(to, offer) { offer.cost + self.engine.run_take(self.now_ms, offer, extra) } else { 0 }
+    }
+
+    /// Whether it gets past its gateway and its worker, and by which lane.
+    pub fn pass(&mut self, to: Worker, offer: Offer) -> Option<Admitted> {
         if let Some(queue) = &mut self.first_come {
-            return queue.admit(self.random.random());
+            return queue.admit(self.random.random()).then_some(Admitted::Light);
         }
         let now_us = self.clock_us(to);
         let key = Key::new(self.now_ms, u128::from(self.judged) + self.record.shed as u128);
         let (shedder, worker) = (self.shedders.entry(to).or_default(), self.workers.get_mut(&to).unwrap());
         if shedder.judge(now_us, offer, key).is_err() {
             self.record.shed += 1;
-            return false;
+            return None;
         }
         self.judged += 1;
         let verdict = worker.admit(now_us, offer);
         let arrives_ms = self.now_ms + self.throttle_age_us / 1_000;
         self.throttles
             .extend(verdict.err().map(|throttle| (arrives_ms, to, Answer::Throttle(offer, key, throttle))));
-        verdict.is_ok()
+        verdict.ok()
     }
 
     fn poll(&mut self) {

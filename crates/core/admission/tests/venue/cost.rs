@@ -3,37 +3,32 @@
 use std::collections::VecDeque;
 
 use tidewater_admission::{Admitted, Offer, Shedder};
-use tidewater_types::peer::{Bill, Ration, Throttle};
+use tidewater_types::peer::{Ration, Throttle};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster, Worker};
 use crate::load::*;
 
 const HOME: Worker = (ReplicaId(0), Shard(0));
-const BILL_MS: usize = 70;
+/// From a take to its seal.
+const RUN_MS: u64 = 70;
 
 /// Beside ten flooders, one holder offers `each_ms` messages a millisecond. Returns what they cost in each
 /// millisecond from 2 s to `end_ms`.
 fn spend(capacity: u32, each_ms: u32, listed: u32, extra: u32, end_ms: u64) -> Vec<f64> {
-    let flood = Load::new(2..12, 10.0 * f64::from(capacity), CANCELS);
-    let (mut cluster, mut admitted) = (Cluster::new(CONTINENTAL, capacity, &[flood]), Vec::new());
-    let (holder, sender, class) = (HolderId(20), SenderId(20), Class::Cancel);
+    let flood = Load::new(2..12, 10.0 * f64::from(capacity), TAKES);
+    let (mut cluster, mut admitted, mut spent) =
+        (Cluster::new(CONTINENTAL, capacity, &[flood]), VecDeque::new(), Vec::new());
+    let offer = Offer::new(HolderId(20), SenderId(20), Class::Take, listed);
     for ms in 1_000..end_ms {
         cluster.run_until(ms);
-        let now_us = cluster.clock_us(HOME);
-        let worker = cluster.workers.get_mut(&HOME).unwrap();
-        let verdicts = (0..each_ms).map(|_| worker.admit(now_us, Offer::new(holder, sender, class, listed)));
-        admitted.push(verdicts.flatten().count() as u32);
-        let ran = admitted.len().checked_sub(BILL_MS).map_or(0, |at| admitted[at]);
-        for worker in ReplicaId::all().map(|replica| (replica, HOME.1)).filter(|_| ran * extra > 0) {
-            let (now_us, bill) = (
-                cluster.clock_us(worker),
-                Bill { holder, sender, class, listed: ran * listed, extra: ran * extra },
-            );
-            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
-        }
+        admitted.extend((0..each_ms).filter_map(|_| cluster.admit(HOME, offer).then_some(ms)));
+        let due = std::iter::from_fn(|| admitted.pop_front_if(|sent_ms| *sent_ms + RUN_MS <= ms));
+        spent.push(
+            due.map(|sent_ms| f64::from(listed + cluster.engine.run_take(sent_ms, offer, extra))).sum(),
+        );
     }
-    admitted.drain(1_000..).map(|count| f64::from(count * (listed + extra))).collect()
+    spent.split_off(1_000)
 }
 
 fn assert_gets_a_share(spent: &[f64], capacity: u32, tolerance: f64) {
@@ -54,7 +49,7 @@ fn a_tiny_share_pays_for_a_large_message_in_full() {
 }
 
 #[test]
-fn a_holder_whose_bills_come_late_gets_its_share_and_no_lumps() {
+fn a_holder_whose_takes_run_late_gets_its_share_and_no_lumps() {
     let spent = spend(110_000, 2, 1, 499, 8_000).split_off(2_000);
     assert_gets_a_share(&spent, 110_000, 0.1);
     let most = spent.chunks(100).map(|tenth| tenth.iter().sum::<f64>()).fold(0.0, f64::max);
@@ -62,22 +57,17 @@ fn a_holder_whose_bills_come_late_gets_its_share_and_no_lumps() {
 }
 
 #[test]
-fn a_holder_is_heavy_by_its_rate_or_its_bills_but_never_in_exits() {
+fn a_holder_is_heavy_by_its_rate_but_never_in_exits() {
     let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &[Load::new(100..5_000, 40_000.0, [1.0; 4])]);
     cluster.run_until(1_000);
     let now_us = cluster.clock_us(HOME);
     let worker = cluster.workers.get_mut(&HOME).unwrap();
-    worker.pay(
-        now_us,
-        Bill { holder: HolderId(4), sender: SenderId(4), class: Class::Take, listed: 1, extra: 24 },
-    );
     let mut light = |holder, class| {
         let verdicts =
             (0..200).map(|_| worker.admit(now_us, Offer::new(HolderId(holder), SenderId(holder), class, 1)));
         verdicts.take_while(|verdict| *verdict == Ok(Admitted::Light)).count()
     };
     assert_eq!(Class::ALL.map(|class| light(2, class)), [200, 50, 50, 50]);
-    assert!(light(4, Class::Take) < 5);
 }
 
 #[test]
@@ -117,20 +107,16 @@ const TAKES_CAPACITY: u32 = 400_000;
 fn flood_with_costly_takes() -> Vec<[u32; 2]> {
     let (holder, sender, class) = (HolderId(20), SenderId(20), Class::Take);
     let mut cluster = Cluster::new(CONTINENTAL, TAKES_CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
-    // When each was admitted. The engine runs one every 32 ms, and rejects those that have waited a second.
-    let (mut queued_ms, mut spent) = (VecDeque::new(), Vec::new());
+    let (costly, mut queued_ms, mut spent) =
+        (Offer::new(holder, sender, class, 1), VecDeque::new(), Vec::new());
     for ms in 1_000..20_000 {
         cluster.run_until(ms);
         let listed = cluster.admit(HOME, Offer::new(HolderId(22), SenderId(22), class, 1_000));
-        queued_ms.extend(cluster.admit(HOME, Offer::new(holder, sender, class, 1)).then_some(ms));
-        queued_ms.retain(|&at_ms| at_ms + 1_000 > ms);
-        let ran = queued_ms.pop_front_if(|at_ms| *at_ms + BILL_MS as u64 <= ms && ms % 32 == 0).is_some();
-        spent.push([TAKE_COST * u32::from(ran), 1_000 * u32::from(listed)]);
-        for worker in ReplicaId::all().map(|replica| (replica, HOME.1)).filter(|_| ran) {
-            let bill = Bill { holder, sender, class, listed: 1, extra: TAKE_COST - 1 };
-            let now_us = cluster.clock_us(worker);
-            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
-        }
+        queued_ms.extend(cluster.admit(HOME, costly).then_some(ms));
+        let due =
+            std::iter::from_fn(|| queued_ms.pop_front_if(|at_ms| *at_ms + RUN_MS <= ms && ms % 32 == 0));
+        let ran = due.map(|sent_ms| 1 + cluster.engine.run_take(sent_ms, costly, TAKE_COST - 1)).sum();
+        spent.push([ran, 1_000 * u32::from(listed)]);
     }
     let sums = |window: &[[u32; 2]]| [0, 1].map(|who| window.iter().map(|it| it[who]).sum());
     spent[2_000..].windows(2_000).step_by(100).map(sums).collect()

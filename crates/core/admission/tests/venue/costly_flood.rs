@@ -1,11 +1,10 @@
-//! The costly holders of `workloads/costly.toml`: four flood takes whose cost shows only in their bills, beside four
+//! The costly holders of `workloads/costly.toml`: four flood takes whose cost shows only as they run, beside four
 //! that flood ones with a high list price.
 
 use std::collections::VecDeque;
 use std::{array, iter};
 
 use tidewater_admission::Offer;
-use tidewater_types::peer::Bill;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId};
 
 use crate::cluster::{CONTINENTAL, Cluster};
@@ -13,22 +12,20 @@ use crate::load::*;
 
 const CAPACITY: u32 = 1_500_000;
 const BLOCK_MS: usize = 25;
-/// What a holder's takes may cost in a block, before the rest wait. After a second of that they are rejected.
-const TURN: u32 = 32_000;
 
 #[derive(Clone, Copy, Debug)]
 struct Flood {
     /// One take in so many has this cost.
     cost: u32,
     one_in: u32,
-    /// The least time from a take to its bill.
-    bill_ms: usize,
+    /// The least time from a take to its seal.
+    run_ms: usize,
     /// Each holder sends to every replica in turn.
     is_spread: bool,
 }
 
 /// It begins in a second. Returns what each holder got in 2 s from every tenth of a second on, by when it sent them.
-fn windows(cluster: &mut Cluster, Flood { cost, one_in, bill_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
+fn windows(cluster: &mut Cluster, Flood { cost, one_in, run_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
     let (mut queues, mut got) = (<[(VecDeque<usize>, u32); 4]>::default(), vec![[0; 8]; 6_000]);
     let start_ms = cluster.now_ms + 1_000;
     for (ms, who) in (0..got.len()).flat_map(|ms| (0..8).map(move |who| (ms, who))) {
@@ -42,54 +39,45 @@ fn windows(cluster: &mut Cluster, Flood { cost, one_in, bill_ms, is_spread }: Fl
             continue;
         };
         queue.extend(iter::repeat_n(ms, admitted));
-        queue.retain(|&sent_ms| sent_ms + bill_ms + 1_000 > ms);
-        let mut listed = 0;
         while ms % BLOCK_MS == 0
-            && listed * cost < TURN
-            && let Some(sent_ms) = queue.pop_front_if(|sent_ms| *sent_ms + bill_ms <= ms)
+            && let Some(sent_ms) = queue.pop_front_if(|sent_ms| *sent_ms + run_ms <= ms)
         {
             *runs += 1;
-            let is_costly = *runs % one_in == 0;
-            got[sent_ms][who] += if is_costly { cost } else { 1 };
-            listed += u32::from(is_costly);
-        }
-        for worker in ReplicaId::all().map(|replica| (replica, to.1)).filter(|_| listed > 0) {
-            let bill = Bill { holder, sender, class, listed, extra: listed * (cost - 1) };
-            let now_us = cluster.clock_us(worker);
-            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
+            let extra = if *runs % one_in == 0 { cost - 1 } else { 0 };
+            got[sent_ms][who] += 1 + cluster.engine.run_take(start_ms + sent_ms as u64, offer, extra);
         }
     }
     let sums = |window: &[[u32; 8]]| array::from_fn(|who| window.iter().map(|it| it[who]).sum());
     got[..5_500].windows(2_000).step_by(100).map(sums).collect()
 }
 
-fn assert_fair(flood: Flood, problem: &str) {
+fn assert_fair(flood: Flood) {
     let mut cluster = Cluster::new(CONTINENTAL, CAPACITY, &[Load::new(100..3_000, 2_000.0, TAKES)]);
     for got in windows(&mut cluster, flood).split_off(20) {
         let total = f64::from(got.iter().sum::<u32>());
         let (used, parts) = (total / f64::from(2 * CAPACITY), got.map(|it| 8.0 * f64::from(it) / total));
         let is_fair = parts.iter().chain([&used]).all(|part| (0.9..=1.1).contains(part));
-        assert!(is_fair, "{problem}: {used:.2} of the capacity in parts of {parts:.2?}, for {flood:?}");
+        assert!(is_fair, "{used:.2} of the capacity in parts of {parts:.2?}, for {flood:?}");
     }
 }
 
-const PROBES: Flood = Flood { cost: 16_000, one_in: 1, bill_ms: 70, is_spread: false };
+const PROBES: Flood = Flood { cost: 16_000, one_in: 1, run_ms: 70, is_spread: false };
 
 #[test]
 fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() {
     for (cost, one_in) in [(16_000, 1), (4_000, 1), (300, 1), (4_000, 10)] {
-        assert_fair(Flood { cost, one_in, ..PROBES }, "uneven");
+        assert_fair(Flood { cost, one_in, ..PROBES });
     }
 }
 
 #[test]
-fn also_if_its_bills_are_slow_or_it_sends_to_every_replica() {
-    assert_fair(Flood { bill_ms: 400, ..PROBES }, "uneven");
-    assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES }, "uneven");
+fn also_if_its_seals_are_slow_or_it_sends_to_every_replica() {
+    assert_fair(Flood { run_ms: 400, ..PROBES });
+    assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES });
 }
 
 #[test]
-fn the_first_bills_of_a_flood_throttle_no_maker_that_is_within_its_share() {
+fn the_first_takes_of_a_flood_throttle_no_maker_that_is_within_its_share() {
     // Its share is over 23,000.
     let maker = Load::new(40..41, 18_000.0, QUOTES).served();
     let quiet = Load::new(100..3_000, 20_000.0, [0.0, 0.0, 9.0, 1.0]);
@@ -102,18 +90,14 @@ fn the_first_bills_of_a_flood_throttle_no_maker_that_is_within_its_share() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a flood is admitted in full until its first bill")]
-fn known_issue_a_flood_that_begins_in_an_overload_gets_only_its_part() {
+fn a_flood_that_begins_in_an_overload_gets_only_its_part() {
     let mut cluster = Cluster::new(CONTINENTAL, 450_000, &[Load::new(30..31, 600_000.0, TAKES)]);
     cluster.run_until(2_000);
     let (got, part) = (windows(&mut cluster, PROBES)[0][0], 2 * 450_000 / 9);
-    assert!(got <= part * 11 / 10, "known issue: a flood is admitted in full until its first bill, {got}");
+    assert!(got <= part * 11 / 10, "it got {got}, where its part is {part}");
 }
 
-/// Replicas that admit the same turn of its share at once make its takes come in lumps.
 #[test]
-#[should_panic(expected = "known issue: a share of a dozen takes a second is uneven over many replicas")]
-fn known_issue_a_share_of_a_dozen_takes_a_second_is_even_over_many_replicas() {
-    let problem = "known issue: a share of a dozen takes a second is uneven over many replicas";
-    assert_fair(Flood { is_spread: true, ..PROBES }, problem);
+fn a_share_of_a_dozen_takes_a_second_is_even_over_many_replicas() {
+    assert_fair(Flood { is_spread: true, ..PROBES });
 }

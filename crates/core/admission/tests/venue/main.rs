@@ -1,4 +1,4 @@
-//! Fourteen workers in virtual time, with the regions' delays between them, held to the promises.
+//! Fourteen workers and an engine in virtual time, with the regions' delays between them, held to the promises.
 
 mod capacity;
 mod cheats;
@@ -6,9 +6,11 @@ mod cluster;
 mod comparison;
 mod cost;
 mod costly_flood;
+mod engine;
 mod faults;
 mod floor;
 mod heavy;
+mod lasting_delay;
 mod load;
 mod operator;
 mod others_share;

@@ -26,7 +26,6 @@ pub struct Record {
     /// By class and holder, in order of time.
     copies: [Vec<Vec<Copy>>; 4],
     end_ms: u32,
-    pub admitted: u64,
 }
 
 fn during<'a>(copies: &'a [Copy], span_ms: &Range<u32>) -> &'a [Copy] {
@@ -39,14 +38,19 @@ fn count_admitted(copies: &[Copy]) -> f64 {
 }
 
 impl Record {
-    pub fn add(&mut self, holder: u32, class: Class, copy: Copy) {
+    /// Returns its place.
+    pub fn add(&mut self, holder: u32, class: Class, copy: Copy) -> usize {
         let holders = &mut self.copies[class as usize];
         if holders.len() <= holder as usize {
             holders.resize_with(holder as usize + 1, Vec::new);
         }
         holders[holder as usize].push(copy);
         self.end_ms = copy.sent_ms + 1;
-        self.admitted += u64::from(copy.admitted);
+        holders[holder as usize].len() - 1
+    }
+
+    pub fn refuse(&mut self, holder: u32, class: Class, place: usize) {
+        self.copies[class as usize][holder as usize][place].admitted = false;
     }
 
     /// The copies of `holders` in `class` that were sent during `span_ms`.
@@ -116,21 +120,33 @@ impl Record {
             })
             .collect();
         for (holder, copies) in self.holders(class) {
+            let is_over_floor = |index: usize| {
+                let sent_ms = copies[index].sent_ms;
+                let per_ms = floors_per_ms[(sent_ms / SLICE_MS) as usize] * self.weight(holder);
+                let breaks = |earlier: usize| {
+                    (index - earlier) as f64 > per_ms * f64::from(sent_ms - copies[earlier].sent_ms + 100)
+                };
+                let oldest = copies.partition_point(|other| other.sent_ms + 1_000 < sent_ms);
+                // The short intervals that could show it come first, as they nearly always do.
+                let quick = index.saturating_sub((per_ms * 250.0) as usize + 1).max(oldest);
+                breaks(quick) || (oldest..index).any(breaks)
+            };
+            // A copy over the floor that was admitted excuses one throttle within 100 ms of it.
+            let mut next_excuse = 0;
             for (index, copy) in copies.iter().enumerate() {
                 if copy.admitted || copy.sent_ms < self.judged_from_ms {
                     continue;
                 }
-                let per_ms = floors_per_ms[(copy.sent_ms / SLICE_MS) as usize] * self.weight(holder);
-                let breaks = |earlier: usize| {
-                    let span_ms = copy.sent_ms - copies[earlier].sent_ms;
-                    (index - earlier) as f64 > per_ms * f64::from(span_ms + 100)
+                let mut is_excused = || {
+                    let first =
+                        next_excuse.max(copies.partition_point(|other| other.sent_ms + 100 < copy.sent_ms));
+                    let mut near = first..copies.partition_point(|other| other.sent_ms <= copy.sent_ms + 100);
+                    near.find(|&other| copies[other].admitted && is_over_floor(other))
+                        .inspect(|excuse| next_excuse = excuse + 1)
+                        .is_some()
                 };
-                let oldest = copies.partition_point(|other| other.sent_ms + 1_000 < copy.sent_ms);
-                // The short intervals that could show it come first, as they nearly always do.
-                let quick = index.saturating_sub((per_ms * 250.0) as usize + 1).max(oldest);
-                let over_share = breaks(quick) || (oldest..index).any(breaks);
                 assert!(
-                    over_share && !copy.served,
+                    !copy.served && (is_over_floor(index) || is_excused()),
                     "holder {holder} was wrongly throttled in {class:?} at {} ms",
                     copy.sent_ms
                 );

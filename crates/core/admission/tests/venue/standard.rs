@@ -24,7 +24,11 @@ fn a_signal_is_held_to_capacity_within_50_ms() {
     let mut cluster = Cluster::new(CONTINENTAL, 400_000, &signal(false));
     cluster.run_until(1_200);
     let admitted_per_s = cluster.record.venue_admitted_per_s(1_050..1_200);
-    assert!((360_000.0..440_000.0).contains(&admitted_per_s), "{admitted_per_s}");
+    assert!(admitted_per_s < 440_000.0, "{admitted_per_s}");
+    // The makers first pay back some of what they had before that.
+    let admitted_per_s =
+        [1_000..1_200, 1_150..1_190].map(|span_ms| cluster.record.venue_admitted_per_s(span_ms));
+    assert!(admitted_per_s.iter().all(|&per_s| per_s >= 360_000.0), "{admitted_per_s:?}");
 }
 
 #[test]
