@@ -29,36 +29,38 @@ impl<T: Default> Pair<T> {
 
 impl Pair<u32> {
     #[inline]
-    pub fn raise(&mut self, to: u32) {
-        *self = Self { old: self.old.max(to), young: self.young.max(to) };
-    }
-
-    #[inline]
     pub fn add(&mut self, count: u32) {
         self.old = self.old.saturating_add(count);
         self.young = self.young.saturating_add(count);
     }
 }
 
-/// When the two windows opened.
-pub struct Periods {
+/// The open windows of one length, for one class.
+pub struct Windows {
     half_us: Micros,
+    /// Counts half periods. A holder's counts are shifted when it is next seen, by how far this moved.
+    pub epoch: u32,
     opened_us: Pair<Micros>,
+    histograms: Pair<Histogram>,
 }
 
-impl Periods {
+impl Windows {
     pub fn new(half_us: Micros) -> Self {
-        Self { half_us, opened_us: Pair::default() }
+        Self { half_us, epoch: 2, opened_us: Pair::default(), histograms: Pair::default() }
     }
 
-    /// Opens a new window if it is time, and says how many closed.
-    pub fn roll(&mut self, now_us: Micros) -> u32 {
-        let halves = (now_us.saturating_sub(self.opened_us.young) / self.half_us).min(2) as u32;
-        if halves > 0 {
-            let old = if halves == 1 { self.opened_us.young } else { now_us - self.half_us };
-            self.opened_us = Pair { old, young: now_us };
+    /// Opens a new window if it is time, and says whether it did.
+    pub fn roll(&mut self, now_us: Micros) -> bool {
+        let age_us = now_us.saturating_sub(self.opened_us.young);
+        if age_us < self.half_us {
+            return false;
         }
-        halves
+        let halves = if age_us < 2 * self.half_us { 1 } else { 2 };
+        self.epoch = self.epoch.wrapping_add(halves);
+        self.histograms.shift(halves);
+        let old = if halves == 1 { self.opened_us.young } else { now_us - self.half_us };
+        self.opened_us = Pair { old, young: now_us };
+        true
     }
 
     /// The time that the older window covers.
@@ -66,54 +68,10 @@ impl Periods {
     pub fn age_s(&self, now_us: Micros) -> f64 {
         seconds(now_us.saturating_sub(self.opened_us.old).max(self.half_us))
     }
-}
 
-/// The demand of one class.
-pub struct Windows {
-    periods: Periods,
-    epoch: u32,
-    histograms: Pair<Histogram>,
-    /// Also of holders that are in no histogram.
-    totals: Pair<u64>,
-}
-
-impl Windows {
-    pub fn new(half_us: Micros) -> Self {
-        Self {
-            periods: Periods::new(half_us),
-            epoch: 2,
-            histograms: Pair::default(),
-            totals: Pair::default(),
-        }
-    }
-
-    /// Counts half periods. A holder's counts are shifted when it is next seen, by how far this moved.
-    #[inline]
-    pub fn epoch(&self) -> u32 {
-        self.epoch
-    }
-
-    pub fn roll(&mut self, now_us: Micros) {
-        let halves = self.periods.roll(now_us);
-        if halves > 0 {
-            self.epoch = self.epoch.wrapping_add(halves);
-            self.histograms.shift(halves);
-            self.totals.shift(halves);
-        }
-    }
-
-    #[inline]
-    pub fn age_s(&self, now_us: Micros) -> f64 {
-        self.periods.age_s(now_us)
-    }
-
-    #[inline]
-    pub fn count_total(&mut self, cost: u64) {
-        self.totals = Pair { old: self.totals.old + cost, young: self.totals.young + cost };
-    }
-
-    pub fn total_per_s(&self, now_us: Micros) -> f64 {
-        self.totals.old as f64 / self.age_s(now_us)
+    /// How long the younger window has yet to be open.
+    pub fn young_lasts_s(&self, now_us: Micros) -> f64 {
+        seconds((self.opened_us.young + 2 * self.half_us).saturating_sub(now_us))
     }
 
     /// Adds `copies` to a holder's `counts`.

@@ -216,7 +216,7 @@ impl Worker {
                 self.settings.confirm(now_us, time, &mut self.intake.admission)
             }
             (NodeId::Executor(_), ToWorker::Bills(bills)) => {
-                bills.into_iter().for_each(|bill| self.intake.admission.note_cost(bill))
+                bills.into_iter().for_each(|bill| self.intake.admission.pay(now_us, bill))
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
                 self.settings.set_restrictions(now_us, from, limits, &mut self.intake.admission)
@@ -358,7 +358,9 @@ impl Worker {
         if self.since.is_some_and(|since| progress.committed >= since)
             && !is_listed(self.intake.authors[0].lane)
         {
-            return Err(Halt::Superseded("another process has run as this worker, and has ended its lanes"));
+            return Err(Halt::Superseded(
+                "its lanes have ended, since its shard was dropped or another process has run as this worker",
+            ));
         }
         if self.since.is_none() {
             self.owed = progress.lanes.iter().filter_map(|it| Some((it.lane, it.committed?))).collect();
@@ -375,6 +377,7 @@ impl Worker {
                 author.commit(seq);
             }
         }
+        self.intake.admission.set_shards(progress.shards);
         self.intake.admission.set_working_capacity(progress.capacity);
         self.missing_batches.note(now_us, &progress.lanes, &self.batch_store);
         self.lanes = progress.lanes;
@@ -458,8 +461,6 @@ impl Worker {
         if self.is_draining {
             out.send(NodeId::Primary(self.replica), ToPrimary::Stopping);
         }
-        let heavy_us = self.intake.authors[LaneKind::Heavy as usize].waiting_since_us();
-        self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
         let load @ (backlog_ms, is_throttling) =

@@ -2,7 +2,7 @@
 
 use tidewater_admission::{Admission, Offer, Transit};
 use tidewater_types::venue::{Budgets, Layout, Policy};
-use tidewater_types::{Class, HolderId, Micros, REPLICAS, SenderId, Shard};
+use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard};
 
 use crate::engine::Engine;
 
@@ -13,7 +13,7 @@ impl Venue {
     fn new() -> Self {
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
-        let (mut admission, mut engine) = (Admission::new(&layout, Shard(0)), Engine::new(0));
+        let (mut admission, mut engine) = (Admission::new(&layout, ReplicaId(0), Shard(0)), Engine::new(0));
         engine.policy = Policy { capacity: 1_000, budgets: Budgets([1, 97, 1, 1]), weights: Vec::new() };
         admission.set_policy(&engine.policy);
         Self(admission, engine)
@@ -25,7 +25,7 @@ impl Venue {
         engine.advance(now_us / 1_000);
         admission
             .admit(now_us, offer)
-            .is_ok_and(|lane| engine.judge(engine.entry(now_us / 1_000, offer, lane)).is_ok())
+            .is_ok_and(|lane| engine.judge(engine.entry(now_us / 1_000, offer, lane)))
     }
 }
 
@@ -48,10 +48,8 @@ fn admitted_per_s(delay_us: Micros) -> u32 {
     admitted / 2
 }
 
-/// The floor's test allows for the whole wait, until the link has been so slow for 5 to 10 s.
 #[test]
-#[should_panic(expected = "a slow link buys share")]
-fn known_issue_a_lasting_delay_buys_no_share() {
+fn a_lasting_delay_buys_no_share() {
     let (fair, delayed) = (admitted_per_s(0), admitted_per_s(300_000));
     assert!((180..=220).contains(&fair), "{fair} a second with no delay");
     assert!(delayed <= 220, "a slow link buys share, {delayed} a second");

@@ -142,3 +142,13 @@ fn a_holder_of_few_but_very_costly_takes_gets_one_share() {
     }
     assert!((14_400..=17_600).contains(&spent), "very costly messages got {spent} where a share is 16,000");
 }
+
+/// As after a change in the number of shards.
+#[test]
+fn a_holder_that_moves_to_a_flooding_neighbours_worker_does_not_owe_its_debt() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new([8], 6_000.0, CANCELS)]);
+    for ms in (2_000..3_000).step_by(10) {
+        cluster.run_until(ms);
+        assert!(cluster.admit(HOME, cancel(9, 1)), "throttled at {ms} ms");
+    }
+}

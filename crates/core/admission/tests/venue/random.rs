@@ -35,7 +35,7 @@ fn random_venues_keep_the_promises() {
     (0..16).filter(|seed| !OVER_CAPACITY.contains(seed)).for_each(check);
 }
 
-/// With capacities of 134 and 537, they admit 111% and 114%.
+/// With capacities of 134 and 537, they admit 89.6% and 88.3% in one window.
 const OVER_CAPACITY: [u64; 2] = [3, 5];
 
 #[test]

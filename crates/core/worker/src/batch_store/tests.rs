@@ -26,6 +26,7 @@ fn progress(base: u64) -> Progress {
         held: [0; 7],
     }];
     Progress {
+        shards: 1,
         base,
         committed: base,
         time: 0,
