@@ -98,7 +98,9 @@ pub use nemesis::{Ambush, Blow, Loss};
 pub use outcome::{Coverage, Outcome};
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time, time_beside_a_limper};
-pub use story::{describe, restart_between_continents, run, run_ambush};
+pub use story::{
+    change_shards_in_an_overload_between_continents, describe, restart_between_continents, run, run_ambush,
+};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
 

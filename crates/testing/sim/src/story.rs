@@ -87,6 +87,16 @@ pub fn restart_between_continents(seed: u64) -> Outcome {
     story.judge(failure)
 }
 
+/// Changes the number of workers during an overload on `global`, which no seed draws.
+pub fn change_shards_in_an_overload_between_continents(seed: u64) -> Outcome {
+    let (mut scenario, random) = draw(seed, Profile::Overload);
+    scenario.set_topology(Topology::Global);
+    scenario.let_shards_change();
+    let mut story = Story::new(&scenario, random);
+    let failure = story.play(None).err();
+    story.judge(failure)
+}
+
 fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
     let mut random = Random::seed_from_u64(seed);
     (Scenario::draw(seed, profile, &mut random), random)

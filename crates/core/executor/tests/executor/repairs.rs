@@ -233,38 +233,64 @@ fn fates_are_not_too_old_while_a_follower_that_may_have_them_is_silent() {
     assert!(matches!(world.query(near, ALICE, Query::Fate { key }), Answer::Fate(Fate::Ran { .. })));
 }
 
+/// Each read must be whole, fail, or say that there is more. Returns how many were not whole.
+fn read_the_past(world: &mut World, trades: usize) -> usize {
+    let (account, market, mut unfinished) = (AccountId(0), MarketId(0), 0);
+    for newest_first in [false, true] {
+        let span = Span { newest_first, limit: 1_000, ..Span::default() };
+        let candles = MarketQuery::Candles { market, minutes: 60, since: None, until: None, limit: 9 };
+        let queries = [
+            Query::Past(PastQuery::Fills { account, span }),
+            Query::Past(PastQuery::Orders { account, span }),
+            Query::Market(MarketQuery::Trades { market, span }),
+            Query::Market(candles),
+            Query::Market(MarketQuery::Days { market: None }),
+        ];
+        for query in queries {
+            let (count, more) = match world.query(NODE, ALICE, query.clone()) {
+                Answer::Past(PastAnswer::Fills(page)) => (page.rows.len(), page.more),
+                Answer::Past(PastAnswer::Orders(page)) => (page.rows.len(), page.more),
+                Answer::Market(MarketAnswer::Trades(page)) => (page.rows.len(), page.more),
+                Answer::Market(MarketAnswer::Candles { candles, .. }) => (candles[0].trades as usize, false),
+                Answer::Market(MarketAnswer::Days(days)) => (days[0].1.trades as usize, false),
+                Answer::Error(QueryError::Busy | QueryError::Unavailable) => {
+                    unfinished += 1;
+                    continue;
+                }
+                other => panic!("{query:?}: {other:?}"),
+            };
+            // Only a page of orders ends early by itself.
+            let may_be_short = matches!(query, Query::Past(PastQuery::Orders { .. }));
+            assert!(
+                count == trades || more && (may_be_short || !newest_first),
+                "{query:?}: {count} of {trades}"
+            );
+            unfinished += usize::from(count != trades && !may_be_short);
+        }
+    }
+    unfinished
+}
+
 #[test]
 fn under_heavy_load_every_read_of_the_past_is_answered() {
     let mut world = World::with_venue(1, frequent());
-    let (account, market, mut trades) = (AccountId(0), MarketId(0), 0);
-    for _ in 0..3 {
+    for trades in [200, 400, 600] {
         world.trade_ms(2_000, HEAVY);
-        trades += 200;
-        for newest_first in [false, true] {
-            let span = Span { newest_first, limit: 1_000, ..Span::default() };
-            let candles = MarketQuery::Candles { market, minutes: 60, since: None, until: None, limit: 9 };
-            let queries = [
-                Query::Past(PastQuery::Fills { account, span }),
-                Query::Past(PastQuery::Orders { account, span }),
-                Query::Market(MarketQuery::Trades { market, span }),
-                Query::Market(candles),
-                Query::Market(MarketQuery::Days { market: None }),
-            ];
-            for query in queries {
-                let (count, more) = match world.query(NODE, ALICE, query.clone()) {
-                    Answer::Past(PastAnswer::Fills(page)) => (page.rows.len(), page.more),
-                    Answer::Past(PastAnswer::Orders(page)) => (page.rows.len(), page.more),
-                    Answer::Market(MarketAnswer::Trades(page)) => (page.rows.len(), page.more),
-                    Answer::Market(MarketAnswer::Candles { candles, .. }) => {
-                        (candles[0].trades as usize, false)
-                    }
-                    Answer::Market(MarketAnswer::Days(days)) => (days[0].1.trades as usize, false),
-                    other => panic!("{query:?}: {other:?}"),
-                };
-                // Only a page of orders ends early by itself.
-                let may_be_short = matches!(query, Query::Past(PastQuery::Orders { .. }));
-                assert!(count == trades || more && may_be_short, "{query:?}: {count} of {trades}");
-            }
-        }
+        assert_eq!(read_the_past(&mut world, trades), 0);
     }
+}
+
+#[test]
+fn while_the_index_lags_a_read_of_the_past_fails_or_says_that_there_is_more() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 200_000, ..Backlog::default() };
+    restart_with(&mut world, frequent(), |_| {});
+    let mut unfinished = 0;
+    for trades in [200, 400, 600] {
+        world.node(NODE).disk_stalled = true;
+        world.trade_ms(2_000, 40);
+        world.node(NODE).disk_stalled = false;
+        unfinished += read_the_past(&mut world, trades);
+    }
+    assert!(unfinished > 0, "the index kept up, so nothing was tried");
 }
