@@ -104,8 +104,14 @@ fn clients_leave_a_region_that_cannot_hear() {
 
 #[track_caller]
 fn assert_harmless(limper: GatewayId) {
-    let seen @ [(usual_blocks, usual_us), (blocks, take_us)] = time_beside_a_limper(limper).unwrap();
-    assert!(10 * blocks > 9 * usual_blocks && 10 * take_us < 11 * usual_us, "it cost a tenth: {seen:?}");
+    for seed in 0..4 {
+        let seen @ [(usual_blocks, usual_us), (blocks, take_us)] =
+            time_beside_a_limper(limper, seed).unwrap();
+        assert!(
+            10 * blocks > 9 * usual_blocks && 10 * take_us < 11 * usual_us,
+            "it cost a tenth in seed {seed}: {seen:?}"
+        );
+    }
 }
 
 #[test]

@@ -60,9 +60,9 @@ fn continental(is_crowded: bool, seed: u64, random: &mut Random) -> Scenario {
 
 /// One gateway of ten stands still for 45 ms in every 55. Returns the blocks, and the median wait of the others' takes,
 /// in a second before that and in one from 2 s into it. The last three gateways share the workers of the first.
-pub fn time_beside_a_limper(limper: GatewayId) -> Result<[(u64, Micros); 2], Failure> {
-    let mut random = Random::seed_from_u64(0);
-    let mut scenario = continental(false, 0, &mut random);
+pub fn time_beside_a_limper(limper: GatewayId, seed: u64) -> Result<[(u64, Micros); 2], Failure> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = continental(false, seed, &mut random);
     scenario.homes.extend([ReplicaId(0); 3]);
     let mut story = Story::new(&scenario, random);
     story.found()?;
