@@ -283,7 +283,7 @@ fn a_debt_of_batches_shrinks_with_the_level() {
         let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
         cluster.run_until(4_000);
         let batch = Offer::new(HolderId(2), SenderId(2), Class::Cancel, 100);
-        assert!(ReplicaId::all().filter(|&replica| cluster.admit((replica, Shard(0)), batch)).count() > 0);
+        assert!(ReplicaId::all().all(|replica| cluster.pass((replica, Shard(0)), batch).is_some()));
         cluster.run_until(8_100);
         let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 6_100..8_100);
         let shares = per_s / (cluster.record.venue_admitted_per_s(6_100..8_100) / 40.0);

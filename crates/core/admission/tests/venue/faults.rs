@@ -39,17 +39,22 @@ fn shares_stay_fair_while_a_sibling_is_down() {
 
 #[test]
 fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
-    assert_stalls_are_made_up(&[100, 150, 200]);
+    assert_stalls_are_made_up(&[100, 150, 200], 900.0);
 }
 
-/// It admits 89.95% of the capacity. The promise asks for less around so long a lull.
+/// It admits 85 to 90% of the capacity. The promise asks for less around so long a lull.
 #[test]
 #[should_panic(expected = "around a stall of 300 ms")]
 fn known_issue_a_stall_of_over_200_ms_is_made_up() {
-    assert_stalls_are_made_up(&[300, 500]);
+    assert_stalls_are_made_up(&[300], 900.0);
 }
 
-fn assert_stalls_are_made_up(lengths_ms: &[u64]) {
+#[test]
+fn most_of_a_longer_stall_is_made_up_and_only_once() {
+    assert_stalls_are_made_up(&[300, 500], 850.0);
+}
+
+fn assert_stalls_are_made_up(lengths_ms: &[u64], least_per_s: f64) {
     let flood = |holders, route| Load::new(holders, 800.0, CANCELS).route(route);
     let loads = [flood(2..3, Route::Everywhere), flood(3..4, Route::Home), flood(4..5, Route::Home)];
     for &length_ms in lengths_ms {
@@ -58,7 +63,10 @@ fn assert_stalls_are_made_up(lengths_ms: &[u64]) {
         cluster.run_until(6_000);
         let admitted_per_s = |from_ms| cluster.record.venue_admitted_per_s(from_ms..from_ms + 2_000);
         for rate_per_s in (1_000..4_000).step_by(10).map(admitted_per_s) {
-            assert!((900.0..=1_100.0).contains(&rate_per_s), "{rate_per_s} around a stall of {length_ms} ms");
+            assert!(
+                (least_per_s..=1_100.0).contains(&rate_per_s),
+                "{rate_per_s} around a stall of {length_ms} ms"
+            );
         }
         assert!(admitted_per_s(3_000) < 1_050.0);
     }

@@ -41,5 +41,11 @@ const OVER_CAPACITY: [u64; 2] = [3, 5];
 #[test]
 #[should_panic(expected = "at a capacity of")]
 fn known_issue_the_smallest_random_venues_keep_to_their_capacity() {
-    OVER_CAPACITY.into_iter().for_each(check);
+    check(OVER_CAPACITY[0]);
+}
+
+#[test]
+#[should_panic(expected = "at a capacity of")]
+fn known_issue_the_smallest_random_venues_but_one_keep_to_their_capacity() {
+    check(OVER_CAPACITY[1]);
 }

@@ -32,6 +32,15 @@ fn a_signal_is_held_to_capacity_within_50_ms() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: it admitted 3")]
+fn known_issue_a_signal_leaves_no_capacity_unused() {
+    let mut cluster = Cluster::new(CONTINENTAL, 400_000, &signal(false));
+    cluster.run_until(1_200);
+    let admitted_per_s = cluster.record.venue_admitted_per_s(1_050..1_200);
+    assert!(admitted_per_s >= 360_000.0, "known issue: it admitted {admitted_per_s}");
+}
+
+#[test]
 fn a_flood_is_shared_equally() {
     let makers = Load::new(MAKERS, 1_476_000.0, MAKING).skew(0.6).route(Route::Everywhere);
     check_everywhere(150_000, &with_bystanders([makers]), 4_500, |record| {
