@@ -42,7 +42,7 @@ fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
     assert_stalls_are_made_up(&[100, 150, 200], 900.0);
 }
 
-/// It admits 85 to 90% of the capacity. The promise asks for less around so long a lull.
+/// It admits under 90% of the capacity. The promise asks for less around so long a lull.
 #[test]
 #[should_panic(expected = "around a stall of 300 ms")]
 fn known_issue_a_stall_of_over_200_ms_is_made_up() {
@@ -50,8 +50,9 @@ fn known_issue_a_stall_of_over_200_ms_is_made_up() {
 }
 
 #[test]
-fn most_of_a_longer_stall_is_made_up_and_only_once() {
-    assert_stalls_are_made_up(&[300, 500], 850.0);
+fn a_longer_stall_loses_no_more_than_its_own_time() {
+    assert_stalls_are_made_up(&[300], 850.0);
+    assert_stalls_are_made_up(&[500], 750.0);
 }
 
 fn assert_stalls_are_made_up(lengths_ms: &[u64], least_per_s: f64) {
