@@ -110,6 +110,10 @@ fn restart<'a>(replica: Replica, folder: &Path, commits: impl Iterator<Item = &'
         entries += commit.entries;
         replica.run(commit);
     }
+    // A seal waits for the disk, to compare its block with the archived one.
+    while replica.machine.executor.header().height < last.height && began.elapsed().as_secs() < 600 {
+        replica.poll();
+    }
     assert_eq!(replica.machine.executor.header(), last);
     println!(
         "  a restart: {loaded:.2?} to load, and {:.2?} to run {entries} entries",
