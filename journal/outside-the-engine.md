@@ -56,3 +56,19 @@ If order lanes overlapped the vote as cancel lanes do, these would be about 58 a
 | A primary tells its worker to sync as soon as an anchor lacks a batch | It would save under 1 ms of the mean |
 | Read and write a busy client once a pace | By count a fifth of a gateway's CPU in `sustained`, for about 1 ms more on every maker's cancel |
 | Submissions as bytes from gateway to batch | Building, encoding and decoding them takes about 100 ns in all, once for each message and not for each replica |
+
+## What it came to
+
+On the quiet machine, with the engine's lean path and the stamps, at most 0.2% stolen. Runs were shortened, and asked for no certificates. **No target was met.**
+
+| load | result |
+|---|---|
+| 600,000 a second, cores in all, two runs each in turn | Gateways 3.83 and 3.73 before, 3.77 and 3.73 after. Workers 3.16 and 2.97, then 3.17 and 3.15. Their logs 0.89 and 0.88, then 0.69 twice |
+| `big-burst`, p99 of each burst | 653 and 657; 685 and 612. With two workers 506 and 705, and with two gateways as well 528 and 804. Every run broke `late` and `wrongly_throttled` |
+| `sustained` | It falls to about 570,000 a second, against about 510,000 before |
+| `signal-burst`, p99 | 45 and 38 in the bursts; quotes 54 and takes 79 |
+
+So halving the gateway's state machine saved nothing that shows on real processes. I had steered by a benchmark without sockets, which was the wrong guess.
+
+A cancel of the big burst took 397 ms on average: 314 held by the pacer, 24 before its worker and 17 at its executor. Yet the executors' threads ran only 60 to 70% of the time, and in the run with no profiler the workers' ran 97%.
+An executor that waits for its worker's batches counts as busy, so the pacer may take it for slower than it is. That was not tested, and is the next thing to try.
