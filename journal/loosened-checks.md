@@ -204,6 +204,62 @@ nothing else. The new wording of fairness has [its own reading](fairness-wording
 | Known issues that became limits: three of money, two of archives under rules 2, a removed gateway's key, an unanswered order | Each now asserts exact figures or the remedy |
 | The model check tries only an incarnation's last vote | Sound: a later vote of one term says all that an earlier one does |
 
+## The engine's ledger, strikes and failover
+
+**Judged by** a model that had written none of these changes, from the diffs since `e60b3ddb`. It ran none of the tests.
+
+### Tests that were right, and now fail
+
+The admission tests have the engine's ledger behind their workers, which makes them truer. Six that passed with workers alone
+then failed, and became known issues. None of them was wrong: **each is a regression**, and must pass again.
+
+| test | now |
+|---|---|
+| Short pulses through every replica get an equal share | A steady holder gets just over 110% |
+| Costly takes are fair when seals are slow | 1.16 shares |
+| A stall of over 200 ms is made up | Under 90% of the capacity. A test asks 85% around 300 ms and 75% around 500, which would pass if nothing were made up |
+| A signal leaves no capacity unused | Under 90%, from 50 to 200 ms into it |
+| A stall inside an overloaded venue throttles nobody under the level | A served holder is throttled |
+| Random venues, seeds 3 and 5 | 88 to 90% of the capacity |
+
+The figures are their author's. Only the stall of over 200 ms and the signal have any lower bound, so the rest could get worse
+unseen. The stall inside an overloaded venue stops at its first length, so its two longer ones no longer run.
+
+### Checks that were changed
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| "Liquidation is late" spares an account that is solvent at the pending prices | Yes: it demanded the closing that gave a hedger's leg away | Yes, under the new rule. Its oracle is never silent, so only `money::pending` tests that a silence ends the wait. The checks of who pays are unchanged |
+| The audit's possible marks include prices made under 1 s before the newest, by their keys | Yes: the engine now remembers just those | Yes. With no delay it is the old 1.1 s |
+| A signal is held to capacity: the lower bound moved from 50–200 ms to 0–200 and 150–190 | **No** | No: the first 50 ms hid a dip. **Put back**, as the known issue above |
+| A debt of batches needs one of seven to run, not all | Yes: the engine refuses the others | No. **Mended:** workers must pass all seven. The engine is given none, so its own debt is not tested there |
+| The pacer's three tests | Two tested laws that are gone. `steady_load_is_not` guarded a [real collapse](second-stage.md), in which long seals were taken for a queue | No: the new model had no seals. **Put back**, nearly. Its blocks have a fixed length, so holding cannot lengthen them, as it did in the collapse |
+| Under heavy load every read of the past is answered | Yes: it demanded the failures | Stricter about load. But a backlog still makes the index lag, and that was left with no test. **Put back** |
+| The two other tests of the archive under heavy load | Yes: they demanded the deferral | Stricter |
+| The admission tests excuse two kinds of throttle within the floor | Yes: the contract now does | As strict as the contract |
+| Tests of bills use takes, which can be cut, in place of cancels | Yes: no cancel costs 16,000 | Nearly. No test now floods with cancels or exits that cost a few hundred |
+| A gateway that limps is a fault for its own clients | Yes: the contract now says so | **Looser than the contract**, which excuses only a gateway that is slow by the rule. The checker excuses any limp |
+| Struck replicas are no quorum, and the simulator destroys at most one replica where there may be a strike | Yes: that is the strike's published price | The checker follows the price, and excuses less after a restart among four. The simulator also spares the seeds that could strike and have not |
+| The witness takes no commit for proof of service while only three are caught up | Yes: makers could not cancel then | Yes, elsewhere |
+| In a seed that changes the shards, a node may halt as superseded | Yes, for a worker whose shard comes back | **No.** It excuses every node |
+| The simulator's random refusals are exempt from `wrongly_throttled`, and left out of seeds that judge service | They are new, and are no real verdicts | Safety is judged in full. The lateness that they found is a known issue |
+| The reference model is told which copies were refused, and where takes were cut | It has no ledger | The other seeds are as many as before. It cannot judge a verdict itself, and no longer compares a rejected ladder's `cancels_only` |
+| A third sweep's `pending` is 500, not 31,500 | No, but the rule changed: it counts only its own scope's dead | Yes, under that rule. Clients can see the change |
+| A limping gateway is timed on four seeds, not one | One seed did not always show the known issue | Stricter for the test that must pass |
+| No seed draws a change of shards in an overload on `global` | It is new | It fails `unfair` there, and is a known issue |
+| Groups that only take now fail over | Yes: the SDKs do | Yes. Their figures under faults do not compare with older ones |
+| `slow_failover`, which is new | | It allows 1% to be slower, and judges only the loss of one whole region |
+| The model's `heals` allows another election after a strike | Yes | Nearly. It allows one for each return, where its comment says two in all |
+
+### Tests that went with their subject
+
+| tests | verdict |
+|---|---|
+| Costly takes wait for their turn | Justified: cuts replace turns. But "delays only its own holder" went too, and [was then broken](the-ledger.md) by closing orders that open interest rejects. That case now has a test |
+| `restore --shards`, and `init`'s refusal of another number | Justified. The new tests do not check that a wiped replica fetches the history from before the change |
+| Rechecks of every key; details sent to each gateway that attaches; trials that run; `clear_some_on` | Justified. Each new test asserts as much of what replaced it |
+| Known issues that became ordinary tests | As strict or stricter. That of a stall on a holder's own link passes only by the contract's new wording |
+
 ## Still too loose
 
 - After any loss of a quorum, the checker allows a reopening about 2.25 s longer than the outage. It used to allow only the gap
