@@ -7,7 +7,7 @@ use tidewater_types::client::fresh_key;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::{Key, Side, TimeInForce};
 
-use crate::support::{BOB, Http, Venue, order};
+use crate::support::{ALICE, BOB, Http, Venue, order};
 use crate::{assert_says, bid, eventually};
 
 fn submission(key: Key, action: &Value) -> Value {
@@ -99,6 +99,30 @@ async fn retries_are_duplicates(http: &mut Http) -> bool {
         }
     }
     began.elapsed() < Duration::from_millis(KEY_LIFETIME_MS)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_retry_of_a_take_that_was_cut_before_any_fill_says_so() {
+    let venue = Venue::start().await;
+    let own_asks = (0..4_000).map(|_| order(ALICE, Side::Sell, 50_001, TimeInForce::PostOnly));
+    assert!(venue.login("alice", 0).await.execute_all(own_asks).await.iter().all(Result::is_ok));
+    venue.operate(Operation::SetCapacity { per_second: 200 }).await;
+    // The ledger must have woken to the new capacity, or the first take would remove every ask.
+    let bob = venue.login("bob", 0).await;
+    for _ in 0..10 {
+        bob.execute(order(BOB, Side::Buy, 49_000, TimeInForce::ImmediateOrCancel)).await.unwrap();
+    }
+    let mut alice = Http::login(&venue, "alice").await;
+    eventually("a take that is cut", async || {
+        let take = submission(fresh_key(), &bid("50001"));
+        let first = alice.post("/v1/actions", &take).await.1;
+        let is_cut = first["outcome"]["details"]["cut"] == true;
+        if is_cut {
+            assert_eq!(alice.post("/v1/actions", &take).await.1["outcome"], first["outcome"]);
+        }
+        is_cut
+    })
+    .await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -52,7 +52,7 @@ impl Sender {
     /// and fee, the band, or the margin that was lacking. They are empty if it has none, or no gateway could give them.
     pub async fn explained(&self, pending: Pending) -> Result<Explained, Failure> {
         let (outcome, mut details) = pending.task.await.unwrap_or(Err(Failure::Unknown))?;
-        if details.is_empty() && outcome.effect.has_details() {
+        if details.is_empty() && outcome.effect.has_details(true) {
             details = self.details(pending.key).await.unwrap_or_default();
         }
         Ok((outcome, details))

@@ -51,14 +51,16 @@ impl Traded {
 }
 
 impl Effect {
-    /// Whether it is worth asking for its details, if none came with it.
-    pub fn has_details(self) -> bool {
-        matches!(
-            self,
-            Self::Placed { filled: Size(1..), .. }
-                | Self::Rejected(Rejection::Margin | Rejection::PriceBand | Rejection::Overloaded)
-                | Self::PartlyPriced { .. }
-        )
+    /// Whether it is worth asking for its details, if none came with it. A take that did nothing may have been cut.
+    /// Most were not, and their first copy would know.
+    pub fn has_details(self, may_be_retry: bool) -> bool {
+        may_be_retry && matches!(self, Self::Placed { resting: Size(0), .. })
+            || matches!(
+                self,
+                Self::Placed { filled: Size(1..), .. }
+                    | Self::Rejected(Rejection::Margin | Rejection::PriceBand | Rejection::Overloaded)
+                    | Self::PartlyPriced { .. }
+            )
     }
 }
 

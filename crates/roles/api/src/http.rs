@@ -167,7 +167,9 @@ async fn submit(
             Some(Reply::Copy { verdict, arrived, .. }) => {
                 api.directory.note(&verdict);
                 let details = match verdict {
-                    client::Verdict::Outcome { outcome, .. } => session.details(key.0, outcome.effect).await,
+                    client::Verdict::Outcome { outcome, duplicate } => {
+                        session.details(key.0, outcome.effect, duplicate).await
+                    }
                     _ => Vec::new(),
                 };
                 let describe = |catalog: &_| {

@@ -117,9 +117,9 @@ impl Session {
     }
 
     /// The numbers behind the outcome that `key` has just got. A retry's are read from its block.
-    pub async fn details(&mut self, key: Key, effect: Effect) -> Vec<Detail> {
+    pub async fn details(&mut self, key: Key, effect: Effect, is_retry: bool) -> Vec<Detail> {
         if self.details.is_empty()
-            && effect.has_details()
+            && effect.has_details(is_retry)
             && let Ok(Answer::Details(details)) = self.query(Query::Details { key }).await
         {
             return details;

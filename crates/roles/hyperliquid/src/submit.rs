@@ -41,6 +41,7 @@ pub struct Ran {
     pub effect: Effect,
     /// They come only to the copy that ran.
     pub details: Vec<Detail>,
+    pub is_retry: bool,
 }
 
 pub fn nonce_is_taken() -> Failure {
@@ -88,7 +89,8 @@ impl Signed<'_> {
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
         let (verdict, details) = self.verdict(key, action).await;
-        let ran = |effect| Ran { key, effect, details };
+        let is_retry = !matches!(verdict, Verdict::Outcome { duplicate: false, .. });
+        let ran = |effect| Ran { key, effect, details, is_retry };
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),

@@ -137,17 +137,24 @@ impl<'a> Trader<'a> {
         self.status(self.signed.send(keys, &self.action(asked, old)?).await?, asked).await
     }
 
-    async fn status(&self, Ran { key, effect, mut details }: Ran, asked: &actions::Order) -> Result<Status> {
+    async fn status(
+        &self,
+        Ran { key, effect, mut details, is_retry }: Ran,
+        asked: &actions::Order,
+    ) -> Result<Status> {
         let sender = self.signed.channel.identity.sender;
         let (oid, cloid) = (oid(OrderRef { sender, key }, sender), asked.cloid.map(|it| it.0.to_string()));
+        // The order has run, so nothing that fails from here on may make it look as if it had not.
+        if details.is_empty()
+            && matches!(effect, Effect::Placed { resting: Size(0), .. })
+            && effect.has_details(is_retry)
+        {
+            details = Box::pin(self.details(key)).await.unwrap_or_default();
+        }
         match effect {
             Effect::Placed { resting: Size(1..), .. } => Ok(Status::Resting { oid, cloid }),
             Effect::Placed { filled: filled @ Size(1..), .. } => {
                 let spec = &self.coins.asset(asked.asset)?.spec;
-                // The order has filled, so nothing that fails from here on may make it look as if it had not.
-                if details.is_empty() {
-                    details = Box::pin(self.details(key)).await.unwrap_or_default();
-                }
                 let avg_px = details.iter().find_map(|detail| match detail {
                     Detail::Traded(it) => Some(spec.format_average(it.turnover, it.lots)),
                     _ => None,
@@ -237,7 +244,7 @@ impl<'a> Trader<'a> {
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
         if old.is_some() && self.action(asked, old)?.fingerprint() == content {
-            return Ok(Some(Ran { key, effect: outcome.effect, details: Vec::new() }));
+            return Ok(Some(Ran { key, effect: outcome.effect, details: Vec::new(), is_retry: true }));
         }
         // One that came too late is in no account's history.
         Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })

@@ -172,8 +172,9 @@ class Tracker:
     def _proceed(self, first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
         """Nearly every first copy gets an outcome, so only the rest cost a task."""
         copy = first_reply.result() if first_reply else None
-        if isinstance(copy, wire.Copy) and copy.verdict.outcome and not copy.verdict.outcome.lacks_details():
-            self._report(copy.verdict.outcome)
+        verdict = copy.verdict if isinstance(copy, wire.Copy) else None
+        if verdict and verdict.outcome and not verdict.outcome.lacks_details(verdict.duplicate):
+            self._report(verdict.outcome)
         elif self._link.closed:
             self._report(FateUnknown(self.key))
         else:

@@ -23,6 +23,7 @@ class Verdict(Plain):
     type: str
     outcome: outcomes.Outcome | None = None
     error: outcomes.Problem | None = None
+    duplicate: bool = False
 
 
 class AnswerBody(Plain):

@@ -106,13 +106,14 @@ class Outcome(Plain):
     effect: Effect
     details: Details | None = None
 
-    def lacks_details(self) -> bool:
+    def lacks_details(self, may_be_retry: bool = True) -> bool:
         """Whether it has numbers that did not come with it, as a retry's do not."""
         match self.effect:
             case _ if self.details:
                 return False
-            case Placed(filled=filled):
-                return filled > 0
+            case Placed(filled=filled, resting=resting):
+                # One that did nothing may have been cut. Most were not, and their first copy would know.
+                return filled > 0 or (may_be_retry and resting == 0)
             case Rejected(reason):
                 return reason in ("margin", "price_band", "overloaded")
         return isinstance(self.effect, PartlyPriced)
