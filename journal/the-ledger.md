@@ -102,3 +102,13 @@ within a run mean anything. Each cell is ns a message, asleep and then awake.
 
 So a refusal costs 0.3 to 0.75 of a message, where 0.15 was the first guess. An awake ledger still adds about a third to
 a message, and more than doubles it when all 600,000 holders send at once. Its rows are about 190 bytes.
+
+## Two faults that real processes showed
+
+**A revocation was throttled behind its runaway agent**, in about one try of 30, and only in the flood's first 110 ms. An owner could overdraw by two steps
+beyond the allowance. But the agent runs its debt up while the venue still has room, and the allowance that follows can be far smaller. More steps would only move the edge.
+So an owner whose own key owes nothing may send one plain message, whatever the holder owes. That is at most half of the level, and its agents pay for it.
+Agents are now noted at any debt, since a small one can become deep without another message.
+
+**A take that was cut before any fill lost that on a retry**, because nobody asked for the details of an order that did nothing. Asking always would read a
+block for every missed immediate-or-cancel order, which is most of a burst's takes. So the APIs ask when the reply is a duplicate's.

@@ -2,6 +2,7 @@
 //!
 //! A key that has had less than its part of the share may take its holder a little further into debt than the others can, so it
 //! goes first, and the holder gets no more. The owner's part is half, and it may go furthest. Agents split the rest evenly.
+//! An owner that owes nothing itself may send one plain message, however much its agents owe.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -24,6 +25,8 @@ pub struct KeyRow {
 pub struct Rivals {
     agents: Census,
     owner_seen: Period,
+    /// At any debt, since the allowance may fall below one that was small.
+    agent_seen: Period,
 }
 
 /// A key's standing among its rivals.
@@ -33,12 +36,16 @@ pub struct Part {
     parts: i64,
     /// Of overdraft.
     pub steps: i64,
+    /// It is the owner, and has paid for all that it sent.
+    pub is_clear_owner: bool,
 }
 
 impl Rivals {
+    /// Notes whose copy has come, and says whether any of late was an agent's.
     #[inline]
-    pub fn has_agents(&self, now: Period) -> bool {
-        self.agents.total(now) > 0
+    pub fn has_agents(&mut self, now: Period, is_owner: bool) -> bool {
+        self.agent_seen = if is_owner { self.agent_seen } else { now };
+        now.since(self.agent_seen) <= 1
     }
 
     /// Notes a key. `None` if it is the only one.
@@ -52,7 +59,8 @@ impl Rivals {
         let (parts, steps) =
             if is_owner { (2, OWNERS_STEPS) } else { (halves * self.agents.total(now) as i64, 1) };
         let is_behind = key.debt(figures) <= figures.allowance;
-        (parts > 1).then_some(Part { parts, steps: if is_behind { steps } else { 0 } })
+        let is_clear_owner = is_owner && key.debt(figures) <= 0;
+        (parts > 1).then_some(Part { parts, steps: if is_behind { steps } else { 0 }, is_clear_owner })
     }
 }
 

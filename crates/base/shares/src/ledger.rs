@@ -184,6 +184,7 @@ impl Ledger {
             || venue.has_room
                 && standing.debt
                     < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
+            || offer.cost == 1 && standing.key.is_some_and(|(_, part)| part.is_clear_owner)
             || venue.is_too_old_to_refuse(offer)
             || venue.floor_room(&self.holders[standing.place], offer, figures.crowd) >= uncounted.into()
         {
@@ -258,7 +259,7 @@ impl Ledger {
         let credit = if own_credit > 0 { (most_credit - used).max(0) } else { 0 };
         let is_owner = offer.sender.0 == offer.holder.0;
         let mut key = None;
-        if debt > figures.allowance / 2 && (!is_owner || row.rivals.has_agents(now)) {
+        if row.rivals.has_agents(now, is_owner) && debt > figures.allowance / 2 {
             let at =
                 keys.find_or_add(Id::new(offer.sender.0, offer.class), venue.now_ms, || KeyRow::new(figures));
             key = row.rivals.note(now, &mut keys[at], is_owner, figures).map(|part| (at, part));

@@ -194,6 +194,29 @@ fn a_runaway_agent_starves_neither_its_owner_nor_another_agent() {
     }
 }
 
+/// The agent's debt can run up while the venue still has room, far beyond the allowance that follows.
+#[test]
+fn an_owner_can_revoke_at_any_moment_after_its_agents_burst() {
+    let exit = |holder, ms| Offer { class: Class::Exit, stamp_ms: START_MS + ms, ..cancel(holder) };
+    for (capacity, burst) in [(100, 4), (100, 16), (1_000, 40), (1_000, 200)] {
+        let mut shares = Shares::default();
+        for ms in (0..1_400).step_by(COMMIT_MS as usize) {
+            shares.advance(START_MS + ms, terms(capacity));
+            if ms == 1_000 {
+                (0..burst).for_each(|_| _ = shares.judge(by_agent(exit(2, ms), 100)));
+            }
+            if ms >= 1_000 {
+                _ = shares.judge(Offer { class: Class::Cancel, ..exit(3, ms) });
+            }
+            assert_eq!(
+                shares.clone().judge(exit(2, ms)),
+                Ok(()),
+                "{burst} at {capacity} a second, at {ms} ms"
+            );
+        }
+    }
+}
+
 #[test]
 fn an_owner_can_have_half_of_its_share_and_its_agents_split_the_rest() {
     let agents = [(100, 80_000), (101, 4_000)].map(|(agent, per_s)| flow(by_agent(cancel(2), agent), per_s));
