@@ -18,6 +18,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | What timers do when everything is slow | [slow-everywhere](slow-everywhere.md) |
 | Restarting without trusting the disk | [recovery](recovery.md) |
 | Three forks at a start, and the searches that find them | [cold-start-forks](cold-start-forks.md) |
+| A restart while only four replicas are left | [striking-out](striking-out.md) |
 | When the clock may leap, now that it never goes back | [clock-never-goes-back](clock-never-goes-back.md) |
 | A seal says for how long makers could not cancel | [outage-in-the-seal](outage-in-the-seal.md) |
 | Where an executor gets its batches | [sources-of-batches](sources-of-batches.md) |
@@ -28,6 +29,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 |---|---|
 | How workers find each holder's share | [admission-control](admission-control.md) |
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
+| The engine keeps each holder's debt | [the-ledger](the-ledger.md) |
+| How the engine refuses one copy | [refusing-one-attempt](refusing-one-attempt.md) |
+| Workers that only thin a flood, built and taken out | [workers-forecast](workers-forecast.md) |
 | Finding what the machines carry | [working-capacity](working-capacity.md) |
 | What a message costs, and turns for costly takes | [cost-of-work](cost-of-work.md) |
 | Which answers to overload are needed | [fewer-mechanisms](fewer-mechanisms.md) |
@@ -58,6 +62,8 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | decision | entry |
 |---|---|
 | When to leave a peer | [gateway-failover](gateway-failover.md) |
+| Orders after a region is lost | [lost-region](lost-region.md) |
+| How long to wait for a slow gateway | [slow-gateways](slow-gateways.md) |
 | What a gateway does with more clients than it can serve | [swamped-gateways](swamped-gateways.md) |
 | What runs on a gateway's trading thread | [gateway-threads](gateway-threads.md) |
 | Keeping feeds and queries out of trading's way | [feeds-and-queries](feeds-and-queries.md) |
@@ -77,6 +83,8 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 |---|---|
 | Keeping every block, and indexing it | [the-archive](the-archive.md) |
 | The archive on a thread of its own, the last second, and slow transfers | [the-archivist](the-archivist.md) |
+| Reading the past at any load | [cheaper-history](cheaper-history.md) |
+| A design for history in the store, with disks as caches | [history-in-the-store](history-in-the-store.md) |
 | Writing history on the disk that the logs need | [history-on-a-shared-disk](history-on-a-shared-disk.md) |
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
@@ -107,6 +115,10 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Measuring the engine by instructions | [counting-instructions](counting-instructions.md) |
 | Tuning the executor | [real-traffic](real-traffic.md), [executor-costs](executor-costs.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
+| Running plain orders and cancels from their bytes | [the-lean-path](the-lean-path.md) |
+| A message's cost and delay outside the engine | [outside-the-engine](outside-the-engine.md) |
+| Compressing batches | [packed-batches](packed-batches.md) |
+| What collapses at ten times the venue | [peak-hour](peak-hour.md) |
 | What had to change on many machines | [separate-machines](separate-machines.md) |
 | What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
 
