@@ -14,10 +14,11 @@ use tidewater_types::{Fate, Key, UnixMillis};
 
 use super::message::Keyed;
 use super::session::{DEFAULT_TRADER, Venue};
+use super::stops::{Trigger, WHOLE_POSITION};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Place an order, such as `place buy 0.1 BTC-PERP 49000`
+    /// Place an order, such as `place buy 0.1 BTC-PERP 49000`, or a stop, such as `place sell position BTC-PERP --stop 48000`
     Place {
         #[command(flatten)]
         order: Order,
@@ -186,12 +187,12 @@ pub struct OnAccount {
 pub struct Order {
     #[arg(value_parser = word::<Side>(&["buy", "sell"]))]
     side: Side,
-    /// A multiple of the market's lot
+    /// A multiple of the market's lot. For a stop, `position` closes all that is there when it fires
     size: String,
     /// A symbol from `tidewater markets`
     market: String,
-    /// A multiple of the market's tick
-    #[arg(required_unless_present = "max_slippage_bps")]
+    /// A multiple of the market's tick. A stop that has none trades anywhere within the band
+    #[arg(required_unless_present_any = ["max_slippage_bps", "trigger_price"])]
     price: Option<String>,
     #[command(flatten)]
     on: OnAccount,
@@ -213,6 +214,8 @@ pub struct Order {
     /// Your own name for it, which passes to the order that replaces it
     #[arg(long)]
     label: Option<Label>,
+    #[command(flatten)]
+    trigger: Trigger,
 }
 
 fn quote(text: &str) -> Result<json::Quote, &'static str> {
@@ -248,18 +251,24 @@ impl<T: DeserializeOwned + Clone + Send + Sync + 'static> TypedValueParser for W
 
 impl Order {
     fn describe(self, made: UnixMillis) -> json::Order {
+        let trigger = self.trigger.describe(self.size == WHOLE_POSITION);
+        let is_whole = trigger.as_ref().is_some_and(|it| it.whole_position);
+        let is_exit = is_whole || trigger.as_ref().is_some_and(|it| it.entry.is_some());
+        let is_market = self.price.is_none() && self.tif.is_none();
+        let max_slippage_bps = self.max_slippage_bps.or(is_market.then_some(10_000));
         json::Order {
             account: self.on.account,
             market: self.market,
             side: self.side,
-            size: Decimal(self.size),
+            size: Decimal(if is_whole { "0".into() } else { self.size }),
             price: self.price.map(Decimal),
-            max_slippage_bps: self.max_slippage_bps,
-            time_in_force: self.max_slippage_bps.map(|_| TimeInForce::Market).or(self.tif),
-            reduce_only: self.reduce_only,
+            max_slippage_bps,
+            time_in_force: max_slippage_bps.map(|_| TimeInForce::Market).or(self.tif),
+            reduce_only: self.reduce_only || is_exit,
             self_trade: self.self_trade,
             deadline_ms: self.within_ms.map(|ms| made + u64::from(ms)),
             label: self.label.map(json::Label),
+            trigger,
         }
     }
 }
@@ -304,12 +313,10 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let name = |key| json::OrderName { sender, key: json::Key(key) };
             Action::CancelMany { orders: orders.into_iter().map(name).collect() }
         }
-        Command::Replace { old, order, ignore_fills: true, .. } => {
-            Action::Replace { old: json::Key(old), order: order.describe(made) }
-        }
-        Command::Replace { old, order, .. } => {
-            Action::Amend { old: json::Key(old), order: order.describe(made) }
-        }
+        Command::Replace { old, order, ignore_fills, .. } => match (json::Key(old), order.describe(made)) {
+            (old, order) if ignore_fills || order.trigger.is_some() => Action::Replace { old, order },
+            (old, order) => Action::Amend { old, order },
+        },
         Command::Quote { market, bids, asks, on, .. } => {
             Action::Quote { ladder: json::Ladder { account: on.account, market, bids, asks } }
         }

@@ -76,15 +76,14 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let query = session.translate(|catalog| query.resolve(catalog)).await?;
     let mut answer = session.sender.query(query.clone()).await?;
     // A page of orders reads only a few blocks, so it takes several to reach the limit.
-    if let query::Query::Past(past::PastQuery::LabelledOrders { account, span }) = query
-        && let query::Answer::Past(past::PastAnswer::LabelledOrders(page)) = &mut answer
+    if let query::Query::Past(past::PastQuery::FullOrders { account, which, span }) = query
+        && let query::Answer::Past(past::PastAnswer::FullOrders(page)) = &mut answer
     {
         while let Some(last) = page.rows.last().filter(|_| page.more && page.rows.len() < span.limit.into()) {
             let span =
                 past::Span { after: Some(last.cursor), limit: span.limit - page.rows.len() as u16, ..span };
-            let query = query::Query::Past(past::PastQuery::LabelledOrders { account, span });
-            let query::Answer::Past(past::PastAnswer::LabelledOrders(next)) =
-                session.sender.query(query).await?
+            let query = query::Query::Past(past::PastQuery::FullOrders { account, which, span });
+            let query::Answer::Past(past::PastAnswer::FullOrders(next)) = session.sender.query(query).await?
             else {
                 anyhow::bail!("the gateway answered with something else than orders");
             };
@@ -154,14 +153,7 @@ pub fn show_orders(Page { rows, more, incomplete }: Page<OrderRow>) -> io::Resul
             OrderState::Rejected { reason } => format!("rejected: {}", word(reason)),
             status => tag(status),
         };
-        let [market, side, price, size] = placed.order.map_or_else(Default::default, |order| {
-            [
-                order.market,
-                word(order.side),
-                order.price.map_or("market".into(), |price| price.0),
-                order.size.0,
-            ]
-        });
+        let [market, side, price, size] = placed.order.map_or_else(Default::default, super::stops::columns);
         let (cursor, key) = (placed.cursor.0.to_string(), placed.name.key.0.to_string());
         [cursor, utc(placed.time_ms), key, market, side, price, size, placed.filled.0, status]
     };

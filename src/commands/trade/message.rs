@@ -7,7 +7,7 @@ use tidewater_client::{Failure, Pending};
 use tidewater_json as json;
 use tidewater_types::block::OrderRef;
 use tidewater_types::detail::Detail;
-use tidewater_types::{Action, Effect, Height, Key, Outcome, Rejection, Side, Size};
+use tidewater_types::{Action, Effect, Height, Key, Outcome, Rejection, Side};
 
 use super::session::{Session, UNKNOWN_FATE, explain};
 use super::show::detail_lines;
@@ -101,7 +101,7 @@ impl Session {
         }
         for (order, pending) in cancels {
             match pending.await {
-                Ok(Outcome { height: at, effect: Effect::Cancelled { size: Size(1..), .. } }) => {
+                Ok(Outcome { height: at, effect: Effect::Cancelled { market: Some(_), .. } }) => {
                     (height, count) = (height.max(at), count + 1);
                 }
                 Ok(Outcome {

@@ -9,6 +9,7 @@ mod message;
 mod operator;
 mod session;
 mod show;
+mod stops;
 mod views;
 
 use std::process::ExitCode;

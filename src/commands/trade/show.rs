@@ -42,6 +42,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
                 ]
             }),
         ),
+        Answer::Stops { stops, .. } => super::stops::show_stops(stops),
         Answer::Fills { fills, .. } => table(
             ["block", "market", "side", "price", "size", "role", "fee"],
             fills.into_iter().map(|at| {

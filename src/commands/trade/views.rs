@@ -34,6 +34,8 @@ pub enum Command {
     Accounts(Venue),
     /// List an account's open orders
     Orders(OfAccount),
+    /// List an account's stops that have yet to fire
+    Stops(OfAccount),
     /// List an account's fills
     Fills {
         /// The first block to look in
@@ -132,6 +134,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         }
         Command::Orders(of) => {
             return orders(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account)).await;
+        }
+        Command::Stops(of) => {
+            let session = of.venue.login(DEFAULT_TRADER).await?;
+            let stops = session.sender.stops(AccountId(of.on.account)).await?;
+            return present(&session, query::Answer::Stops { height: Height(0), stops, more: false }).await;
         }
         Command::Fills { from, of } => {
             return fills(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account), from).await;

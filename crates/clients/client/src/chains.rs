@@ -121,7 +121,7 @@ impl Chains {
         let Some(link) = self.unsettled.remove(&key) else { return };
         link.stage.send_replace(Stage::Settled);
         let Some(old) = link.predecessor else { return };
-        if !matches!(fate, Ok(Outcome { effect: Effect::Placed { .. }, .. })) {
+        if !matches!(fate, Ok(Outcome { effect: Effect::Placed { .. } | Effect::Done, .. })) {
             let mut left = self.failed.get(&old).cloned().unwrap_or_else(|| self.live_from(old));
             let may_rest =
                 matches!(fate, Err(Failure::Unknown) | Ok(Outcome { effect: Effect::Unknown(_), .. }));

@@ -9,6 +9,7 @@ use tidewater_types::query::{
     AccountSummary, AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError,
 };
 use tidewater_types::risk::{MarketRisk, Status};
+use tidewater_types::stops::WaitingStop;
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
 
@@ -83,6 +84,19 @@ impl Sender {
             let query = Query::LabelledOrders { account, after: all.last().map(|it| it.open.order) };
             let (page, more) =
                 ask!(self, query, Answer::LabelledOrders { orders, more, .. } => (orders, more))?;
+            all.extend(page);
+            if !more {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// Every stop of an account's that has yet to fire.
+    pub async fn stops(&self, account: AccountId) -> Result<Vec<WaitingStop>, Error> {
+        let mut all: Vec<WaitingStop> = Vec::new();
+        loop {
+            let query = Query::Stops { account, after: all.last().map(|it| it.name) };
+            let (page, more) = ask!(self, query, Answer::Stops { stops, more, .. } => (stops, more))?;
             all.extend(page);
             if !more {
                 return Ok(all);

@@ -99,7 +99,8 @@ impl Sender {
         // The key is made after the wait, which would otherwise use up its lifetime.
         let key = key.unwrap_or_else(|| self.client.fresh_key());
         let shared = self.client.shared.clone();
-        let (is_order, old) = (action.order().is_some(), action.predecessor().map(|old| old.key()));
+        let (is_order, old) =
+            (action.order().is_some() || action.stop().is_some(), action.predecessor().map(|old| old.key()));
         let (turn, earlier) = {
             let mut chains = lock(&shared.chains);
             let turn = if is_order { chains.add(key, old, is_resent) } else { None };

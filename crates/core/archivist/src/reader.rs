@@ -312,7 +312,10 @@ fn answer(
             header_at(height, view.replay(height)?.header)?;
             Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
         }
-        Query::Past(PastQuery::OrderStates { account, which: which @ Which::Named(name), span }) => {
+        Query::Past(
+            asked @ (PastQuery::OrderStates { account, which: Which::Named(name), span }
+            | PastQuery::FullOrders { account, which: Which::Named(name), span }),
+        ) => {
             if QuoteSlot::of(name.key).is_some() {
                 return Err(QueryError::NotFound);
             }
@@ -322,7 +325,11 @@ fn answer(
                 Fate::Unseen | Fate::NeverRan => None,
                 Fate::TooOld => Some(index.block_of_copied(view, account, name)?.ok_or(QueryError::TooOld)?),
             };
-            index.orders_in(view, height, (account, which, span)).map(Answer::Past)
+            let page = index.orders_in(view, height, (account, Which::Named(name), span))?;
+            Ok(Answer::Past(match asked {
+                PastQuery::FullOrders { .. } => PastAnswer::FullOrders(page),
+                _ => PastAnswer::OrderStates(page.map(|it| it.state)),
+            }))
         }
         Query::Details { key } => match fate.map_or_else(|| view.fate(asker, key), Ok)? {
             Fate::Ran { outcome, .. } => {

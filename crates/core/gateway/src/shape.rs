@@ -21,6 +21,7 @@ pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
         action if action.order().is_some_and(|order| order.size.0 == 0) => {
             "an order's size must be above 0".to_owned()
         }
+        Action::PlaceStop(stop) if let Some(fault) = stop.0.fault(entry.key) => fault.to_owned(),
         Action::Grant { markets, .. } if markets.len() > MAX_GRANT_MARKETS => {
             format!("a grant names at most {MAX_GRANT_MARKETS} markets")
         }

@@ -36,6 +36,8 @@ pub enum Change {
     Reduced(Size),
     /// This much of its size was done with when it began to rest. An amendment of it inherits that.
     Began(Size),
+    /// A stop fired: what it filled, what it left unfilled, and its status then.
+    Fired((Size, Size, OrderStatus)),
 }
 
 /// An order's short name, and its change.
@@ -54,12 +56,17 @@ impl Change {
     fn apply(self, moment: Moment, OrderState { order, unfilled, changed, .. }: &mut OrderState) {
         match self {
             // The last fill of an order that was cut is followed by a removal of nothing.
-            _ if order.status != OrderStatus::Open => return,
+            _ if !order.status.is_live() => return,
             Self::Began(_) => return,
+            Self::Fired((filled, left, status)) => {
+                (order.filled.0, *unfilled, order.status) =
+                    (order.filled.0.saturating_add(filled.0), left, status);
+            }
             Self::Ended(status) => order.status = status,
             Self::Reduced(size) => unfilled.0 = unfilled.0.saturating_sub(size.0),
             Self::Filled(size) => {
-                (order.filled.0, unfilled.0) = (order.filled.0 + size.0, unfilled.0.saturating_sub(size.0));
+                (order.filled.0, unfilled.0) =
+                    (order.filled.0.saturating_add(size.0), unfilled.0.saturating_sub(size.0));
                 if unfilled.0 == 0 {
                     order.status = OrderStatus::Filled;
                 }
@@ -141,7 +148,8 @@ impl<'a> Changes<'a> {
 
     /// The order, after all that has happened to it since it ran.
     pub fn state(&mut self, Row { cursor, time, item }: Row<Placed>) -> io::Result<Row<OrderState>> {
-        let Placed { order: past @ PastOrder { name, order, filled, status }, resting, label, after } = item;
+        let Placed { order: past @ PastOrder { name, order, filled, status }, resting, label, after, .. } =
+            item;
         let mut state = OrderState {
             order: past,
             label,
@@ -151,7 +159,7 @@ impl<'a> Changes<'a> {
             inherited: Size(0),
         };
         match (status, item.amends()) {
-            (OrderStatus::Open, _) => {
+            (OrderStatus::Open | OrderStatus::Waiting(_), _) => {
                 state.unfilled = resting;
                 if let Some(list) = slot_list(self.account, name, order.market) {
                     self.follow_slot(list, spot(cursor), &mut state)?;
@@ -217,7 +225,7 @@ impl<'a> Changes<'a> {
     /// What an order had filled or begun with, by the time that it was removed.
     fn filled_of(&mut self, Removed { name, account, market, spot }: Removed) -> io::Result<u32> {
         let size = |&(.., change): &Noted| match change {
-            Change::Filled(size) | Change::Began(size) => size.0,
+            Change::Filled(size) | Change::Began(size) | Change::Fired((size, ..)) => size.0,
             Change::Ended(_) | Change::Reduced(_) => 0,
         };
         let Some(list) = slot_list(account, name, market) else {

@@ -8,6 +8,7 @@ use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
+use tidewater_types::stops::{Fired, Trigger};
 use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
 
 #[derive(Clone, Copy, Debug)]
@@ -21,6 +22,7 @@ pub enum Event {
     Ended(OrderRef, MarketId, OrderStatus),
     /// A resting order lost this much of its size.
     Reduced(OrderRef, MarketId, Size),
+    Fired(Fired),
     Opened,
     /// A message of the operator's ran. It comes under [`Party::HIDDEN`]'s account, which nobody has.
     Operated,
@@ -36,6 +38,9 @@ pub struct Placed {
     pub resting: Size,
     pub label: Option<Label>,
     pub after: Option<Predecessor>,
+    /// Of a stop. The index stores it apart, so that other orders keep their layout.
+    #[borsh(skip)]
+    pub trigger: Option<Trigger>,
 }
 
 impl Placed {
@@ -94,9 +99,13 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 let status = rejection.map_or(OrderStatus::Open, OrderStatus::Rejected);
                 let resting = if rejection.is_none() { order.size } else { Size(0) };
                 let order = PastOrder { name, order, filled: Size(0), status };
-                emit(order.order.account, Event::Placed(Placed { order, resting, label: None, after: None }));
+                emit(
+                    order.order.account,
+                    Event::Placed(Placed { order, resting, label: None, after: None, trigger: None }),
+                );
             }
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
+            Record::Fired(fired) => emit(fired.0.order.account, Event::Fired(*fired.0)),
             Record::Labelled { label, .. } => labelled = Some(label),
             Record::Ran { entry, account, effect } => {
                 if let Effect::Opened { account } = effect {
@@ -137,14 +146,16 @@ fn of_message(
     {
         return Some(Event::Ended(OrderRef { sender, key }, market, OrderStatus::Cancelled));
     }
-    let order = *action.order()?;
+    let order = *action.order().or(action.stop().map(|stop| &stop.order))?;
     let (filled, resting, status) = match effect {
         Effect::Placed { filled, resting, .. } if resting.0 > 0 => (filled, resting, OrderStatus::Open),
         Effect::Placed { filled, .. } if filled == order.size => (filled, Size(0), OrderStatus::Filled),
         Effect::Placed { filled, .. } => (filled, Size(0), OrderStatus::Lapsed),
+        Effect::Done => (Size(0), order.size, OrderStatus::WAITING),
         Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
         _ => return None,
     };
     let order = PastOrder { name: OrderRef { sender, key }, order, filled, status };
-    Some(Event::Placed(Placed { order, resting, label, after: action.predecessor() }))
+    let (after, trigger) = (action.predecessor(), action.stop().map(|stop| stop.trigger));
+    Some(Event::Placed(Placed { order, resting, label, after, trigger }))
 }

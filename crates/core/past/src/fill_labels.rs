@@ -33,7 +33,7 @@ impl Labels<'_> {
         let rows: Vec<Row<OrderEvent>> =
             self.index.lists.rows(List::Copied(self.account), spots, newest_first, STEP_ROWS)?;
         for row in &rows {
-            if let OrderEvent::Placed(placed) = row.item {
+            if let Some(placed) = row.item.placed() {
                 self.seen.insert(placed.order.name, placed.label);
             }
         }

@@ -308,6 +308,16 @@ impl Index {
                     self.progress.successions.ended(Removed { name: order, account, market, spot }, status);
                     changes::note(lists, account, (spot, moment), (order, market), Change::Ended(status))
                 }
+                Event::Fired(it) => {
+                    concerned.note(account, it.name, Doing::Changing);
+                    changes::note(
+                        lists,
+                        account,
+                        (spot, moment),
+                        (it.name, it.order.market),
+                        Change::Fired(it.result()),
+                    )
+                }
                 Event::Reduced(order, market, size) => {
                     concerned.note(account, order, Doing::Changing);
                     changes::note(lists, account, (spot, moment), (order, market), Change::Reduced(size))

@@ -10,6 +10,7 @@ use foldhash::HashSet;
 use tidewater_types::AccountId;
 use tidewater_types::block::{Block, OrderRef};
 use tidewater_types::query::past::{PastFill, Row};
+use tidewater_types::stops::{Fired, Trigger};
 
 use crate::activity::{Activity, Doing};
 use crate::lists::{List, Lists, spot};
@@ -18,17 +19,28 @@ use crate::{Event, Placed, events};
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum OrderEvent {
     Placed(Placed),
-    /// It rested, and has filled, been cut or ended.
+    /// It rested or waited, and has filled, fired, been cut or ended.
     Changed(OrderRef),
+    Stop(Placed, Trigger),
 }
 
 impl OrderEvent {
+    pub fn placed(self) -> Option<Placed> {
+        match self {
+            Self::Placed(placed) => Some(placed),
+            Self::Stop(placed, trigger) => Some(Placed { trigger: Some(trigger), ..placed }),
+            Self::Changed(_) => None,
+        }
+    }
+
     #[inline]
     fn of(event: Event) -> Option<Self> {
         match event {
+            Event::Placed(placed) if let Some(trigger) = placed.trigger => Some(Self::Stop(placed, trigger)),
             Event::Placed(placed) => Some(Self::Placed(placed)),
             Event::Fill(PastFill { order: Some(name), is_maker: true, .. })
             | Event::Ended(name, ..)
+            | Event::Fired(Fired { name, .. })
             | Event::Reduced(name, ..) => Some(Self::Changed(name)),
             _ => None,
         }

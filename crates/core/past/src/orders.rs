@@ -9,7 +9,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::orders::Predecessor;
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastOrder, Row, Which};
+use tidewater_types::query::past::{FullOrder, Page, PastOrder, Row, Which};
 use tidewater_types::{AccountId, Height, SenderId, Size, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -54,7 +54,7 @@ impl Index {
         account: AccountId,
         which: Which,
         reach: &Reach,
-    ) -> Result<Page<OrderState>, Failure> {
+    ) -> Result<Page<FullOrder>, Failure> {
         if self.last() < blocks.newest().height.number() {
             // An order's status may have changed in any later block.
             return Err(QueryError::Unavailable.into());
@@ -63,20 +63,20 @@ impl Index {
             Which::Labelled { sender, label } => Listed::In(label_list(account, sender, label)),
             Which::All | Which::Named(_) => Listed::As(Doing::Placing),
         };
-        let wanted = |event| match event {
-            OrderEvent::Placed(placed) if is_among(which, &placed) => Some(placed),
-            _ => None,
-        };
+        let wanted = |event: OrderEvent| event.placed().filter(|placed| is_among(which, placed));
         let Page { rows, more, incomplete } = self.read_listed(blocks, (account, list), reach, wanted)?;
         let mut changes = Changes::new(&self.lists, account);
-        let mut rows: Vec<_> = rows.into_iter().map(|row| changes.state(row)).collect::<Result<_, _>>()?;
+        let full = |row: Row<Placed>| {
+            let Row { cursor, time, item: state } = changes.state(row)?;
+            io::Result::Ok(Row { cursor, time, item: FullOrder { state, trigger: row.item.trigger } })
+        };
+        let mut rows: Vec<_> = rows.into_iter().map(full).collect::<Result<_, _>>()?;
         sweeps::end_dead(&self.lists, account, &mut rows)?;
         let page = self.page_of_blocks(reach, rows)?;
         // An order may have ended in blocks that were passed over.
         let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
-        let may_have_ended = |row: &Row<OrderState>| {
-            row.item.order.status == OrderStatus::Open && row.cursor.height.number() < holes_end
-        };
+        let may_have_ended =
+            |row: &Row<FullOrder>| row.item.order.status.is_live() && row.cursor.height.number() < holes_end;
         let incomplete = incomplete || page.incomplete || page.rows.iter().any(may_have_ended);
         Ok(Page { more, incomplete, ..page })
     }
@@ -88,14 +88,14 @@ impl Index {
         account: AccountId,
         which: Which,
         reach: &Reach,
-    ) -> Result<Page<OrderState>, Failure> {
+    ) -> Result<Page<FullOrder>, Failure> {
         let mut page = self.orders(blocks, account, which, reach)?;
         let mut changes = Changes::new(&self.lists, account);
         for Row { item, .. } in &mut page.rows {
             let PastOrder { name, order, filled, .. } = item.order;
             let is_amendment = matches!(item.after, Some(Predecessor::Amend(_)));
             if is_amendment && order.reduce_only && filled.0 + item.unfilled.0 < order.size.0 {
-                item.inherited = Size(changes.inherited_by(name)?);
+                item.state.inherited = Size(changes.inherited_by(name)?);
             }
         }
         Ok(page)
@@ -123,7 +123,7 @@ impl Index {
         self.serve(blocks, |index| {
             let spots = index.lifetime_of(blocks, name.key)?.0.spots;
             let rows = index.lists.rows_across(List::Copied(account), &spots, false, usize::MAX)?;
-            let is_its = |row: &Row<_>| matches!(row.item, OrderEvent::Placed(it) if it.order.name == name);
+            let is_its = |row: &Row<OrderEvent>| row.item.placed().is_some_and(|it| it.order.name == name);
             Ok(rows.into_iter().find(is_its).map(|row| row.cursor.height))
         })
     }

@@ -61,7 +61,10 @@ impl Index {
             }
             PastQuery::OrderStates { account, which, span } => index
                 .order_states(blocks, account, which, &index.reach_of(blocks, account, span)?)
-                .map(PastAnswer::OrderStates),
+                .map(|page| PastAnswer::OrderStates(page.map(|it| it.state))),
+            PastQuery::FullOrders { account, which, span } => index
+                .order_states(blocks, account, which, &index.reach_of(blocks, account, span)?)
+                .map(PastAnswer::FullOrders),
             PastQuery::OrderChanges { account, span } => index
                 .order_changes(blocks, account, &index.reach_of(blocks, account, span)?)
                 .map(PastAnswer::OrderNames),
@@ -95,17 +98,17 @@ impl Index {
         })
     }
 
-    /// As [`Self::answer`] to `OrderStates`, reading no block but this one, or none.
+    /// As [`Self::answer`] to `FullOrders`, reading no block but this one, or none.
     pub fn orders_in(
         &mut self,
         blocks: &dyn Blocks,
         height: Option<Height>,
         (account, which, span): (AccountId, Which, Span),
-    ) -> Result<PastAnswer, QueryError> {
+    ) -> Result<Page<tidewater_types::query::past::FullOrder>, QueryError> {
         let numbers = height.map_or(0..0, |height| height.number()..height.number() + 1);
         self.serve(blocks, |index| {
             let reach = index.reach_of(blocks, account, span)?.within((numbers.start, 0)..(numbers.end, 0));
-            index.order_states(blocks, account, which, &reach).map(PastAnswer::OrderStates)
+            index.order_states(blocks, account, which, &reach)
         })
     }
 

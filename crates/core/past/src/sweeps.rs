@@ -5,7 +5,7 @@ use std::io;
 
 use tidewater_types::AccountId;
 use tidewater_types::orders::Sweep;
-use tidewater_types::query::past::{OrderState, OrderStatus, PastOrder, Row};
+use tidewater_types::query::past::{FullOrder, OrderStatus, PastOrder, Row};
 
 use crate::lists::{EVERYWHERE, List, Lists, spot};
 
@@ -20,7 +20,7 @@ pub fn note(lists: &mut Lists, row: &Row<Sweep>) {
 }
 
 /// Ends each open order of the account's that a later sweep has killed.
-pub fn end_dead(lists: &Lists, account: AccountId, page: &mut [Row<OrderState>]) -> io::Result<()> {
+pub fn end_dead(lists: &Lists, account: AccountId, page: &mut [Row<FullOrder>]) -> io::Result<()> {
     let mut read: HashMap<List, Vec<Row<Sweep>>> = HashMap::new();
     for row in page.iter_mut().filter(|row| row.item.order.status == OrderStatus::Open) {
         let PastOrder { name, order, .. } = row.item.order;
@@ -32,12 +32,15 @@ pub fn end_dead(lists: &Lists, account: AccountId, page: &mut [Row<OrderState>])
         }
         let kills = |sweep: &&Row<Sweep>| {
             spot(sweep.cursor) > spot(row.cursor)
+                // A stop may have outlived a sweep before it came to rest.
+                && (row.item.trigger.is_none() || sweep.time > row.item.changed)
                 && sweep.item.sender.is_none_or(|sender| sender == name.sender)
                 && sweep.item.market.is_none_or(|market| market == order.market)
         };
         let sweeps = its_lists.iter().flat_map(|list| &read[list]);
         if let Some(sweep) = sweeps.filter(kills).min_by_key(|sweep| spot(sweep.cursor)) {
-            (row.item.order.status, row.item.changed) = (OrderStatus::Removed(sweep.item.cause), sweep.time);
+            (row.item.state.order.status, row.item.state.changed) =
+                (OrderStatus::Removed(sweep.item.cause), sweep.time);
         }
     }
     Ok(())

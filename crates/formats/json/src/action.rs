@@ -325,6 +325,7 @@ impl Action {
             },
             A::PlaceWith(placement) => Order::describe_placement(placement, None, catalog)?,
             A::PlaceLabelled(it) => Order::describe_placement(&it.placement, Some(Label(it.label)), catalog)?,
+            A::PlaceStop(stop) => Self::describe_stop(&stop.0, catalog)?,
             A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
             A::AddAccount => Self::AddAccount {},
             A::SetSigner(signer) => Self::SetSigner { signer: (**signer).into() },

@@ -34,6 +34,11 @@ pub enum Answer {
         orders: Vec<OpenOrder>,
         more: bool,
     },
+    /// Likewise.
+    Stops {
+        stops: Vec<crate::WaitingStop>,
+        more: bool,
+    },
     /// Whole blocks' fills. Ask again from `next`.
     Fills {
         fills: Vec<FillAt>,
@@ -246,6 +251,10 @@ impl Answer {
             A::Fate(fate) => Self::Fate { fate: Fate::describe(*fate, catalog)? },
             A::Markets(markets) => Self::Markets { markets: markets.iter().map(Market::from).collect() },
             A::FullMarkets(markets) => Self::Markets { markets: markets.iter().map(Market::from).collect() },
+            A::Stops { stops, more, .. } => Self::Stops {
+                stops: each(stops, |it| crate::WaitingStop::describe(it, catalog))?,
+                more: *more,
+            },
             A::Book(book) => Self::Book { book: Book::describe(book, catalog)? },
             A::Account(account) => Self::Account { account: Account::describe(account, catalog)? },
             A::OpenOrders { orders, more } => Self::OpenOrders {
@@ -283,11 +292,16 @@ impl Answer {
             &A::Usage(usage) => Self::Usage { usage: usage.into() },
             A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },
             A::Past(PastAnswer::Orders(page)) => {
-                let page = page.clone().map(|order| (order, None));
+                let page = page.clone().map(|order| (order, None, None));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
             A::Past(PastAnswer::LabelledOrders(page)) => {
-                Self::OrderHistory { order_history: Page::describe(page, catalog, OrderRow::describe)? }
+                let page = page.clone().map(|(order, label)| (order, label, None));
+                Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
+            }
+            A::Past(PastAnswer::FullOrders(page)) => {
+                let page = page.clone().map(|it| (it.order, it.label, it.trigger));
+                Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
             A::MarkedAccount { .. }
             | A::Past(

@@ -23,6 +23,7 @@ mod record;
 mod reply;
 mod request;
 mod risk;
+mod stops;
 mod text;
 mod usage;
 
@@ -32,7 +33,7 @@ pub use answer::{Account, AccountSummary, Answer, Book, Level, Market, OpenOrder
 pub use certificate::{Certificate, KeyCertificate};
 pub use details::{Details, RefusedPrice};
 pub use market::{Candle, Period, Ticker, TradeRow};
-pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce};
+pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce, TriggerKind};
 pub use orders::{Label, Ladder, Limits, Order, Protection, Quote};
 pub use outcome::{Effect, Fate, Outcome, Verdict};
 pub use past::{Cursor, FillRow, LedgerRow, Lines, OrderRow, OrderState, Page, Span};
@@ -41,6 +42,7 @@ pub use record::{Block, Fill, Header, OrderName, Record};
 pub use reply::{Reply, Update};
 pub use request::{Query, Request, Topic};
 pub use risk::{BalanceCause, MarketRisk, Status, Terms};
+pub use stops::{Trigger, WaitingStop};
 pub use text::{Decimal, Hex, Key};
 use tidewater_types::client::MAX_REQUEST_BYTES;
 use tidewater_types::units::UnitError;

@@ -70,6 +70,9 @@ twins! {
     /// What happens when an order would trade with a resting order of the same account.
     SelfTrade = wire::action::SelfTrade { CancelResting, CancelIncoming, CancelBoth }
 
+    /// A `stop` to sell fires when the mark falls to its price, and a `take_profit` when it rises. For a buy it is the reverse.
+    TriggerKind = wire::stops::TriggerKind { Stop, TakeProfit }
+
     /// A traffic type with a guaranteed part of capacity.
     Class = wire::Class { Exit, Cancel, Make, Take }
 
@@ -94,6 +97,7 @@ twins! {
         OutOfRange, Superseded, Reopening, Stopped, DisksFull, OpenInterest, Delisted, KeyInFuture,
         Frozen, ReferenceUsed, UnknownReference,
         Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
+        TriggerReached, TooManyStops, NotLinkable,
         #[serde(skip_deserializing)]
         Unknown,
     }

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types::orders::{Placement, Predecessor};
+use tidewater_types::stops::Stop;
 use tidewater_types::units::Catalog;
 use tidewater_types::{self as wire, AccountId, Price, orders};
 use utoipa::ToSchema;
 
-use crate::{Action, Decimal, Invalid, Key, Result, SelfTrade, Side, TimeInForce, each};
+use crate::{Action, Decimal, Invalid, Key, Result, SelfTrade, Side, TimeInForce, Trigger, each};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -35,12 +36,24 @@ pub struct Order {
     /// The client's own name for it. Left out, it is that of the order which this one replaces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<Label>,
+    /// Makes it a stop or a take-profit, whose effect is `done`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub trigger: Option<Box<Trigger>>,
 }
 
 impl Order {
     pub(crate) fn placed(&self, after: Option<Predecessor>, catalog: &Catalog) -> Result<wire::Action> {
-        let placement = Placement { order: self.resolve(catalog)?, after, deadline: self.deadline_ms };
-        Ok(placement.labelled(self.label.map(|label| label.0)))
+        let (order, deadline, label) = (self.resolve(catalog)?, self.deadline_ms, self.label.map(|it| it.0));
+        match (&self.trigger, after) {
+            (None, _) => Ok(Placement { order, after, deadline }.labelled(label)),
+            (_, Some(Predecessor::Amend(_))) => {
+                Err(Invalid::Shape("a stop can replace an order, but not amend it"))
+            }
+            (Some(trigger), _) => {
+                let trigger = trigger.resolve(catalog.spec(order.market)?)?;
+                Ok(Stop { order, trigger, replaces: after.map(Predecessor::key), deadline, label }.into())
+            }
+        }
     }
 
     pub(crate) fn describe_placement(
@@ -94,6 +107,7 @@ impl Order {
             self_trade: Some(order.self_trade.into()),
             deadline_ms: None,
             label: None,
+            trigger: None,
         })
     }
 }

@@ -2,14 +2,15 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types::balance::{BalanceChange, FillKind};
-use tidewater_types::label;
+use tidewater_types::label::Label;
 use tidewater_types::query::past::{self, OrderStatus, PastFill, PastOrder, Row};
+use tidewater_types::stops::Trigger;
 use tidewater_types::units::Catalog;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::record::Removal;
 use crate::text::parse_string;
-use crate::{BalanceCause, Decimal, Label, Order, OrderName, Rejection, Result, Side, each};
+use crate::{BalanceCause, Decimal, Order, OrderName, Rejection, Result, Side, each};
 
 /// Names a row, alike at every gateway. Among withdrawals it has a third part.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
@@ -97,6 +98,8 @@ pub struct OrderRow {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum OrderState {
+    /// A stop that has yet to fire.
+    Waiting,
     Open,
     Filled,
     Cancelled,
@@ -198,10 +201,15 @@ impl FillRow {
 
 impl OrderRow {
     pub(crate) fn describe(
-        &Row { cursor, time, item: (item, label) }: &Row<(PastOrder, Option<label::Label>)>,
+        &Row { cursor, time, item: (item, label, trigger) }: &Row<(
+            PastOrder,
+            Option<Label>,
+            Option<Trigger>,
+        )>,
         catalog: &Catalog,
     ) -> Result<Self> {
         let status = match item.status {
+            OrderStatus::Waiting(_) => OrderState::Waiting,
             OrderStatus::Open => OrderState::Open,
             OrderStatus::Filled => OrderState::Filled,
             OrderStatus::Cancelled => OrderState::Cancelled,
@@ -213,7 +221,7 @@ impl OrderRow {
         let (order, filled) = match (catalog.spec(item.order.market), item.status) {
             (Err(_), OrderStatus::Rejected(_)) => (None, "0".into()),
             (spec, _) => {
-                let order = Order { label: label.map(Label), ..Order::describe(&item.order, catalog)? };
+                let order = Order::describe_with(&item.order, trigger, label, catalog)?;
                 (Some(order), spec?.format_lots(item.filled.0))
             }
         };

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::block::{self, BlockHeader, OrderRef};
+use tidewater_types::later::Delimited;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Digest, Height, SenderId};
 use utoipa::ToSchema;
@@ -59,7 +60,7 @@ pub enum Record {
     Fill {
         fill: Fill,
     },
-    /// A resting order left the book, other than by filling or by a cancel of that one order.
+    /// A resting order or a waiting stop ended, other than by filling, firing or a cancel of that one order.
     Removed {
         order: OrderName,
         account: u32,
@@ -134,6 +135,13 @@ pub enum Record {
     Capacity {
         per_s: Option<u32>,
     },
+    /// A stop fired, and ran as `order`. Its fills come before this. If it `waits_again`, the rest is a stop once more.
+    Fired {
+        name: OrderName,
+        order: Order,
+        effect: Effect,
+        waits_again: bool,
+    },
 }
 
 /// An order is named by its sender and its key.
@@ -181,6 +189,8 @@ pub enum Removal {
     Frozen,
     Cancelled,
     Protection,
+    Pair,
+    Entry,
     #[serde(skip_deserializing)]
     Unknown,
 }
@@ -243,6 +253,8 @@ impl From<block::Removal> for Removal {
             R::Protection => Self::Protection,
             R::Delisted => Self::Delisted,
             R::Frozen => Self::Frozen,
+            R::Pair(_) => Self::Pair,
+            R::Entry(_) => Self::Entry,
             R::Unknown(_) => Self::Unknown,
         }
     }
@@ -336,6 +348,12 @@ impl Record {
                     price: Decimal(spec.format_price(price)),
                 }
             }
+            R::Fired(Delimited(ref it)) => Self::Fired {
+                name: it.name.into(),
+                order: Order::describe_with(&it.order, Some(it.trigger), it.label, catalog)?,
+                effect: Effect::describe(it.effect, catalog)?,
+                waits_again: it.waits_again,
+            },
             R::Capacity { per_s } => Self::Capacity { per_s },
             R::Insurance { account, amount } => Self::Insurance { account: account.0, amount: amount.into() },
         })

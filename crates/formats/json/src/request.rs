@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::market::MarketQuery;
-use tidewater_types::query::past::{FROM_NUMBER_IS_GONE, PastQuery, TaggedCursor};
+use tidewater_types::query::past::{FROM_NUMBER_IS_GONE, PastQuery, TaggedCursor, Which};
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
 use utoipa::ToSchema;
@@ -79,6 +79,11 @@ pub enum Query {
         account: u32,
     },
     OpenOrders {
+        account: u32,
+        after: Option<OrderName>,
+    },
+    /// The account's stops that have yet to fire.
+    Stops {
         account: u32,
         after: Option<OrderName>,
     },
@@ -272,6 +277,9 @@ impl Query {
                 Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
             }
             Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
+            Self::Stops { account, after } => {
+                Q::Stops { account: AccountId(account), after: after.map(Into::into) }
+            }
             Self::Share {} => Q::Share,
             Self::Usage {} => Q::Usage,
             Self::Header { height } => Q::Header { height: height.map(Height) },
@@ -301,9 +309,11 @@ impl Query {
             Self::FillHistory { account, span } => {
                 Q::Past(PastQuery::Fills { account: AccountId(account), span: span.into() })
             }
-            Self::OrderHistory { account, span } => {
-                Q::Past(PastQuery::LabelledOrders { account: AccountId(account), span: span.into() })
-            }
+            Self::OrderHistory { account, span } => Q::Past(PastQuery::FullOrders {
+                account: AccountId(account),
+                which: Which::All,
+                span: span.into(),
+            }),
             Self::Ledger { account, lines, span } => Q::Past(PastQuery::Ledger {
                 account: AccountId(account),
                 lines: lines.into(),
@@ -336,6 +346,7 @@ impl Query {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
+            Q::Stops { account, after } => Self::Stops { account: account.0, after: after.map(Into::into) },
             Q::Share => Self::Share {},
             Q::Usage => Self::Usage {},
             Q::Header { height } => Self::Header { height: height.map(|height| height.0) },
@@ -353,6 +364,7 @@ impl Query {
             }
             Q::Past(
                 PastQuery::OrderStates { .. }
+                | PastQuery::FullOrders { which: Which::Labelled { .. } | Which::Named(_), .. }
                 | PastQuery::OrderChanges { .. }
                 | PastQuery::LabelledFills { .. }
                 | PastQuery::Withdrawals { .. }
@@ -363,9 +375,11 @@ impl Query {
             Q::Past(PastQuery::Fills { account, span }) => {
                 Self::FillHistory { account: account.0, span: span.into() }
             }
-            Q::Past(PastQuery::Orders { account, span } | PastQuery::LabelledOrders { account, span }) => {
-                Self::OrderHistory { account: account.0, span: span.into() }
-            }
+            Q::Past(
+                PastQuery::Orders { account, span }
+                | PastQuery::LabelledOrders { account, span }
+                | PastQuery::FullOrders { account, which: Which::All, span },
+            ) => Self::OrderHistory { account: account.0, span: span.into() },
             Q::Past(PastQuery::Ledger { account, lines, span }) => {
                 Self::Ledger { account: account.0, lines: lines.into(), span: span.into() }
             }

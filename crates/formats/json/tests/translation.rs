@@ -157,7 +157,9 @@ proptest! {
                         return Ok(());
                     }
                     Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } => Query::LabelledOrders { account, after },
-                    Query::Past(PastQuery::Orders { account, span }) => Query::Past(PastQuery::LabelledOrders { account, span }),
+                    Query::Past(PastQuery::Orders { account, span } | PastQuery::LabelledOrders { account, span }) => {
+                        Query::Past(PastQuery::FullOrders { account, which: tidewater_types::query::past::Which::All, span })
+                    }
                     Query::Markets => Query::FullMarkets,
                     Query::Market(MarketQuery::Tickers { market }) => Query::Market(MarketQuery::FullTickers { market }),
                     other => other,

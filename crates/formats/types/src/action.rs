@@ -135,6 +135,8 @@ pub enum Action {
     Transfer(Box<Transfer>),
     /// For a [link](crate::link) only.
     SetSigner(Box<crate::link::Signer>),
+    /// An order that waits until the mark reaches its trigger.
+    PlaceStop(crate::later::Delimited<Box<crate::stops::Stop>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -227,7 +229,7 @@ impl Action {
             }
             Self::Quote(_) => Some(Class::Make),
             Self::PlaceLabelled(it) => Some(it.placement.order.class()),
-            Self::AddAccount | Self::Transfer(_) => Some(Class::Take),
+            Self::AddAccount | Self::Transfer(_) | Self::PlaceStop(_) => Some(Class::Take),
             Self::PlaceWith(placement) => Some(placement.order.class()),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),
             Self::Grant { .. } | Self::GrantWithin(_) | Self::MintAgent { .. } | Self::Withdraw { .. } => {

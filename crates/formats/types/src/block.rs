@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::later::Delimited;
 use crate::{
     AccountId, Digest, Effect, Entry, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis,
     codec,
@@ -67,7 +68,7 @@ pub enum Record {
         key: Key,
     },
     Fill(Fill),
-    /// A resting order left the book, other than by filling or by a cancel of that one order.
+    /// A resting order or a waiting stop ended, other than by filling, firing or a cancel of that one order.
     Removed {
         order: OrderRef,
         account: AccountId,
@@ -101,7 +102,7 @@ pub enum Record {
         rate_ppb: i64,
         price: Price,
     },
-    /// A resting reduce-only order lost this much of its size, since the position no longer backs it.
+    /// A reduce-only order lost this much of its size, since the position no longer backs it, or its pair has filled.
     Reduced {
         order: OrderRef,
         account: AccountId,
@@ -126,6 +127,7 @@ pub enum Record {
     Capacity {
         per_s: Option<u32>,
     },
+    Fired(Delimited<Box<crate::stops::Fired>>),
 }
 
 /// An order's name.
@@ -186,6 +188,17 @@ pub enum Removal {
     /// By a `CancelMany`, a mass quote, or a cancel from the account's owner.
     Cancelled,
     Protection,
+    /// See [`Self::PAIR`].
+    Pair(Delimited<()>),
+    /// See [`Self::ENTRY`].
+    Entry(Delimited<()>),
     /// One that a [later release](crate::later) added.
     Unknown(crate::later::Skipped) = 255,
+}
+
+impl Removal {
+    /// The other order of its pair has filled or fired.
+    pub const PAIR: Self = Self::Pair(Delimited(()));
+    /// Its entry ended with no fill. Or it was an entry, and its stop has fired.
+    pub const ENTRY: Self = Self::Entry(Delimited(()));
 }

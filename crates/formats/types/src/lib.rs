@@ -36,6 +36,7 @@ pub mod retention;
 pub mod risk;
 pub mod seal;
 pub mod stamp;
+pub mod stops;
 pub mod units;
 pub mod venue;
 pub mod vertex;

@@ -180,7 +180,7 @@ pub struct Quoted {
 }
 
 impl Action {
-    /// The order that this message places under its own key.
+    /// The order that this message places under its own key, unless that is a [stop](Self::stop).
     #[inline(always)]
     pub fn order(&self) -> Option<&Order> {
         match self {
@@ -193,6 +193,7 @@ impl Action {
     pub fn predecessor(&self) -> Option<Predecessor> {
         match self {
             Self::Replace { old, .. } => Some(Predecessor::Replace(*old)),
+            Self::PlaceStop(stop) => stop.0.replaces.map(Predecessor::Replace),
             _ => self.placement()?.after,
         }
     }

@@ -142,6 +142,12 @@ pub enum Rejection {
         "its holder's share ran out before the fill-or-kill order had met enough orders, so it changed nothing"
     )]
     Overloaded,
+    #[error("the mark has already reached the stop's trigger")]
+    TriggerReached,
+    #[error("the position or the holder has as many waiting stops as it may")]
+    TooManyStops,
+    #[error("the stop's entry or pair has ended, is of another account or market, or has a pair already")]
+    NotLinkable,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

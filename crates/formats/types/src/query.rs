@@ -91,6 +91,11 @@ pub enum Query {
     },
     /// As `Markets`, and says which are delisted.
     FullMarkets,
+    /// The account's stops that have yet to fire.
+    Stops {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
 }
 
 impl Query {
@@ -163,6 +168,12 @@ pub enum Answer {
         marks: Vec<PositionMark>,
     },
     FullMarkets(Vec<FullMarket>),
+    /// One page, in order of name. It holds all of block `height`, and may hold stops and cancels of the next.
+    Stops {
+        height: Height,
+        stops: Vec<crate::stops::WaitingStop>,
+        more: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

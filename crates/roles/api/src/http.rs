@@ -32,6 +32,7 @@ pub fn router(api: Arc<Api>, guest: Router) -> Router {
         .routes(routes!(accounts))
         .routes(routes!(details))
         .routes(routes!(open_orders))
+        .routes(routes!(stops))
         .routes(routes!(fills))
         .routes(routes!(share))
         .routes(routes!(usage))
@@ -244,15 +245,26 @@ struct After {
     after_key: Option<Key>,
 }
 
+impl After {
+    fn name(self) -> Result<Option<OrderName>, Failure> {
+        match (self.after_sender, self.after_key) {
+            (Some(sender), Some(key)) => Ok(Some(OrderName { sender, key })),
+            (None, None) => Ok(None),
+            _ => Err(Failure::new(ProblemCode::Invalid, "after_sender and after_key go together")),
+        }
+    }
+}
+
 /// One page of an account's open orders
 #[utoipa::path(get, path = "/v1/accounts/{account}/orders", params(("account" = u32, Path), After), responses(Answers))]
 async fn open_orders(caller: Caller, Params(account, after): Params<u32, After>) -> Answered {
-    let after = match (after.after_sender, after.after_key) {
-        (Some(sender), Some(key)) => Some(OrderName { sender, key }),
-        (None, None) => None,
-        _ => return Err(Failure::new(ProblemCode::Invalid, "after_sender and after_key go together")),
-    };
-    ask(caller, Query::OpenOrders { account, after }).await
+    ask(caller, Query::OpenOrders { account, after: after.name()? }).await
+}
+
+/// One page of an account's stops that have yet to fire
+#[utoipa::path(get, path = "/v1/accounts/{account}/stops", params(("account" = u32, Path), After), responses(Answers))]
+async fn stops(caller: Caller, Params(account, after): Params<u32, After>) -> Answered {
+    ask(caller, Query::Stops { account, after: after.name()? }).await
 }
 
 #[derive(Deserialize, IntoParams)]

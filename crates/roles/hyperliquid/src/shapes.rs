@@ -181,7 +181,7 @@ pub struct OrderUpdate<'a> {
 
 pub fn status(status: OrderStatus) -> &'static str {
     match status {
-        OrderStatus::Open => "open",
+        OrderStatus::Open | OrderStatus::Waiting(_) => "open",
         OrderStatus::Filled => "filled",
         OrderStatus::Rejected(_) => "rejected",
         OrderStatus::Removed(Removal::DeadMan) => "scheduledCancel",

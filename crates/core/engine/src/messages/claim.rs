@@ -45,7 +45,7 @@ impl Phase {
             Action::GrantWithin(_) | Action::Transfer(_) => Some(Self::Last),
             Action::AddAccount => Some(Self::Deposits),
 
-            Action::CancelLabelled(_) | Action::SetSigner(_) => None,
+            Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
             Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {

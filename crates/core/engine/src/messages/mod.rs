@@ -203,6 +203,7 @@ impl Engine {
                 (None, self.take_prices(entry, claim.gateway, prices))
             }
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
+            Action::PlaceStop(_) => (None, Err(Rejection::OutOfRange)),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }
     }

@@ -82,6 +82,7 @@ impl Engine {
             | Query::Market(_)
             | Query::Details { .. }
             | Query::Usage
+            | Query::Stops { .. }
             | Query::Fills { .. }
             | Query::Past(_)
             | Query::Share

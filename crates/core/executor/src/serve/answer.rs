@@ -31,7 +31,10 @@ impl Reader<'_> {
     pub(super) fn known_fate(&self, asker: SenderId, query: &Query) -> Option<Fate> {
         let (sender, key) = match *query {
             Query::Past(PastQuery::Certificate { sender, key }) => (sender.unwrap_or(asker), key),
-            Query::Past(PastQuery::OrderStates { which: Which::Named(name), .. }) => (name.sender, name.key),
+            Query::Past(
+                PastQuery::OrderStates { which: Which::Named(name), .. }
+                | PastQuery::FullOrders { which: Which::Named(name), .. },
+            ) => (name.sender, name.key),
             Query::Details { key } => (asker, key),
             _ => return None,
         };

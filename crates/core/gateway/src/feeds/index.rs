@@ -69,6 +69,7 @@ impl Index {
                     | Record::Insurance { account, .. },
                 ) => accounts.push((account, offset)),
                 Ok(Record::Balance(change)) => accounts.push((change.account, offset)),
+                Ok(Record::Fired(fired)) => accounts.push((fired.0.order.account, offset)),
                 Ok(Record::Quoted(quoted)) => accounts.push((quoted.order.account, offset)),
                 Ok(Record::Sweep(Sweep { sender: Some(sender), .. })) => swept.push((sender, offset)),
                 Ok(_) => {}

@@ -9,6 +9,7 @@ use super::certificate::{Certificate, KeyCertificate};
 use crate::balance::{BalanceChange, FillKind};
 use crate::block::{OrderRef, Removal};
 use crate::label::Label;
+use crate::later::Delimited;
 use crate::orders::Predecessor;
 use crate::{
     AccountId, Digest, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size,
@@ -172,6 +173,12 @@ pub enum PastQuery {
         tag: Option<u32>,
         span: Span,
     },
+    /// As `OrderStates`, with each stop's trigger.
+    FullOrders {
+        account: AccountId,
+        which: Which,
+        span: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -194,6 +201,7 @@ impl PastQuery {
             | Self::LabelledOrders { account, .. }
             | Self::OrderChanges { account, .. }
             | Self::LabelledFills { account, .. }
+            | Self::FullOrders { account, .. }
             | Self::OrderStates { account, .. } => Some(account),
             Self::OperatorBlocks { .. }
             | Self::KeyBlocks { .. }
@@ -230,6 +238,7 @@ pub enum PastAnswer {
     OrderNames(Page<OrderRef>),
     LabelledFills(Page<(PastFill, Option<Label>)>),
     TaggedWithdrawals(Page<BalanceChange>),
+    FullOrders(Page<FullOrder>),
 }
 
 impl PastAnswer {
@@ -241,6 +250,7 @@ impl PastAnswer {
             | Self::LabelledOrders(Page { incomplete, .. })
             | Self::OrderStates(Page { incomplete, .. })
             | Self::OrderNames(Page { incomplete, .. })
+            | Self::FullOrders(Page { incomplete, .. })
             | Self::LabelledFills(Page { incomplete, .. })
             | Self::TaggedWithdrawals(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
@@ -331,6 +341,21 @@ pub struct OrderState {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullOrder {
+    pub state: OrderState,
+    /// Of a stop, as it was sent.
+    pub trigger: Option<crate::stops::Trigger>,
+}
+
+impl std::ops::Deref for FullOrder {
+    type Target = OrderState;
+
+    fn deref(&self) -> &OrderState {
+        &self.state
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
 #[repr(u8)]
 pub enum OrderStatus {
@@ -342,6 +367,18 @@ pub enum OrderStatus {
     /// What it could not fill at once was not to rest.
     Lapsed,
     Rejected(Rejection),
+    /// See [`Self::WAITING`].
+    Waiting(Delimited<()>),
     /// One that a [later release](crate::later) added.
     Unknown(crate::later::Skipped) = 255,
+}
+
+impl OrderStatus {
+    /// A stop that has yet to fire.
+    pub const WAITING: Self = Self::Waiting(Delimited(()));
+
+    /// Whether the order may still trade.
+    pub fn is_live(self) -> bool {
+        matches!(self, Self::Open | Self::Waiting(_))
+    }
 }
