@@ -7,6 +7,7 @@ mod clock;
 mod dashboard;
 mod demo;
 mod export;
+mod finalize;
 mod init;
 mod node;
 mod sim;
@@ -43,6 +44,8 @@ pub enum Command {
     Restore(backup::RestoreArgs),
     /// Show whether orders can run, and each replica's height, hash, lag and lanes
     Status(status::Args),
+    /// Make an upgrade final, once every node runs the new release. There is no way back
+    Finalize(finalize::Args),
     /// Serve the operator's live page on loopback
     Dashboard(dashboard::Args),
     /// Run archived blocks again, and confirm their hashes and every balance
@@ -66,6 +69,7 @@ impl Command {
             Self::Backup(args) => backup::back_up(args),
             Self::Restore(args) => backup::restore(args),
             Self::Status(args) => status::run(args),
+            Self::Finalize(args) => finalize::run(args),
             Self::Dashboard(args) => dashboard::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Export(args) => export::run(args),

@@ -4,7 +4,7 @@ use std::thread;
 use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
-use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample};
+use tidewater_monitor::{Build, Clearance, Lanes, Overview, ReplicaView, Sample, Upgrade};
 
 use super::table::{print, table};
 
@@ -80,6 +80,7 @@ fn describe(overview: &Overview) -> std::io::Result<()> {
         let which = if place == 0 { format!("{} nodes", nodes.len()) } else { names.join(", ") };
         print(format_args!("Version {version} (rules up to {rules}, protocol {protocol}) runs on {which}."))?;
     }
+    overview.upgrade.and_then(Upgrade::describe).into_iter().try_for_each(print)?;
     for height in &overview.diverged {
         print(format_args!("STATE HASHES DIFFER at block {height}"))?;
     }

@@ -11,6 +11,7 @@
 //! | `cut` | who is a member, which lanes are open, and how far each goes |
 //! | `seal` | when a block ends, from the workers' watermarks |
 //! | `sequencer` | the two together: one anchor from the one before |
+//! | `upgrade` | when the rules change |
 //! | `history` | how an anchor's history is written and read |
 //! | `verify` | checks stored anchors against their histories |
 //! | `certificate` | finds a batch's four receipts in stored histories |
@@ -29,4 +30,5 @@ pub use cut::{Linked, assert_follows, batches, certified, moved, quorum_reaches,
 pub use history::{History, HistoryReader, HistoryWriter};
 pub use seal::needed_watermark;
 pub use sequencer::{Choices, Sequencer, Shards};
+pub use upgrade::RulesStage;
 pub use verify::Verifier;

@@ -18,7 +18,7 @@ use tidewater_types::{Epoch, Height, Micros, QUORUM, REPLICAS, ReplicaId, UnixMi
 use crate::cut::{Linked, certified, is_proved, moved};
 use crate::quorum::{Ballot, Roll, is_few};
 use crate::seal::Watermarks;
-use crate::upgrade::Upgrade;
+use crate::upgrade::{RulesStage, Upgrade};
 
 /// All that is left to the leader. Its anchor shows what it chose.
 pub struct Choices<'a> {
@@ -28,6 +28,7 @@ pub struct Choices<'a> {
     /// Whom it strikes out, besides those that are struck already.
     pub strikes: Replicas,
     pub shards: Shards,
+    pub stage: RulesStage,
     /// These three go into the seal, if there is one.
     pub capacity: Option<u32>,
     pub blocked_ms: u32,
@@ -155,6 +156,7 @@ impl Sequencer {
         // The first anchor of a venue or of an epoch shows how many shards that began with.
         if self.start == Start::Warm && parent.id.index > 0 && parent.height.epoch() >= self.epoch {
             self.reshard(choices.shards, linked, &mut anchor);
+            choices.stage.enter(&mut anchor);
         }
         let mut furthest = anchor.cut.clone();
         if self.start == Start::Warm && may_order {

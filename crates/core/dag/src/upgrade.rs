@@ -1,4 +1,4 @@
-//! How a term's anchors take a venue from older rules to those of its leader.
+//! How anchors change the rules: at a start, up to [`Rules::CURRENT`], and beyond those while the venue trades.
 
 use std::io;
 
@@ -6,10 +6,32 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::dag::Anchor;
 use tidewater_types::seal::Rules;
 
+/// How far an anchor has got with an upgrade while trading. One anchor announces the rules, and a later one has them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RulesStage {
+    pub rules: Rules,
+    pub next: Option<Rules>,
+}
+
+impl RulesStage {
+    pub fn of(anchor: &Anchor) -> Self {
+        Self { rules: anchor.rules, next: anchor.next_rules }
+    }
+
+    /// Takes `anchor` to this stage, if that is the next. An announcement is never taken back.
+    pub(crate) fn enter(self, anchor: &mut Anchor) {
+        match anchor.next_rules {
+            None => anchor.next_rules = self.next.filter(|next| next.0 == anchor.rules.0 + 1),
+            Some(next) if next == self.rules => (anchor.rules, anchor.next_rules) = (next, None),
+            Some(_) => {}
+        }
+    }
+}
+
 /// It is stored with the DAG, so that the terms of every release can be worked out again.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Upgrade {
-    /// The leader's rules.
+    /// The oldest rules under which the leader's release trades.
     goal: Rules,
     /// Whether this term has sealed the block that was open under older ones.
     has_begun: bool,
@@ -36,8 +58,10 @@ impl Upgrade {
     /// that lie on the way gets one empty block.
     pub fn next(&mut self, parent: &Anchor) -> (Rules, bool) {
         // A genesis has opened no block, and names the rules of whichever release made it.
-        if parent.rules >= self.goal || parent.id.index == 0 {
+        if parent.id.index == 0 {
             return (self.goal, false);
+        } else if parent.rules >= self.goal {
+            return (parent.rules, false);
         }
         let rules = match std::mem::replace(&mut self.has_begun, true) {
             false => parent.rules,
@@ -84,6 +108,18 @@ mod tests {
     fn the_terms_of_earlier_releases_are_worked_out_as_they_were() {
         assert_eq!([term(0, 1, 9), term(1, 1, 9)], [[-1, 2, 2, 2], [2; 4]]);
         assert_eq!([term(2, 1, 9), term(2, 2, 9), term(3, 2, 9)], [[-1, 3, 3, 3], [-2, 3, 3, 3], [3; 4]]);
+    }
+
+    #[test]
+    fn later_rules_are_announced_first_and_no_term_takes_them_back() {
+        let mut anchor = Anchor { rules: Rules::V4, ..Anchor::genesis(1) };
+        let asked = [(5, None), (4, Some(6)), (4, Some(5)), (4, None), (5, None), (4, Some(4))];
+        let stages = asked.map(|(rules, next)| {
+            RulesStage { rules: Rules(rules), next: next.map(Rules) }.enter(&mut anchor);
+            (anchor.rules.0, anchor.required_rules().0)
+        });
+        assert_eq!(stages, [(4, 4), (4, 4), (4, 5), (4, 5), (5, 5), (5, 5)]);
+        assert_eq!(term(4, 5, 9), [5; 4]);
     }
 
     #[test]

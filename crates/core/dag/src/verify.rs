@@ -8,6 +8,7 @@ use tidewater_types::{QUORUM, REPLICAS};
 use crate::history::{History, HistoryReader};
 use crate::quorum::{Ballot, Roll, elects_warm};
 use crate::sequencer::{Choices, Sequencer, Shards};
+use crate::upgrade::RulesStage;
 
 /// Takes the histories of consecutive anchors, from the first of any block.
 pub struct Verifier {
@@ -78,6 +79,7 @@ impl Verifier {
             blocked_ms,
             clock,
             shards: Shards::of(anchor),
+            stage: RulesStage::of(anchor),
             cancels: &anchor.cut,
         };
         let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);

@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::block::BlockHeader;
+
 use crate::store::{Change, Sum};
 use crate::{Engine, Snapshot};
 
@@ -12,6 +14,12 @@ use crate::{Engine, Snapshot};
 #[derive(Default)]
 pub struct Watch {
     sums: BTreeMap<&'static str, Sum>,
+}
+
+/// What leads up to the state that `header` hashes.
+pub struct Changes {
+    pub header: BlockHeader,
+    pub sections: Vec<(&'static str, Change)>,
 }
 
 impl Engine {
@@ -28,7 +36,7 @@ impl Engine {
 
 impl Watch {
     /// What has changed since the last call, by section. Call it between blocks.
-    pub fn changes(&mut self, engine: &mut Engine) -> Vec<(&'static str, Change)> {
+    pub fn changes(&mut self, engine: &mut Engine) -> Changes {
         engine.assert_between_blocks();
         let mut changes = Vec::new();
         engine.sections(&mut |name, section| {
@@ -37,7 +45,7 @@ impl Watch {
             let change = section.changes().or_else(|| has_changed.then(|| Change::Whole(section.encode())));
             changes.extend(change.filter(|it| !it.is_nothing()).map(|it| (name, it)));
         });
-        changes
+        Changes { header: engine.header(), sections: changes }
     }
 
     pub fn end(self, engine: &mut Engine) {

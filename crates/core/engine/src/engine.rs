@@ -5,6 +5,7 @@ use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::peer::{Bill, Refused};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{Fate, GatewayId, Height, Key, SenderId};
 
@@ -42,6 +43,8 @@ pub struct Engine {
     pub(crate) books: Books,
     pub(crate) risk: Risk,
     pub(crate) queues: SealQueues,
+    /// Only the stand-in for the next release sets it, which changes the state hash and nothing else.
+    pub(crate) later_rules: Option<Rules>,
     /// Not state.
     pub(crate) refusals: Vec<Refused>,
 }
@@ -75,6 +78,7 @@ impl Engine {
             books: Books::default(),
             risk: Risk::default(),
             queues: SealQueues::default(),
+            later_rules: None,
             refusals: Vec::new(),
         }
     }
@@ -82,6 +86,7 @@ impl Engine {
     /// All that is hashed and stored. The keys come last: they take longest to write, and unlike the tables they seldom
     /// change, so sharing them with a snapshot costs little.
     pub(crate) fn sections(&mut self, visit: &mut Visit) {
+        visit("later_rules", &mut Whole(&mut self.later_rules));
         self.clock.sections(visit);
         self.block.sections(visit);
         visit("controls", &mut Whole(&mut self.controls));

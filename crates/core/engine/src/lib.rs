@@ -68,8 +68,9 @@ mod seal;
 mod shares;
 mod snapshot;
 mod store;
+mod successor;
 
-pub use changes::Watch;
+pub use changes::{Changes, Watch};
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use messages::Applied;
@@ -77,6 +78,7 @@ pub use queries::FrozenAudit;
 pub use risk::Pledge;
 pub use snapshot::Snapshot;
 pub use store::{Change, Rows};
+pub use successor::Successor;
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.
 #[cfg(test)]

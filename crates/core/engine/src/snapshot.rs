@@ -111,6 +111,11 @@ impl Engine {
     /// Reads a snapshot, and refuses it unless its content has the state hash in its header. It may
     /// read past the snapshot's end.
     pub fn restore(reader: &mut dyn Read) -> io::Result<Self> {
+        let engine = Self::read_sections(reader)?.derive();
+        engine.ok_or_else(|| invalid("the snapshot is damaged: an order that waits has lost its key".into()))
+    }
+
+    pub(crate) fn read_sections(reader: &mut dyn Read) -> io::Result<Self> {
         let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
         match BorshDeserialize::deserialize_reader(reader)? {
             (MAGIC, VERSION) => {}
@@ -133,8 +138,6 @@ impl Engine {
         if Digest::deserialize_reader(reader)? != header.digest() || engine.state_hash() != header.state {
             return Err(invalid("the snapshot is damaged: its content does not match its hash".into()));
         }
-        engine
-            .derive()
-            .ok_or_else(|| invalid("the snapshot is damaged: an order that waits has lost its key".into()))
+        Ok(engine)
     }
 }

@@ -2,6 +2,7 @@
 
 mod doubtful;
 mod machine;
+mod upgrading;
 
 use std::collections::VecDeque;
 use std::io;
@@ -16,6 +17,7 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Context, Halt, Links, Outbox};
 use tidewater_types::peer::{Replay, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Epoch, Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -66,6 +68,8 @@ pub struct Executor {
     replica: Option<ReplicaId>,
     doubt: Option<Doubt>,
     restored_into: Epoch,
+    /// As the links have been told.
+    required_rules: Rules,
     surge: Surge,
     notices: Notices,
     refusals: Refusals,
@@ -135,6 +139,7 @@ impl Executor {
             replica,
             doubt: None,
             restored_into: Epoch(0),
+            required_rules: Rules::CURRENT,
             links: Links::new(),
             dialled: false,
             is_draining: false,
@@ -218,6 +223,10 @@ impl Executor {
         self.notices.flush(self.runner.anchor.time, sealed, out);
         if let Some(engine) = self.runner.engine.live_mut() {
             crate::logouts::announce(engine, self.feed.is_caught_up(), &self.links, out);
+        }
+        self.require_rules(out)?;
+        if sealed.is_some() {
+            self.prepare_next_rules(out);
         }
         Ok(more)
     }

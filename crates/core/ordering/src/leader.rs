@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use tidewater_admission::{CapacityFinder, Load};
-use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer, Shards};
+use tidewater_dag::{Choices, HistoryWriter, Linked, RulesStage, Sequencer, Shards};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
 use tidewater_types::clock::ClockState;
@@ -18,6 +18,7 @@ use crate::load::spare_factor;
 use crate::outage;
 use crate::overlap::Overlap;
 use crate::resharding::Resharding;
+use crate::upgrading::Upgrading;
 use crate::view::View;
 use tidewater_dag::quorum::may_name;
 
@@ -36,6 +37,7 @@ pub struct Leader {
     electors: [Option<Incarnation>; REPLICAS],
     overlap: Overlap,
     resharding: Resharding,
+    pub upgrading: Upgrading,
     capacity: CapacityFinder,
     writer: HistoryWriter,
     /// Each replica's vertices that no anchor has brought yet.
@@ -69,6 +71,7 @@ impl Leader {
             electors: promises.map(|promise| promise.map(|it| it.incarnation)),
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
             resharding: Resharding::default(),
+            upgrading: Upgrading::default(),
             overlap: Overlap::new(now_us, view),
             capacity: CapacityFinder::new(now_us, view.timers.pace_us, view.chain.tip().seal.capacity),
             writer: HistoryWriter::default(),
@@ -223,14 +226,16 @@ impl Leader {
             successors: self.successors,
             strikes,
             shards: self.resharding.next(now_us, view),
+            stage: self.upgrading.next(now_us, self.is_first && self.has_proposed(), view),
             capacity,
             cancels,
         };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         assert!(anchor.time >= parent.time, "the clock never goes back");
-        let gist =
-            |it: &Anchor| (it.height, it.members, it.struck, it.is_few, Shards::of(it), it.start, it.rules);
+        let gist = |it: &Anchor| {
+            (it.height, it.members, it.struck, it.is_few, Shards::of(it), it.start, RulesStage::of(it))
+        };
         // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
         let seals = anchor.start == Start::Warm && added_us == 0;
         let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
@@ -265,6 +270,9 @@ impl Leader {
                 dealt = anchor.dealt(),
                 "changing the number of shards"
             );
+        }
+        if anchor.next_rules != parent.next_rules {
+            tracing::info!(stage = ?RulesStage::of(&anchor), "upgrading");
         }
         self.is_first = anchor.height != parent.height;
         if self.is_first {

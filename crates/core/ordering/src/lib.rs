@@ -80,7 +80,9 @@ mod stalls;
 mod stranded;
 mod suspicion;
 mod trail;
+mod upgrading;
 mod view;
 
 pub use chain::Record;
 pub use primary::Primary;
+pub use upgrading::FinalizeError;

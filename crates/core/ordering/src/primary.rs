@@ -32,7 +32,7 @@ use crate::pruning::Pruning;
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
 use crate::view::View;
-use crate::{losses, stranded};
+use crate::{losses, stranded, upgrading};
 
 pub(crate) enum Role {
     /// A candidate follows too, until it has won.
@@ -87,6 +87,7 @@ impl Primary {
             true => (incarnation, Standing::Recovering),
             false => (incarnation, Standing::Blank),
         };
+        let halt = upgrading::check(chain.tip()).err();
         Ok(Self {
             view: View::new(me, incarnation, standing, layout, chain),
             role: Role::Following,
@@ -107,7 +108,7 @@ impl Primary {
             progress_due_us: 0,
             is_cut_off: false,
             dialled: false,
-            halt: None,
+            halt,
         })
     }
 
@@ -158,6 +159,7 @@ impl Primary {
                 }
             }
             (NodeId::Primary(source), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
+                anchors.iter().try_for_each(|it| upgrading::check(it))?;
                 self.keep_older_anchors(&anchors);
                 let skippable = self.skippable(now_us);
                 let chain = &mut self.view.chain;
@@ -204,6 +206,10 @@ impl Primary {
             (NodeId::Worker(replica, shard), ToPrimary::Stopping) if replica == self.view.me => {
                 self.view.holdings.note_stopping(shard);
             }
+            (NodeId::Worker(replica, shard), ToPrimary::CanRun(rules)) if replica == self.view.me => {
+                self.view.rules.workers.insert(shard, rules);
+            }
+            (NodeId::Executor(_), ToPrimary::Prepared(rules)) => self.view.rules.prepared = rules,
             (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (
@@ -221,6 +227,7 @@ impl Primary {
     }
 
     fn receive(&mut self, now_us: Micros, heard: Heard, history: Bytes) -> Result<(), Halt> {
+        heard.anchor.as_deref().map_or(Ok(()), upgrading::check)?;
         let (replica, reading) = (heard.author, heard.gossip.stamp_clock);
         let promising = heard.term.max(heard.gossip.promising);
         if promising > self.view.chain.term() {
@@ -318,7 +325,7 @@ impl Primary {
         let target = if joined.id.index < view.chain.base().id.index { view.chain.base() } else { joined };
         // The anchor that ends the old rules has the time of the stop, which the clock must not run on from.
         if view.standing != Standing::Active
-            && committed.rules == Rules::CURRENT
+            && committed.rules >= Rules::CURRENT
             && view.chain.synced().1 >= target.id
             && (view.holdings.missing(target) == 0
                 && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
@@ -416,6 +423,9 @@ impl Primary {
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
         }
+        if view.rules.required > Rules::CURRENT {
+            out.multicast(self.workers(), ToWorker::Require(view.rules.required));
+        }
     }
 }
 
@@ -444,6 +454,7 @@ impl Machine for Primary {
             }
             NodeId::Worker(replica, shard) if replica == self.view.me => {
                 self.view.holdings.forget(shard);
+                self.view.rules.workers.remove(&shard);
                 self.view.load.note_worker(shard, 0, false);
                 let recalled = self.recalled.iter().filter(|batch| up && batch.lane.shard == shard);
                 recalled.for_each(|batch| out.send(peer, ToWorker::Returned(batch.clone())));
@@ -465,6 +476,7 @@ impl Machine for Primary {
         }
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
+        self.require_rules(out);
         self.rejoin()?;
         self.salvage(now_us);
         let floor = self.snapshot_needed();

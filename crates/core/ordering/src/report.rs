@@ -37,6 +37,7 @@ impl Primary {
             ("shards_wanted", view.layout.shards.into()),
             ("shards_dealt", view.holdings.dealt.into()),
             ("shards_needed", view.holdings.needed.into()),
+            ("rules_required", chain.committed().required_rules().0.into()),
             ("vertices_total", sent),
             ("consensus_message_bytes_p50", median.map_or(0, |(&size, _)| size as u64)),
             (

@@ -199,6 +199,8 @@ impl Primary {
             executed: self.executed(),
             shards: view.layout.shards,
             has_workers: self.has_workers(now_us),
+            newest_rules: view.rules.newest(),
+            prepared_rules: view.rules.prepared,
             pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),
             successor: news.successor,

@@ -20,6 +20,7 @@ use crate::outage::Outage;
 use crate::peers::Peers;
 use crate::stalls::Stalls;
 use crate::trail::Trail;
+use crate::upgrading::OwnRules;
 use tidewater_dag::quorum::{Ballot, Roll, commits};
 
 pub struct View {
@@ -50,6 +51,7 @@ pub struct View {
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
+    pub rules: OwnRules,
     pub(crate) load: Load,
 }
 
@@ -79,6 +81,7 @@ impl View {
             trail: Trail::default(),
             peers: Peers::new(me, incarnation, timers),
             holdings: Holdings::new(layout.shards),
+            rules: OwnRules::default(),
             load: Load::new(layout.shards),
             history: History::default(),
             unheld: None,

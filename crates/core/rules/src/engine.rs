@@ -12,6 +12,7 @@ use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::{Fate, GatewayId, Height, Key, Money, SenderId, UnixMillis};
 
+use crate::ahead::Ahead;
 use crate::{RetiredKeys, twin};
 
 pub(crate) enum Kind {
@@ -28,6 +29,7 @@ pub struct AnyEngine {
     pub(crate) kind: Kind,
     /// Until the first anchor has said which rules the venue began under.
     pub(crate) genesis: Option<Genesis>,
+    pub(crate) ahead: Ahead,
 }
 
 impl AnyEngine {
@@ -37,14 +39,14 @@ impl AnyEngine {
     }
 
     pub(crate) fn of(kind: Kind) -> Self {
-        Self { kind, genesis: None }
+        Self { kind, genesis: None, ahead: Ahead::default() }
     }
 
     pub fn rules(&self) -> Rules {
         match &self.kind {
             Kind::V1(_) => Rules::V1,
             Kind::V3(engine) => Rules(engine.rules().0),
-            Kind::Live(_) => Rules::CURRENT,
+            Kind::Live(engine) => engine.rules(),
         }
     }
 

@@ -5,16 +5,19 @@
 //! | 1 | 0.1.0 | `crates/rules/v1`, frozen |
 //! | 2, 3 | 0.2.0, 0.3.0 | `crates/rules/v3`, frozen |
 //! | 4 | this one | `crates/core/engine`, the live engine |
+//! | 5 | none: see [`tidewater_types::release`] | A second live engine, which is given every row |
 //!
 //! A frozen engine has its own copy of every type, and only this crate and the live engine's `import` see both. It
 //! replays blocks and hands its state on, and answers no client.
 
+mod ahead;
 mod anchor_1;
 mod engine;
 mod retired;
 mod snapshot;
 mod switch;
 
+pub use ahead::Chore;
 pub use anchor_1::AnchorOfRules1;
 pub use engine::AnyEngine;
 pub use retired::RetiredKeys;

@@ -4,6 +4,7 @@ use tidewater_engine::Engine;
 use tidewater_rules_v1 as v1;
 use tidewater_rules_v3 as v3;
 use tidewater_rules_v3_types as old;
+use tidewater_types::release;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Genesis;
 
@@ -12,7 +13,7 @@ use crate::{AnyEngine, twin};
 
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum SwitchError {
-    #[error("it has rules {}, and this program is too old: it knows those up to {}", .0.0, Rules::CURRENT.0)]
+    #[error("it has rules {}, and this program is too old: it knows those up to {}", .0.0, release::newest_rules())]
     TooNew(Rules),
     #[error("it has rules {}, which cannot follow rules {} at this point", .to.0, .from.0)]
     OutOfTurn { from: Rules, to: Rules },
@@ -34,7 +35,7 @@ impl AnyEngine {
     ///
     /// The header's state hash is then still by the rules before, so the next snapshot must wait for a seal.
     pub fn follow(&mut self, rules: Rules, has_sealed: bool) -> Result<(), SwitchError> {
-        if rules > Rules::CURRENT {
+        if rules > release::newest_rules() {
             return Err(SwitchError::TooNew(rules));
         } else if let Some(kind) = self.genesis.take().and_then(|genesis| begin(&genesis, rules)) {
             self.kind = kind;
@@ -50,6 +51,10 @@ impl AnyEngine {
             (Kind::V3(engine), Rules::V2, Rules::V3) if has_sealed => engine.adopt(twin(&rules)),
             (Kind::V3(engine), Rules::V3, Rules::V4) if has_sealed => {
                 self.kind = Kind::Live(Box::new(Engine::import(&engine.export())));
+            }
+            (Kind::Live(engine), Rules::CURRENT, release::TEST_RULES) if has_sealed => {
+                let next = self.ahead.take_over(engine, rules);
+                self.ahead.discard(std::mem::replace(engine, next));
             }
             _ => return Err(SwitchError::OutOfTurn { from, to: rules }),
         }

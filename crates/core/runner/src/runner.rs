@@ -120,6 +120,10 @@ impl Runner {
         if self.job.is_none()
             && let Some(job) = next_job()
         {
+            // A new engine counts its work from nothing.
+            if job.anchor.rules != self.engine.rules() {
+                self.listed = self.done();
+            }
             self.engine.follow(job.anchor.rules, self.done.is_empty())?;
             self.job = Some(job);
         }

@@ -144,6 +144,7 @@ fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
         MAGIC_OF_RULES_1 => AnchorOfRules1::deserialize_reader(&mut input)?.into(),
         _ => return Err(io::Error::other("not a snapshot of version 1 or 2")),
     };
+    tidewater_types::release::can_run(anchor.required_rules()).map_err(io::Error::other)?;
     let engine = AnyEngine::restore(&genesis, input)?;
     Ok((genesis, Runner::new(engine, Arc::new(anchor))))
 }

@@ -244,6 +244,7 @@ impl Worker {
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
+            (NodeId::Primary(_), ToWorker::Require(rules)) => out.require(rules),
             (NodeId::Primary(_), ToWorker::Returned(batch)) => {
                 self.receive(now_us, &PackedBatch::of(&batch), false)?
             }
@@ -521,6 +522,7 @@ impl Machine for Worker {
                 self.load_told = (0, false);
                 self.batch_store.repeat_receipts();
                 self.heartbeat_due_us = 0;
+                out.send(peer, ToPrimary::CanRun(tidewater_types::release::newest_rules()));
             }
             NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
             NodeId::Gateway(gateway) if up => {

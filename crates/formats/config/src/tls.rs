@@ -5,6 +5,7 @@
 //! replica off.
 
 mod authority;
+mod decree;
 
 use std::collections::HashSet;
 use std::path::Path;
@@ -20,6 +21,7 @@ use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
 
 pub use self::authority::{Authority, Rotation};
+pub use self::decree::{DecreeVerifier, sign_decree};
 use crate::{ClusterFile, Error, Folder};
 
 /// A name that every gateway's certificate carries, beside the gateway's own host.

@@ -153,6 +153,8 @@ pub struct Anchor {
     pub undealt: u8,
     /// The rules under which its batches run. They change only in an anchor that follows a seal.
     pub rules: Rules,
+    /// The operator has finalized an upgrade to these, and the executors are getting ready for them.
+    pub next_rules: Option<Rules>,
     /// The terms of the seal at `height`.
     pub seal: Seal,
     /// Who takes over from this anchor's author, best first.
@@ -164,6 +166,11 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// A node that cannot run these must take no part from here on.
+    pub fn required_rules(&self) -> Rules {
+        self.next_rules.unwrap_or(self.rules)
+    }
+
     /// The number of shards that holders are dealt to.
     pub fn dealt(&self) -> u8 {
         self.cut.shards().saturating_sub(self.undealt)
@@ -192,6 +199,7 @@ impl Anchor {
             cut: Cut::empty(shards),
             undealt: 0,
             rules: Rules::CURRENT,
+            next_rules: None,
             seal: Seal::default(),
             successors: std::array::from_fn(|replica| ReplicaId(replica as u8)),
             constants: Constants::default(),
@@ -208,7 +216,8 @@ const EXTENDED: u8 = 128;
 impl BorshSerialize for Anchor {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         let Self { id, parent, time, height, members, start, cut, rules, seal, .. } = self;
-        let extension = Some((self.struck, self.is_few, self.undealt)).filter(|&it| it != Default::default());
+        let extension = Some((self.struck, self.is_few, self.undealt, self.next_rules))
+            .filter(|&it| it != Default::default());
         let start = *start as u8 | extension.map_or(0, |_| EXTENDED);
         (id, parent, time, height, members, start, cut, rules, seal).serialize(writer)?;
         (self.successors, self.constants, &self.absent, &self.proof).serialize(writer)?;
@@ -223,7 +232,7 @@ impl BorshDeserialize for Anchor {
         let start = Start::try_from_slice(&[flags & !EXTENDED])?;
         let (cut, rules, seal, successors, constants, absent, proof) =
             BorshDeserialize::deserialize_reader(reader)?;
-        let (struck, is_few, undealt) = if flags & EXTENDED != 0 {
+        let (struck, is_few, undealt, next_rules) = if flags & EXTENDED != 0 {
             BorshDeserialize::deserialize_reader(reader)?
         } else {
             Default::default()
@@ -240,6 +249,7 @@ impl BorshDeserialize for Anchor {
             cut,
             undealt,
             rules,
+            next_rules,
             seal,
             successors,
             constants,

@@ -31,6 +31,7 @@ pub mod packed;
 pub mod peer;
 pub mod query;
 pub mod quick;
+pub mod release;
 pub mod replay;
 pub mod retention;
 pub mod risk;

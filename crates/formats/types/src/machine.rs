@@ -6,6 +6,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
+use crate::seal::Rules;
 use crate::{Class, Height, HolderId, Micros, NodeId, UnixMillis};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -57,6 +58,8 @@ pub enum Command {
     /// Keeps a link to this peer up from now on. Only one end of a pair dials.
     Dial(NodeId),
     HangUp(NodeId),
+    /// An upgrade is final: from now on, keep no link to a release that cannot run these.
+    Require(Rules),
 }
 
 #[derive(Debug, Default)]
@@ -77,6 +80,10 @@ impl Outbox {
 
     pub fn hang_up(&mut self, peer: NodeId) {
         self.0.push(Command::HangUp(peer));
+    }
+
+    pub fn require(&mut self, rules: Rules) {
+        self.0.push(Command::Require(rules));
     }
 }
 

@@ -1,6 +1,6 @@
 //! What an anchor tells the engine, besides its batches and its time.
 
-use std::io;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -20,8 +20,20 @@ impl Rules {
     /// Release 0.3.0's.
     pub const V3: Self = Self(3);
     pub const V4: Self = Self(4);
-    /// New blocks run under these.
+    /// A venue begins under these, or comes to them as it starts. Later ones take effect only once they are finalized.
     pub const CURRENT: Self = Self::V4;
+}
+
+impl Default for Rules {
+    fn default() -> Self {
+        Self::CURRENT
+    }
+}
+
+impl fmt::Display for Rules {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
 }
 
 /// The terms on which a block ends. No local setting reaches the engine but through these.

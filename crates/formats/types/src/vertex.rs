@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::clock::Reading;
 use crate::dag::{Anchor, AnchorId, Cut, Link, Standing, Term};
+use crate::seal::Rules;
 use crate::{Digest, Height, Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis, codec};
 
 /// How far one worker's input has reached its lanes.
@@ -131,6 +132,10 @@ pub struct Gossip {
     pub shards: u8,
     /// All its workers run.
     pub has_workers: bool,
+    /// The newest rules that it and all of those that run can run.
+    pub newest_rules: Rules,
+    /// The newest to which its executor could change without a long pause.
+    pub prepared_rules: Rules,
     /// For how long it has seen that makers cannot cancel. `None` if it has never seen that they can.
     pub blocked_ms: Option<u32>,
     /// The newest block that the author's executor has made, once that has caught up.

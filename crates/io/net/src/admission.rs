@@ -6,7 +6,10 @@ use std::collections::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_config::{ClusterFile, Members, Outcast};
 use tidewater_types::epoch::Lineage;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Digest, Micros, NodeId};
+
+use crate::Versions;
 
 /// A process that has been heard this recently is alive, and keeps its link against a younger one.
 const ALIVE_US: Micros = 300_000;
@@ -49,6 +52,8 @@ pub(crate) enum Refusal {
     Duplicate,
     #[error("the two are in different epochs")]
     OtherEpoch,
+    #[error("its release is too old, since the venue's upgrade is final")]
+    TooOld,
 }
 
 /// What the links have found out that bears on the whole process.
@@ -62,6 +67,8 @@ pub enum News {
     Expelled(String),
     /// The cluster file has changed.
     ClusterFile(Box<ClusterFile>),
+    /// The machine has shut out releases that cannot run these.
+    Required(Rules),
 }
 
 pub(crate) struct Admission {
@@ -71,6 +78,8 @@ pub(crate) struct Admission {
     /// [`Self::newest_members`] has changed since this was last cleared.
     pub has_new_members: bool,
     mine: Credentials,
+    required: Rules,
+    pub versions: Versions,
     started_us: Micros,
     /// The newest generation that each peer has shown, which this node's cluster file may not know yet.
     newest: HashMap<NodeId, u32>,
@@ -99,6 +108,8 @@ impl Admission {
             upstream: None,
             has_new_members: false,
             mine,
+            required: Rules::CURRENT,
+            versions: Versions::spoken(),
             started_us: now_us,
             newest,
             duplicate_us: None,
@@ -113,6 +124,24 @@ impl Admission {
 
     pub(crate) fn set_lineage(&mut self, lineage: Lineage) {
         self.mine.lineage = lineage;
+    }
+
+    /// Returns whether that is news.
+    pub(crate) fn require(&mut self, rules: Rules) -> bool {
+        let is_news = rules > self.required;
+        if is_news {
+            (self.required, self.versions) = (rules, Versions::requiring(rules));
+            self.news.push(News::Required(rules));
+        }
+        is_news
+    }
+
+    /// A peer no longer speaks this release's protocol. Only a replica's word ends the process, since a gateway's key may
+    /// be stolen. One of an earlier epoch may hold an upgrade that a restore has undone.
+    pub(crate) fn note_too_old(&mut self, theirs: &Credentials) {
+        let reason = format!("{} shuts this node out: {}. Start the newer one", theirs.node, Refusal::TooOld);
+        let is_final = theirs.node.replica().is_some() && theirs.lineage.epoch >= self.mine.lineage.epoch;
+        self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
     }
 
     pub(crate) fn set_cluster_file(&mut self, cluster: ClusterFile) {
@@ -158,6 +187,9 @@ impl Admission {
     /// Whether a link that is up may stay up.
     pub(crate) fn review(&self, theirs: &Credentials) -> Result<(), Refusal> {
         self.check_membership(theirs)?;
+        if theirs.version < self.versions.oldest {
+            return Err(Refusal::TooOld);
+        }
         // The primaries of a forced start enter its epoch one by one, and need each other to get there.
         let are_primaries = matches!((self.mine.node, theirs.node), (NodeId::Primary(_), NodeId::Primary(_)));
         if are_primaries || self.mine.lineage.is_with(theirs.lineage) {

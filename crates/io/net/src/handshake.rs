@@ -12,7 +12,7 @@ use slab::Slab;
 use tidewater_config::{ClusterFile, Members, tls};
 use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::client::{append_frame, split_frame};
-use tidewater_types::{Digest, Micros, NodeId};
+use tidewater_types::{Digest, Micros, NodeId, release};
 
 use crate::admission::{Admission, Credentials, Incumbent, Refusal};
 use crate::poller::{BOTH_WAYS, Owner};
@@ -39,6 +39,15 @@ struct Hello {
     link: u64,
     /// Whether this is the pair's bulk connection.
     bulk: bool,
+}
+
+/// What the stand-in for the next release adds to its greetings, and this one must pass over.
+struct LaterFields;
+
+impl BorshSerialize for LaterFields {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        if release::plays_next() { release::version().serialize(writer) } else { Ok(()) }
+    }
 }
 
 struct Handshake {
@@ -105,7 +114,14 @@ impl Handshakes {
 
     fn hello(&self, now_us: Micros) -> Hello {
         let from = self.admission.credentials(now_us);
-        Hello { versions: Versions::SPOKEN, venue: self.venue, from, refusal: None, link: 0, bulk: false }
+        Hello {
+            versions: self.admission.versions,
+            venue: self.venue,
+            from,
+            refusal: None,
+            link: 0,
+            bulk: false,
+        }
     }
 
     pub(crate) fn notice_caller(&mut self) {
@@ -228,7 +244,7 @@ impl Handshakes {
         now_us: Micros,
     ) -> io::Result<()> {
         if let Some((_, hello)) = &dialled {
-            append_frame(stream.outbound(), &(hello, None::<Members>));
+            append_frame(stream.outbound(), &(hello, None::<Members>, LaterFields));
         }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
@@ -279,7 +295,8 @@ impl Handshake {
         let Some(frame) = split_frame(&mut bytes, most).map_err(io::Error::other)? else {
             return open;
         };
-        let (theirs, used) = (self.identify(frame, &mine), self.stream.received().len() - bytes.len());
+        let (theirs, used) =
+            (self.identify(frame, &mine, admission), self.stream.received().len() - bytes.len());
         let (theirs, members) =
             theirs.map_or_else(|error| (Err(error), None), |(hello, members)| (Ok(hello), members));
         // Whoever answers at the address that was dialled is no duplicate.
@@ -292,7 +309,7 @@ impl Handshake {
             let is_fed = refusal.is_none()
                 && theirs.as_ref().is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_)));
             let members = is_fed.then(|| admission.newest_members());
-            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members));
+            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields));
             self.stream.flush()?;
         }
         let theirs = theirs?;
@@ -322,10 +339,18 @@ impl Handshake {
     }
 
     /// Reads a greeting, and holds it against the certificate.
-    fn identify(&self, frame: &[u8], mine: &Hello) -> io::Result<(Hello, Option<Members>)> {
-        let version = mine.versions.agree(frame)?;
+    fn identify(
+        &self,
+        frame: &[u8],
+        mine: &Hello,
+        admission: &mut Admission,
+    ) -> io::Result<(Hello, Option<Members>)> {
+        // An older release's greeting cannot be read, and a newer one's can.
+        let version = match mine.versions.agree(frame) {
+            Err(error) if !mine.versions.are_retired_by(frame) => return Err(error),
+            version => version,
+        };
         let (mut theirs, members) = <(Hello, _)>::deserialize(&mut &frame[..])?;
-        theirs.from.version = version;
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!(
@@ -336,6 +361,7 @@ impl Handshake {
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
         }
+        theirs.from.version = version.inspect_err(|_| admission.note_too_old(&theirs.from))?;
         Ok((theirs, members))
     }
 }

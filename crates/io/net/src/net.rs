@@ -192,6 +192,11 @@ impl Net {
                 Command::Multicast(peers, message) => self.send(&peers, &message, now_us),
                 Command::Dial(peer) => self.dialler.want(peer, self.slots.contains_key(&peer), now_us),
                 Command::HangUp(peer) => self.hang_up(peer, now_us),
+                Command::Require(rules) => {
+                    if self.handshakes.admission.require(rules) {
+                        self.review_links(now_us);
+                    }
+                }
             }
         }
         self.sibling.iter_mut().for_each(Sibling::flush);

@@ -5,6 +5,8 @@
 use std::fmt;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::release;
+use tidewater_types::seal::Rules;
 
 /// `newest` comes first, where earlier releases look for their one version.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -13,9 +15,25 @@ pub struct Versions {
     pub oldest: u16,
 }
 
+/// Raised with each release that changes the rules, or what nodes send.
+const PROTOCOL: u16 = 9;
+
 impl Versions {
-    /// `newest` is raised with each release that changes what nodes send.
-    pub const SPOKEN: Self = Self { newest: 9, oldest: 9 };
+    /// This program's, until an upgrade is final.
+    pub fn spoken() -> Self {
+        Self::requiring(Rules::CURRENT)
+    }
+
+    /// Leaves out those of releases that cannot run these rules.
+    pub(crate) fn requiring(rules: Rules) -> Self {
+        let first_with = |rules| PROTOCOL + u16::from(rules == release::TEST_RULES);
+        Self { newest: first_with(release::newest_rules()), oldest: first_with(rules) }
+    }
+
+    /// Whether the end with this greeting has given up all of these.
+    pub(crate) fn are_retired_by(self, mut greeting: &[u8]) -> bool {
+        Self::deserialize(&mut greeting).is_ok_and(|theirs| theirs.oldest.min(theirs.newest) > self.newest)
+    }
 
     /// Reads the other end's from the start of its greeting.
     pub(crate) fn agree(self, mut greeting: &[u8]) -> std::io::Result<u16> {

@@ -7,13 +7,14 @@ use anyhow::{Context, Result, anyhow, ensure};
 use futures_util::future::select_ok;
 use futures_util::{StreamExt, stream};
 use http_body_util::{BodyExt, Limited};
-use hyper::Request;
 use hyper::body::Bytes;
+use hyper::{Method, Request};
 use hyper_util::rt::TokioIo;
 use serde::de::DeserializeOwned;
 use tidewater_config::{Address, ClusterFile, tls};
-use tidewater_node::{Report, ThrottleQuery, Throttles};
+use tidewater_node::{Finalize, Report, ThrottleQuery, Throttles};
 use tidewater_types::NodeId;
+use tidewater_types::dag::Replicas;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpStream, lookup_host};
 use tokio_rustls::TlsConnector;
@@ -30,7 +31,11 @@ pub fn fetch(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) ->
         ensure!(reports.iter().any(|report| report.node.0 == node), "another node answers there");
         Ok(reports)
     };
-    processes.iter().zip(ask_all(cluster, processes, "/status", patience)).map(check).collect()
+    processes
+        .iter()
+        .zip(ask_all(cluster, processes, (&Method::GET, "/status"), patience))
+        .map(check)
+        .collect()
 }
 
 /// What each worker remembers of throttling a holder, which may have been dealt to any shard.
@@ -39,26 +44,48 @@ pub fn throttles(cluster: &ClusterFile, query: ThrottleQuery, patience: Duration
     ask_all(
         cluster,
         &workers,
-        &format!("/throttles?holder={}&from_ms={}&to_ms={}", query.holder, query.from_ms, query.to_ms),
+        (
+            &Method::GET,
+            &format!("/throttles?holder={}&from_ms={}&to_ms={}", query.holder, query.from_ms, query.to_ms),
+        ),
         patience,
     )
+}
+
+/// The order to make an upgrade to `rules` final, signed with the authority's key.
+pub fn sign_finalize(cluster: &ClusterFile, rules: u16, without: Replicas) -> Result<Finalize> {
+    let mut order = Finalize::new(rules, without);
+    order.signature = tls::sign_decree(&cluster.folder, &order.text(&cluster.venue_id().to_string()))
+        .context("finalizing takes the authority's key, so run it where `tidewater init` ran")?;
+    Ok(order)
+}
+
+/// The inner error is the cause for which `leader` refuses.
+pub fn finalize(
+    cluster: &ClusterFile,
+    leader: NodeId,
+    order: &Finalize,
+    patience: Duration,
+) -> Result<Result<(), String>> {
+    ask_all(cluster, &[leader], (&Method::POST, &order.path()), patience).remove(0)
 }
 
 /// It has a thread of its own, since a caller may be inside another runtime.
 fn ask_all<T: DeserializeOwned + Send>(
     cluster: &ClusterFile,
     nodes: &[NodeId],
-    path: &str,
+    call: (&Method, &str),
     patience: Duration,
 ) -> Vec<Result<T>> {
     let is_remote = nodes.iter().any(|&node| cluster.remote_admin_address(node).is_some());
     let tls = is_remote.then(|| tls::monitor_config(cluster).map(TlsConnector::from));
-    let ask_locally =
-        async |node| get(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), path).await;
+    let ask_locally = async |node| {
+        request(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), call).await
+    };
     let ask = async |&node: &NodeId| {
         let body = match (cluster.remote_admin_address(node), &tls) {
             (Some(address), Some(Ok(tls))) => {
-                get(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, path).await
+                request(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, call).await
             }
             (Some(_), Some(Err(error))) => ask_locally(node)
                 .await
@@ -93,14 +120,15 @@ async fn dial(address: &Address) -> Result<TcpStream> {
     Ok(socket)
 }
 
-async fn get(
+async fn request(
     stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
     address: &Address,
-    path: &str,
+    (method, path): (&Method, &str),
 ) -> Result<Bytes> {
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
-    let request = Request::get(path).header("host", address.to_string()).body(String::new())?;
+    let request =
+        Request::builder().method(method).uri(path).header("host", address.to_string()).body(String::new())?;
     let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_ANSWER_BYTES);
     Ok(body.collect().await.map_err(|error| anyhow!(error))?.to_bytes())
 }

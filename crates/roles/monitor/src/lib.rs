@@ -11,6 +11,7 @@ mod reader;
 mod sample;
 mod shards;
 mod stopping;
+mod upgrade;
 mod verdict;
 
 pub use builds::Build;
@@ -21,4 +22,5 @@ pub use page::Dashboard;
 pub use sample::Sample;
 pub use shards::check_retired;
 pub use stopping::Clearance;
+pub use upgrade::{Finalized, Upgrade, finalize};
 pub use verdict::{Cause, Verdict};

@@ -9,7 +9,7 @@ use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 use crate::builds::{Build, builds};
 use crate::hashes::Hashes;
 use crate::sample::label;
-use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load, shards};
+use crate::{ClassLoad, Finances, Latency, Sample, Upgrade, Verdict, load, shards};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 
@@ -35,6 +35,7 @@ pub struct Overview {
     pub order_latency: Latency,
     pub connections: Option<f64>,
     pub builds: Vec<Build>,
+    pub upgrade: Option<Upgrade>,
     pub nodes: usize,
     pub ready_nodes: usize,
     /// Why each of the other nodes is not ready, and which nodes do not have the whole archive yet.
@@ -87,6 +88,7 @@ impl Overview {
             order_latency: load::latency(before, now, "order"),
             connections: now.metrics("gateway_connections", &[]).map(|(_, it)| it.value).reduce(f64::add),
             builds: builds(now),
+            upgrade: Upgrade::of(now),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
             problems: (problems(now).into_iter())

@@ -1,4 +1,4 @@
-//! The admin endpoints. They only read, and reach a machine by asking its own thread.
+//! The admin endpoints. They reach a machine by asking its own thread. All only read, but for one that needs a signature.
 
 use std::io;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use anyhow::Result;
 use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
-use axum::routing::get;
+use axum::routing::{get, post};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tidewater_config::{Address, ClusterFile, NodeName, tls};
@@ -23,7 +23,7 @@ use tokio_rustls::server::TlsStream;
 
 use crate::driver::{Current, Remote};
 use crate::throttles::{ThrottleLog, ThrottleQuery, ThrottleWriter, Throttles};
-use crate::{LogQueue, Usage, metrics, serve_http};
+use crate::{Finalize, LogQueue, Usage, metrics, serve_http};
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const THROTTLES_EVERY: Duration = Duration::from_millis(700);
@@ -47,6 +47,7 @@ struct Admin {
     /// Whether this is a gateway for customers: a public one, or any in a venue that has no public one.
     for_traders: bool,
     throttles: Arc<Mutex<ThrottleLog>>,
+    authority: tls::DecreeVerifier,
 }
 
 type Remotes = State<Arc<Admin>>;
@@ -69,6 +70,7 @@ pub(crate) fn open(
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
+        authority: tls::DecreeVerifier::load(&cluster.folder)?,
         for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(|it| it.private)),
         throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
@@ -85,6 +87,7 @@ pub(crate) fn open(
         .route("/metrics", get(prometheus))
         .route("/status", get(async |remotes| Json(reports(remotes).await)))
         .route("/throttles", get(throttles))
+        .route("/finalize", post(finalize))
         .with_state(admin);
     if let Some(address) = cluster.remote_admin_address(node) {
         let tls = TlsAcceptor::from(tls::peer_server_config(&cluster.folder, node)?);
@@ -118,6 +121,14 @@ async fn watch_throttles(admin: Arc<Admin>, mut writer: ThrottleWriter) {
 
 async fn throttles(State(admin): Remotes, Query(query): Query<ThrottleQuery>) -> Json<Throttles> {
     Json(admin.throttles.lock().await.find(now().wall_ms, query))
+}
+
+async fn finalize(State(admin): Remotes, Query(order): Query<Finalize>) -> impl IntoResponse {
+    if !admin.authority.accepts(&order.text(&admin.venue), &order.signature) {
+        return (StatusCode::FORBIDDEN, Json(Err("the venue's authority has not signed this".to_owned())));
+    }
+    let answer = admin.remotes[0].finalize(order).await;
+    (if answer.is_ok() { StatusCode::OK } else { StatusCode::CONFLICT }, Json(answer))
 }
 
 async fn ask(remote: &Remote) -> (bool, Status) {

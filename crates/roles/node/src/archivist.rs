@@ -6,9 +6,9 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, bounded};
+use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
 use tidewater_archivist::Archivist;
-use tidewater_executor::Executor;
+use tidewater_executor::{Chore, Executor};
 use tidewater_net::{Wake, mono_us};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
@@ -69,12 +69,16 @@ pub(crate) fn run(
             tracing::warn!("stopping before the archive's last writes have ended");
         }
     });
-    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, status }))
+    // The executor has at most one round of a copy under way, and one old state to free.
+    let (chores, waiting) = unbounded::<Chore>();
+    thread::Builder::new().name("upgrade".into()).spawn(move || waiting.iter().for_each(|chore| chore()))?;
+    courier.run(driver, shutdown.watch(WithArchivist { executor, ring, chores, status }))
 }
 
 struct WithArchivist {
     executor: Executor,
     ring: Wake,
+    chores: Sender<Chore>,
     /// The archivist's, as of its last poll.
     status: watch::Receiver<Arc<Status>>,
 }
@@ -93,6 +97,9 @@ impl Machine for WithArchivist {
         let again_us = self.executor.poll(now, out)?;
         if self.executor.take_has_sent() {
             (self.ring)();
+        }
+        if let Some(chore) = self.executor.take_chore() {
+            _ = self.chores.send(chore);
         }
         Ok(again_us)
     }

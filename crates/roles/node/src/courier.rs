@@ -232,6 +232,7 @@ mod tests {
         let receivers = out.0.into_iter().flat_map(|command| match command {
             Command::Multicast(peers, _) => peers,
             Command::Send(peer, _) | Command::Dial(peer) | Command::HangUp(peer) => vec![peer],
+            Command::Require(_) => Vec::new(),
         });
         assert_eq!(Vec::from_iter(receivers), [steady, steady, renewed, steady, renewed]);
     }

@@ -10,10 +10,13 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::ClusterFile;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::seal::Rules;
+use tidewater_types::{Epoch, NodeId, release};
 
 const OWNER_PREFIX: &str = "owner-";
 const EPOCH_PREFIX: &str = "epoch-";
+/// It counts as content, so it goes with the data that a restore discards.
+const RULES_PREFIX: &str = "needs-rules-";
 pub(crate) const DISCARDED_PREFIX: &str = "discarded-epoch-";
 /// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
 const DISCARDING: &str = "discarding";
@@ -60,6 +63,19 @@ impl Data {
             path.display()
         );
         Ok(())
+    }
+
+    /// Fails if the folder has been through an upgrade to a later release.
+    pub(crate) fn check_rules(&self) -> Result<()> {
+        let marked = get_name(&self.path, RULES_PREFIX)?.and_then(|it| it.parse().ok());
+        release::can_run(marked.map(Rules).unwrap_or_default())
+            .with_context(|| format!("cannot use {}", self.path.display()))
+    }
+
+    pub(crate) fn mark_rules(&self, rules: Rules) -> Result<()> {
+        let marked =
+            set_name(&self.path, RULES_PREFIX, &rules.to_string()).and_then(|()| self.folder.sync_all());
+        marked.with_context(|| format!("cannot mark {}", self.path.display()))
     }
 
     /// Makes the folder fit `lineage`: data that the epoch may have discarded is moved out of the way.

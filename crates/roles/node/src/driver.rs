@@ -10,21 +10,23 @@ use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
-use tidewater_types::seal::Rules;
-use tidewater_types::{Micros, NodeId};
+use tidewater_types::{Micros, NodeId, release};
 use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::epochs::Epochs;
 use crate::guard::Guard;
-use crate::roll_call;
 use crate::stop::Stop;
+use crate::{Finalize, roll_call};
 
 const MAX_REQUESTS: usize = 64;
 
 enum Request {
     Status(oneshot::Sender<Status>),
     Faults(Faults),
+    Finalize(Finalizing),
 }
+
+type Finalizing = (Finalize, oneshot::Sender<Result<(), String>>);
 
 /// The cluster file that a node now goes by.
 pub(crate) type Current = watch::Receiver<ClusterFile>;
@@ -50,6 +52,17 @@ impl Remote {
         answered.await.ok()
     }
 
+    /// Fails with the cause of a refusal.
+    pub(crate) async fn finalize(&self, order: Finalize) -> Result<(), String> {
+        if !matches!(self.node, NodeId::Primary(_)) {
+            return Err("this is no primary".into());
+        }
+        let (answer, answered) = oneshot::channel();
+        self.requests.try_send(Request::Finalize((order, answer))).map_err(|_| "its thread is stuck")?;
+        (self.wake)();
+        answered.await.map_err(|_| "it is stopping")?
+    }
+
     pub(crate) fn set_faults(&self, faults: Faults) {
         if self.requests.send(Request::Faults(faults)).is_ok() {
             (self.wake)();
@@ -66,6 +79,8 @@ pub(crate) struct Driver {
     pub hint: Option<String>,
     /// As the cluster file now says.
     pub wanted_shards: u8,
+    /// For a primary's loop to answer.
+    pub finalizing: Vec<Finalizing>,
     requests: Receiver<Request>,
     cluster: watch::Sender<ClusterFile>,
     members_digest: u32,
@@ -118,6 +133,7 @@ impl Driver {
                 epochs,
                 hint: None,
                 wanted_shards: cluster.wanted_shards(),
+                finalizing: Vec::new(),
                 requests,
                 cluster: current,
                 members_digest: cluster.members_digest(),
@@ -147,6 +163,7 @@ impl Driver {
             match request {
                 Request::Status(answer) => drop(answer.send(self.status(machine, now))),
                 Request::Faults(faults) => self.net.set_faults(faults),
+                Request::Finalize(asked) => self.finalizing.push(asked),
             }
         }
         Ok(deadline_us)
@@ -199,6 +216,7 @@ impl Driver {
                     ));
                 }
             }
+            News::Required(rules) => self.epochs.mark_rules(rules)?,
             News::Refused(reason) => self.hint = Some(reason),
             News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
             News::ClusterFile(cluster) => {
@@ -229,10 +247,10 @@ impl Driver {
             (Some(waiting_for), Some(hint)) => *waiting_for = format!("{waiting_for}. {hint}"),
             _ => self.hint = None,
         }
-        let (rules, protocol) = (Rules::CURRENT.0.to_string(), Versions::SPOKEN.to_string());
+        let (rules, protocol) = (release::newest_rules().to_string(), Versions::spoken().to_string());
         status.add(
             "build",
-            &[("version", env!("CARGO_PKG_VERSION")), ("rules", &rules), ("protocol", &protocol)],
+            &[("version", release::version()), ("rules", &rules), ("protocol", &protocol)],
             1.0,
         );
         status.add("epoch", &[], self.epochs.lineage.epoch.0.into());

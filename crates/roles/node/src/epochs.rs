@@ -13,9 +13,11 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_config::ClusterFile;
+use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
 use tidewater_types::NodeId;
 use tidewater_types::epoch::{EpochTag, Greetings, Lineage};
+use tidewater_types::seal::Rules;
 
 use crate::data::{self, Data};
 use crate::driver::Driver;
@@ -46,6 +48,7 @@ impl Epochs {
         let with_data = nodes.iter().filter(|node| !matches!(node, NodeId::Gateway(_)));
         let data: Arc<[Data]> = with_data.map(|&node| Data::lock(cluster, node)).collect::<Result<_>>()?;
         let mut lineage = marks.lineage()?;
+        data.iter().try_for_each(Data::check_rules).map_err(Stop::for_good)?;
         for data in data.iter() {
             data.check_owner().map_err(Stop::for_good)?;
             // A restore and earlier releases leave all pieces in the folder itself.
@@ -101,6 +104,14 @@ impl Epochs {
             }
         }
         Ok(())
+    }
+
+    /// From now on an older release stops before it opens any file. The machine's thread does not wait for the disk.
+    pub(crate) fn mark_rules(&self, rules: Rules) -> Result<()> {
+        let data = self.data.clone();
+        let mark = move || data.iter().try_for_each(|it| it.mark_rules(rules));
+        let warn = move || mark().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        Ok(thread::Builder::new().name("marks".to_owned()).spawn(warn).map(drop)?)
     }
 
     /// A node that cannot write its marks loses a safeguard, which is no reason to stop trading.
@@ -164,6 +175,10 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
         }
         primary.machine.want_shards(driver.wanted_shards);
         let deadline_us = driver.settle(&mut primary)?;
+        for (order, answer) in driver.finalizing.drain(..) {
+            let verdict = primary.machine.finalize(mono_us(), Rules(order.rules), order.without());
+            _ = answer.send(verdict.map_err(|error| error.to_string()));
+        }
         stored.store(primary.machine.stored(), Ordering::Relaxed);
         driver.epochs.is_live.store(primary.machine.is_live(), Ordering::Relaxed);
         driver.epochs.voted = primary.machine.voted_epoch();

@@ -8,6 +8,7 @@ mod courier;
 mod data;
 mod driver;
 mod epochs;
+mod finalize;
 mod gateway;
 mod guard;
 mod launcher;
@@ -37,6 +38,7 @@ use tokio::task::JoinSet;
 pub use admin::Report;
 use driver::Driver;
 use epochs::Epochs;
+pub use finalize::Finalize;
 pub use launcher::Directives;
 pub use log_queue::LogQueue;
 use shutdown::Shutdown;
@@ -129,7 +131,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
             end.with_context(|| format!("{node} stopped"))
         });
     }
-    tracing::info!(%node, version = env!("CARGO_PKG_VERSION"), admin = %cluster.admin_address(node), "started");
+    tracing::info!(%node, version = tidewater_types::release::version(), admin = %cluster.admin_address(node), "started");
     runtime.block_on(tasks.join_next()).expect("there are tasks")?
 }
 

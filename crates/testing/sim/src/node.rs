@@ -10,15 +10,16 @@ use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
 use tidewater_types::epoch::{Greetings, Lineage};
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard,
+    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard, release,
 };
 use tidewater_worker::Worker;
 
 use crate::clients::public_key;
 use crate::disks::Disks;
-use crate::scenario::Scenario;
+use crate::scenario::{Scenario, Upgrade};
 use crate::{MS, Random};
 
 /// The wall time at which every run starts.
@@ -71,6 +72,11 @@ pub struct Node {
     pub is_retired: bool,
     /// It is a worker that the venue does not have just now, and nothing starts it.
     pub is_unlisted: bool,
+    /// The next release is installed, and whether it was when the node last started.
+    pub has_next: bool,
+    pub runs_next: bool,
+    /// It links only to releases that can run these.
+    pub required: Rules,
 }
 
 /// The nodes of a scenario, in the order that [`index`] gives.
@@ -89,7 +95,7 @@ pub fn all(scenario: &Scenario) -> Vec<Node> {
         .chain(workers)
         .chain(gateways)
         .chain(followers)
-        .map(|it| Node::new(it, shards))
+        .map(|it| Node { has_next: scenario.upgrade == Some(Upgrade::Rolled), ..Node::new(it, shards) })
         .collect()
 }
 
@@ -123,6 +129,9 @@ impl Node {
             is_forced: false,
             shards,
             is_retired: false,
+            has_next: false,
+            runs_next: false,
+            required: Rules::CURRENT,
             is_unlisted: matches!(id, NodeId::Worker(_, shard) if shard.0 >= shards),
         }
     }
@@ -152,6 +161,8 @@ impl Node {
         // A monotonic clock may start anywhere.
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
+        (self.runs_next, self.required) = (self.has_next, Rules::CURRENT);
+        release::play_next(self.runs_next);
         self.boot += 1;
         let (layout, disk) = (Layout { shards: self.shards, ..scenario.layout.clone() }, self.disk.handle());
         let incarnation = Incarnation(random.random_range(1..u64::MAX));

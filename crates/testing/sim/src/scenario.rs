@@ -53,6 +53,14 @@ impl Profile {
     }
 }
 
+/// How far an upgrade to the stand-in for the next release has got, when a run begins.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Upgrade {
+    Planned,
+    /// Every node runs it, and only `finalize` is left.
+    Rolled,
+}
+
 pub struct Scenario {
     pub seed: u64,
     pub profile: Profile,
@@ -60,6 +68,7 @@ pub struct Scenario {
     pub layout: Layout,
     /// The venue begins with this many shards, and changes that. The layout has the most that it may get.
     pub first_shards: Option<u8>,
+    pub upgrade: Option<Upgrade>,
     pub retention: Retention,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
@@ -96,6 +105,7 @@ impl Scenario {
             topology,
             layout,
             first_shards: None,
+            upgrade: None,
             retention,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),

@@ -25,7 +25,7 @@ use bytes::Bytes;
 use rand::SeedableRng;
 use rand::seq::SliceRandom;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_dag::{Choices, HistoryWriter, Sequencer, Shards, Verifier};
+use tidewater_dag::{Choices, HistoryWriter, RulesStage, Sequencer, Shards, Verifier};
 use tidewater_types::batch::{LaneKind, Tip};
 use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Link, Proof, Standing, Start, Term};
 use tidewater_types::seal::Rules;
@@ -148,6 +148,7 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
             blocked_ms: 0,
             clock: Default::default(),
             shards: Shards::of(&parent),
+            stage: RulesStage::of(&parent),
             cancels: &cancels,
         };
         let before = is_first.then(|| sequencer.clone());

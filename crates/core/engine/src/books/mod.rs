@@ -23,6 +23,7 @@ mod scope_index;
 mod stakes;
 mod sweeps;
 mod ticks;
+mod unplaced;
 mod views;
 
 use foldhash::HashSet;
@@ -44,6 +45,7 @@ use self::stakes::Stakes;
 use self::sweeps::Sweeps;
 pub use self::ticks::Priority;
 use self::ticks::Ticks;
+use self::unplaced::Unplaced;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::block::OpenBlock;
@@ -79,7 +81,7 @@ pub struct Books {
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,
     /// Orders that have been read from a snapshot, and are not yet back on the books.
-    unplaced: Vec<Resting>,
+    unplaced: Unplaced,
     pace: Pace,
 }
 

@@ -8,10 +8,11 @@ use borsh::BorshDeserialize;
 use super::labels::Labels;
 use super::order::Resting;
 use super::prefetch::Guesses;
+use super::unplaced::Unplaced;
 use super::{Books, Trading};
 use crate::limits::sized;
 use crate::pipeline::pipeline;
-use crate::store::{Change, FrozenSection, Reader, Row, Section, Sum, Table, Visit, Whole};
+use crate::store::{Change, FrozenSection, Reader, Section, Sum, Table, Visit, Whole};
 
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = sized(1024, 4);
@@ -22,13 +23,13 @@ const ALIVE: u64 = u64::MAX;
 /// Orders are read without an index, which they get as they go back on the books. A row that is repeated changes the hash.
 struct Orders<'a> {
     placed: &'a mut Table<Resting>,
-    unplaced: &'a mut Vec<Resting>,
+    unplaced: &'a mut Unplaced,
 }
 
 impl Section for Orders<'_> {
     fn sum(&mut self) -> Sum {
         let mut sum = Table::sum(self.placed);
-        self.unplaced.iter().for_each(|order| sum.add(order.sum()));
+        sum.add(Unplaced::sum(self.unplaced));
         sum
     }
 
@@ -37,7 +38,7 @@ impl Section for Orders<'_> {
     }
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
-        Vec::deserialize_reader(reader).map(|orders| *self.unplaced = orders)
+        Vec::deserialize_reader(reader).map(|orders| *self.unplaced = Unplaced::new(orders))
     }
 
     fn watch(&mut self, is_on: bool) {
@@ -46,6 +47,10 @@ impl Section for Orders<'_> {
 
     fn changes(&mut self) -> Option<Change> {
         self.placed.changes()
+    }
+
+    fn follow(&mut self, change: Change) -> io::Result<()> {
+        self.unplaced.follow(change.into_rows()?)
     }
 }
 
@@ -66,15 +71,13 @@ impl Trading<'_> {
         self.markets.ids().for_each(|_| self.books.add_market());
         // A sweep's dead go back before any later orders, whose stakes they would share.
         let saved = mem::take(&mut self.books.unplaced);
-        let turn = |(place, order): (usize, &Resting)| {
-            (self.books.sweeps.killer(order).unwrap_or(ALIVE), order.priority, place)
-        };
-        let mut in_turn: Vec<_> = saved.iter().enumerate().map(turn).collect();
-        in_turn.sort_unstable();
+        let turn = |order| (self.books.sweeps.killer(order).unwrap_or(ALIVE), order.priority, order);
+        let mut in_turn = Vec::from_iter(saved.iter().map(turn));
+        in_turn.sort_unstable_by_key(|&(sweep, priority, _)| (sweep, priority));
         for group in in_turn.chunk_by(|one, next| one.0 == next.0) {
             let (sweep, mut stakes) = (group[0].0, Vec::new());
             for run in group.chunks(RESTORED_AT_ONCE) {
-                let orders: Vec<Resting> = run.iter().map(|&(.., place)| saved[place]).collect();
+                let orders: Vec<Resting> = run.iter().map(|&(.., &order)| order).collect();
                 pipeline(self, &orders, |trading, _, &order, notes| {
                     let location = trading.open_stake(order.stake_id());
                     if sweep != ALIVE && trading.books.stakes.slab[location.stake].len() == 0 {

@@ -46,6 +46,11 @@ impl Bucket {
         self.index.find(or_hash_of(hash, name_id(sender, key)), is_it)
     }
 
+    fn find_row(&self, row: &KeyRow) -> Result<u32, Vacancy> {
+        let (sender, key) = row.name().expand(Key::new(self.number.wrapping_mul(BUCKET_MS), 0));
+        self.find(sender, key)
+    }
+
     pub fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
         self.rows[self.find(sender, key).ok()?].fate(self.first_height)
     }
@@ -96,8 +101,7 @@ impl BorshDeserialize for Bucket {
         let mut bucket = Self::new(number, first_height, rows as usize);
         for _ in 0..rows {
             let row = KeyRow::deserialize_reader(reader)?;
-            let (sender, key) = row.name().expand(Key::new(number.wrapping_mul(BUCKET_MS), 0));
-            let Err(vacancy) = bucket.find(sender, key) else {
+            let Err(vacancy) = bucket.find_row(&row) else {
                 return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
             };
             bucket.push(vacancy, row);
@@ -138,5 +142,26 @@ impl Section for Vec<Bucket> {
         let take =
             |it: &mut Bucket| ((it.number, it.first_height), Rows::take(&mut it.rows, |row| Some(row)));
         Some(Change::Buckets(self.iter_mut().map(take).collect()))
+    }
+
+    /// A key leaves only with its bucket.
+    fn follow(&mut self, change: Change) -> io::Result<()> {
+        let Change::Buckets(buckets) = change else { return Err(io::ErrorKind::InvalidData.into()) };
+        let mut before = std::mem::take(self).into_iter();
+        for ((number, first_height), rows) in buckets {
+            let mut bucket = match rows.begins_anew {
+                true => Bucket::new(number, first_height, rows.come.len()),
+                false => before.find(|it| it.number == number).ok_or(io::ErrorKind::NotFound)?,
+            };
+            for bytes in rows.come {
+                let row = KeyRow::try_from_slice(&bytes)?;
+                match bucket.find_row(&row) {
+                    Ok(slot) => bucket.update(slot, |_| row),
+                    Err(vacancy) => _ = bucket.push(vacancy, row),
+                }
+            }
+            self.push(bucket);
+        }
+        Ok(())
     }
 }

@@ -1,5 +1,7 @@
 //! What happened to one section. Every value is encoded as a snapshot holds it.
 
+use std::io;
+
 use borsh::BorshSerialize;
 use tidewater_types::{Height, codec};
 
@@ -24,6 +26,10 @@ pub struct Rows {
 }
 
 impl Change {
+    pub(crate) fn into_rows(self) -> io::Result<Rows> {
+        if let Self::Table(rows) = self { Ok(rows) } else { Err(io::ErrorKind::InvalidData.into()) }
+    }
+
     pub(crate) fn is_nothing(&self) -> bool {
         matches!(self, Self::Table(rows) if *rows == Rows::default())
     }

@@ -4,8 +4,9 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 
-use super::{Change, Row, Rows, Sum, Table};
+use super::{Change, Keyed, Row, Rows, Sum, Table};
 
 pub type Reader<'a> = BufReader<&'a mut dyn Read>;
 pub type Writer<'a> = BufWriter<&'a mut dyn Write>;
@@ -21,11 +22,17 @@ pub trait Section {
     /// Takes in what a frozen one wrote. The bytes may be damaged, so nothing is derived from them yet.
     fn read(&mut self, reader: &mut Reader) -> io::Result<()>;
 
-    /// A section that can grow large lists its changes row by row, and has this and the next. See [`crate::Watch`].
+    /// A section that can grow large lists its changes row by row, and has this and the next two. See [`crate::Watch`].
     fn watch(&mut self, _is_on: bool) {}
 
     fn changes(&mut self) -> Option<Change> {
         None
+    }
+
+    /// Takes in a change that another engine has listed. As with `read`, nothing is derived.
+    fn follow(&mut self, change: Change) -> io::Result<()> {
+        let Change::Whole(bytes) = change else { return Err(io::ErrorKind::Unsupported.into()) };
+        self.read(&mut BufReader::new(&mut bytes.as_slice()))
     }
 
     fn encode(&mut self) -> Vec<u8> {
@@ -64,6 +71,29 @@ impl<T: Row + Send + Sync + 'static> Section for Table<T> {
 
     fn changes(&mut self) -> Option<Change> {
         Some(Change::Table(Rows::take(self.pages(), |slot| slot.as_ref().filter(|row| !row.is_blank()))))
+    }
+
+    /// A row that changes keeps its slot, which may be its number.
+    fn follow(&mut self, change: Change) -> io::Result<()> {
+        let Rows { begins_anew, gone, come } = change.into_rows()?;
+        if begins_anew {
+            *self = Self::default();
+        }
+        let come = come.iter().map(|it| T::try_from_slice(it)).collect::<io::Result<Vec<T>>>()?;
+        let staying = HashSet::from_iter(come.iter().map(Keyed::id));
+        for bytes in gone {
+            let id = T::try_from_slice(&bytes)?.id();
+            if !staying.contains(&id) {
+                self.take(id).ok_or(io::ErrorKind::NotFound)?;
+            }
+        }
+        for row in come {
+            match self.find(row.id()) {
+                Some(slot) => self.update(slot, |it| *it = row),
+                None => _ = self.insert(row),
+            }
+        }
+        Ok(())
     }
 }
 

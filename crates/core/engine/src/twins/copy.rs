@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use tidewater_types::release::TEST_RULES;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Height, codec};
 
 use super::rough::Rough;
 use super::{BLOCKS, for_each_seed, play};
 use crate::venue::{genesis, restored};
-use crate::{Change, Engine, Rows, Watch};
+use crate::{Change, Engine, Rows, Successor, Watch};
 
 #[derive(Debug, PartialEq)]
 enum Content {
@@ -42,7 +44,7 @@ fn stored(change: &Change) -> Vec<u8> {
 impl Copy {
     /// Of an engine that has just been restored. It also shows that the rows are all that a snapshot holds.
     fn of(mut engine: Engine) -> Self {
-        let all = Watch::default().changes(&mut engine);
+        let all = Watch::default().changes(&mut engine).sections;
         let mut listed = all.iter().map(|(name, change)| (*name, stored(change)));
         engine.sections(&mut |name, section| assert_eq!(listed.next(), Some((name, section.encode()))));
         let mut copy = Self::default();
@@ -94,7 +96,7 @@ fn a_copy_that_gets_only_the_changed_rows_equals_the_engine_after_every_block() 
                     None
                 }
                 Some((mut copy, mut watch)) if seed % 4 != 0 || rough.traffic.one_in(3) => {
-                    copy.apply(watch.changes(&mut engine));
+                    copy.apply(watch.changes(&mut engine).sections);
                     for (name, content) in Copy::of(restored(&unwatched.snapshot())).0 {
                         assert_eq!(copy.0[name], content, "{name}");
                     }
@@ -102,6 +104,33 @@ fn a_copy_that_gets_only_the_changed_rows_equals_the_engine_after_every_block() 
                 }
                 same => same,
             };
+        }
+    });
+}
+
+/// So replicas agree after an upgrade, whenever each began its copy. A section that has `changes` needs `follow` for this.
+#[test]
+fn an_engine_that_was_copied_ahead_carries_on_like_one_that_was_copied_at_once() {
+    for_each_seed(100, |seed| {
+        let mut rough = Rough::new(seed);
+        let [mut ahead, mut at_once, mut uncopied] = [(); 3].map(|()| Engine::new(&genesis()));
+        let (mut copy, rules) = (None, if seed % 2 == 0 { Rules::CURRENT } else { TEST_RULES });
+        for _ in 0..BLOCKS {
+            let input = rough.block();
+            let [block, same, old] = [&mut ahead, &mut at_once, &mut uncopied].map(|it| play(it, &input));
+            assert_eq!(block.header, same.header);
+            assert_eq!(block.header.state == old.header.state, ahead.rules() == Rules::CURRENT);
+            let (successor, watch) = copy.get_or_insert_with(|| {
+                let (snapshot, watch) = ahead.watch();
+                (Successor::of(snapshot), watch)
+            });
+            if rough.traffic.one_in(2) {
+                successor.follow(watch.changes(&mut ahead));
+                if let Some((successor, _)) = copy.take_if(|_| rough.traffic.one_in(8)) {
+                    ahead = successor.finish(rules);
+                    at_once = Successor::of(at_once.snapshot()).finish(rules);
+                }
+            }
         }
     });
 }
@@ -115,9 +144,10 @@ fn only_the_rows_that_changed_are_listed() {
     let amount = tidewater_types::Money(1);
     venue.operate(tidewater_types::action::Operation::Deposit { account: accounts[7], amount });
     venue.seal();
-    let tables = watch.changes(&mut venue.engine).into_iter().filter_map(|(name, change)| match change {
-        Change::Table(rows) => Some((name, rows.gone.len(), rows.come.len())),
-        _ => None,
-    });
+    let tables =
+        watch.changes(&mut venue.engine).sections.into_iter().filter_map(|(name, change)| match change {
+            Change::Table(rows) => Some((name, rows.gone.len(), rows.come.len())),
+            _ => None,
+        });
     assert_eq!(Vec::from_iter(tables), [("accounts", 1, 1), ("registry", 0, 1)]);
 }

@@ -181,6 +181,8 @@ impl Machine for Executor {
         for (name, value) in [
             ("height", self.runner.anchor.height.0),
             ("anchor", self.runner.anchor.id.index),
+            ("rules", self.runner.engine.rules().0.into()),
+            ("rules_prepared", self.prepared_rules().0.into()),
             ("serving", self.is_serving().into()),
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),

@@ -18,6 +18,7 @@ use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Context, Outbox, Status};
 use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
@@ -56,8 +57,8 @@ pub struct ReplicaFeed {
     disk_low: bool,
     /// Its own workers whose disks were nearly full when they last spoke. One may since have stopped for that.
     low_workers: BTreeSet<NodeId>,
-    /// The version of the policy that the workers have been sent.
-    policy_sent: Option<u64>,
+    /// The version of the policy that the workers have been sent. Each engine counts afresh.
+    policy_sent: Option<(Rules, u64)>,
     /// When they are next told that it still holds.
     confirm_at_us: Micros,
 }
@@ -150,7 +151,7 @@ impl ReplicaFeed {
 
     fn inform_workers(&mut self, engine: &Engine, anchor: &Anchor, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
-        let version = Some(engine.policy_version());
+        let version = Some((engine.rules(), engine.policy_version()));
         if mem::replace(&mut self.policy_sent, version) != version {
             context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
             context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));

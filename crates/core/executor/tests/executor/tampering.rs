@@ -108,6 +108,7 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
         let choices = Choices {
             strikes: Default::default(),
             shards: tidewater_dag::Shards::of(&parent),
+            stage: tidewater_dag::RulesStage::of(&parent),
             time: world.time(),
             constants,
             successors,

@@ -423,6 +423,7 @@ impl World {
                 }
                 Command::Dial(to) => drop(self.dials.insert((from, to))),
                 Command::HangUp(to) => panic!("{from} hung up on {to}"),
+                Command::Require(rules) => panic!("{from} requires rules {rules}"),
             }
         }
     }

@@ -446,6 +446,7 @@ impl Rig {
                 match command {
                     Command::Dial(node) => _ = self.dialled.insert(node),
                     Command::HangUp(node) => _ = self.dialled.remove(&node),
+                    Command::Require(rules) => panic!("a gateway requires rules {rules}"),
                     Command::Send(node, _) if !self.linked.contains(&node) => {}
                     Command::Send(node, _) if self.faults.get(&node) == Some(&Fault::Deaf) => {}
                     Command::Send(node, message) => self.serve(node, message),

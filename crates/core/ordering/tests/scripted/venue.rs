@@ -204,7 +204,7 @@ impl Venue {
         let (peers, message) = match command {
             Command::Send(peer, message) => (vec![peer], message),
             Command::Multicast(peers, message) => (peers, message),
-            Command::Dial(_) | Command::HangUp(_) => return,
+            Command::Dial(_) | Command::HangUp(_) | Command::Require(_) => return,
         };
         let replica = &mut self.replicas[at];
         match &message {

@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::batch::{LaneId, Tip};
 use crate::dag::Anchor;
+use crate::seal::Rules;
 use crate::vertex::Watermark;
 use crate::{Digest, Height, Incarnation, Micros, UnixMillis};
 
@@ -57,6 +58,10 @@ pub enum ToPrimary {
     Ahead(Arc<Anchor>),
     /// From a worker that is about to stop, with each heartbeat.
     Stopping,
+    /// From a worker, when the link comes up: the newest rules that it can run.
+    CanRun(Rules),
+    /// From the executor, after each block until an upgrade's rules take effect: the newest that it is ready for.
+    Prepared(Rules),
 }
 
 /// All that an executor has run since it started.

@@ -8,6 +8,7 @@ use crate::batch::{Batch, LaneId, Tip};
 use crate::clock::Reading;
 use crate::login::Signatory;
 use crate::packed::PackedBatch;
+use crate::seal::Rules;
 use crate::venue::Policy;
 use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
 
@@ -50,6 +51,8 @@ pub enum ToWorker {
     SettingsHold(UnixMillis),
     /// From a gateway, while its watermarks may be late. That it speaks at all shows that it holds one on purpose.
     Gait(Gait),
+    /// From its primary, with each `Progress` once an upgrade is final.
+    Require(Rules),
 }
 
 pub const SETTINGS_HOLD_US: Micros = 100_000;

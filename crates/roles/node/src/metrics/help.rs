@@ -114,6 +114,9 @@ refused_by_engine            Copies that this worker passed on, and the engine t
 refused_links                Greetings refused from replaced, removed or duplicate nodes
 replayed                     1 once this replica has run again all that was committed before it started
 resting_orders               Orders on the books
+rules                        The version of the rules under which blocks run
+rules_prepared               The newest rules to which this executor could change without a long pause
+rules_required               The rules that every node must be able to run. `tidewater finalize` raises it
 serving                      1 while this node is caught up, and answers gateways
 snapshot_bytes               The size of the newest snapshot
 snapshot_height              The block of the newest snapshot

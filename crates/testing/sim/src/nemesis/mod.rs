@@ -17,6 +17,7 @@ mod sick;
 mod siege;
 mod storm;
 mod takeover;
+mod upgrading;
 
 use std::collections::BTreeSet;
 

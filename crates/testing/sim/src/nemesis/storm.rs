@@ -55,6 +55,7 @@ impl Nemesis {
         let mut leaps = Leaps::new(world, self.founded);
         while world.now_us() < end_us {
             leaps.strike(world);
+            self.tend_upgrade(world);
             let is_over = self.tend_shards(world);
             if world.scenario.first_shards.is_some()
                 && self.founded

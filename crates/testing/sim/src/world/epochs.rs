@@ -10,6 +10,9 @@ use crate::node::{Index, Program};
 impl World<'_> {
     /// Two nodes greet each other. Returns whether they may link.
     pub(super) fn greet(&mut self, a: Index, b: Index) -> bool {
+        if !self.compare_releases(a, b) {
+            return false;
+        }
         let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.greeting(index)));
         for (index, (id, mine), (peer, theirs)) in [(a, first, second), (b, second, first)] {
             let lineage = mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(peer, theirs));
@@ -68,11 +71,13 @@ impl World<'_> {
     }
 
     pub(super) fn may_stay_linked(&self, a: Index, b: Index) -> bool {
-        [a, b].iter().all(|&it| matches!(self.nodes[it].id, NodeId::Primary(_)))
-            || self.nodes[a].lineage.is_with(self.nodes[b].lineage)
+        let are_primaries = [a, b].iter().all(|&it| matches!(self.nodes[it].id, NodeId::Primary(_)));
+        (are_primaries || self.nodes[a].lineage.is_with(self.nodes[b].lineage))
+            && !self.shuts_out(a, b)
+            && !self.shuts_out(b, a)
     }
 
-    fn process_of(&self, index: Index) -> Vec<Index> {
+    pub(super) fn process_of(&self, index: Index) -> Vec<Index> {
         (0..self.nodes.len()).filter(|&it| self.nodes[it].process() == self.nodes[index].process()).collect()
     }
 }

@@ -4,6 +4,7 @@ mod duplicates;
 mod effort;
 mod epochs;
 mod links;
+mod releases;
 
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
@@ -11,7 +12,7 @@ use tidewater_types::clock::ClockState;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
 use tidewater_types::peer::ToPrimary;
-use tidewater_types::{GatewayId, Micros, NodeId};
+use tidewater_types::{GatewayId, Micros, NodeId, release};
 
 pub use self::duplicates::Unheard;
 use self::effort::Effort;
@@ -49,6 +50,10 @@ pub struct World<'a> {
     pub diary: Vec<String>,
     /// By node.
     pub efforts: Vec<Effort>,
+    /// From then on the operator asks for the upgrade to be final.
+    pub finalize_at_us: Micros,
+    /// Some leader has taken that order.
+    pub is_finalized: bool,
     has_duplicates: bool,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
@@ -71,6 +76,8 @@ impl<'a> World<'a> {
             witness: Witness::new(scenario.layout.shards),
             coverage: Coverage::default(),
             diary: Vec::new(),
+            finalize_at_us: Micros::MAX,
+            is_finalized: false,
             has_duplicates: false,
             agenda: Agenda::new(),
             outbox: Outbox::default(),
@@ -95,6 +102,7 @@ impl<'a> World<'a> {
         let until_us = self.now_us() + span_us;
         while self.now_us() < until_us {
             self.witness.time.tick(self.now_us());
+            self.keep_finalizing();
             self.clients.is_easing = self.witness.time.state == ClockState::Easing;
             let due_us = self.clients.act(self.now_us());
             self.place_calls();
@@ -172,6 +180,7 @@ impl<'a> World<'a> {
     fn handle(&mut self, index: Index, event: Event) -> Result<(), Failure> {
         let now_us = self.now_us();
         let node = &mut self.nodes[index];
+        release::play_next(node.runs_next);
         match event {
             Event::Packet { from, session, packet } => self.receive(from, index, session, packet),
             Event::Connect { peer } => self.connect(index, peer),
@@ -271,9 +280,17 @@ impl<'a> World<'a> {
         self.witness.verdict()
     }
 
-    /// Only a disk that was made to fail, or a duplicate, may stop a node. Its supervisor then starts it again.
+    /// Only a disk that was made to fail, a duplicate, or an upgrade may stop a node. Its supervisor then starts it again.
     fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
         let id = self.nodes[index].id;
+        if self.is_finalized
+            && !self.nodes[index].runs_next
+            && halt.to_string().contains("program is too old")
+        {
+            self.outbox.0.clear();
+            self.replace_old_release(index);
+            return Ok(());
+        }
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
         // A worker whose shard was dropped, and is wanted again, needs new lanes too.
         let may_be_superseded = self.has_duplicates || self.scenario.first_shards.is_some();
@@ -343,6 +360,7 @@ impl<'a> World<'a> {
                 }
                 Command::Dial(peer) => self.dial(index, self.index(peer)),
                 Command::HangUp(peer) => self.hang_up(index, self.index(peer)),
+                Command::Require(rules) => self.require(index, rules),
             }
         }
         self.outbox.0 = commands;

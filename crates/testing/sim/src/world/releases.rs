@@ -1,0 +1,78 @@
+//! What real nodes do about releases, and an operator who keeps asking to finalize an upgrade.
+
+use tidewater_ordering::FinalizeError;
+use tidewater_types::dag::Replicas;
+use tidewater_types::release::{self, TEST_RULES};
+use tidewater_types::seal::Rules;
+use tidewater_types::{NodeId, REPLICAS};
+
+use super::World;
+use crate::MS;
+use crate::node::{Index, Program};
+
+impl World<'_> {
+    pub(super) fn require(&mut self, index: Index, rules: Rules) {
+        if rules > self.nodes[index].required {
+            self.nodes[index].required = rules;
+            for peer in 0..self.nodes.len() {
+                if self.shuts_out(index, peer) {
+                    self.reset(index, peer);
+                }
+            }
+        }
+    }
+
+    pub(super) fn shuts_out(&self, index: Index, peer: Index) -> bool {
+        self.nodes[index].required == TEST_RULES && !self.nodes[peer].runs_next
+    }
+
+    /// Whether their releases let two nodes link. One that a replica shuts out stops.
+    pub(super) fn compare_releases(&mut self, a: Index, b: Index) -> bool {
+        let Some((new, old)) = [(a, b), (b, a)].into_iter().find(|&(new, old)| self.shuts_out(new, old))
+        else {
+            return true;
+        };
+        if self.nodes[new].id.replica().is_some() {
+            self.replace_old_release(old);
+        }
+        false
+    }
+
+    /// The node has stopped since it is too old, and the operator does as it says.
+    pub(super) fn replace_old_release(&mut self, index: Index) {
+        let id = self.nodes[index].id;
+        self.note(format_args!("{id} is too old, and is given the next release"));
+        self.coverage.count("old releases refused");
+        for index in self.process_of(index) {
+            self.stop(index, false);
+            self.nodes[index].has_next = true;
+            self.start_at(self.now_us() + 20 * MS, index);
+        }
+    }
+
+    /// Asks every primary that runs, and gives the answer of the newest leader.
+    pub fn finalize(&mut self, without: Replicas) -> Result<(), FinalizeError> {
+        let (now_us, mut answer) = (self.now_us(), Err(FinalizeError::NotLeading));
+        for node in self.nodes[..REPLICAS].iter_mut().filter(|it| it.paused_until_us <= now_us) {
+            let now = node.now(now_us);
+            if let Some(Program::Primary(primary)) = &mut node.program {
+                release::play_next(node.runs_next);
+                let its = primary.finalize(now.mono_us, TEST_RULES, without);
+                self.is_finalized |= its.is_ok();
+                answer = if node.id == NodeId::Primary(self.witness.proposing.leader) { its } else { answer };
+            }
+        }
+        answer
+    }
+
+    /// This operator looks at no gateway or follower, and goes ahead without whatever is down.
+    pub(super) fn keep_finalizing(&mut self) {
+        if self.now_us() >= self.finalize_at_us {
+            self.finalize_at_us = self.now_us() + self.scenario.beat_us() / 4;
+            let down = self.nodes.iter().filter(|it| it.program.is_none() && !it.is_unlisted);
+            if self.finalize(down.filter_map(|it| Some(it.id.replica()?.index())).collect()).is_err() {
+                self.coverage.count("finalizes refused");
+            }
+        }
+    }
+}
