@@ -36,7 +36,7 @@ use crate::clients::Traders;
 use crate::nemesis::{Ambush, Nemesis};
 use crate::outcome::Outcome;
 use crate::probes::Probes;
-use crate::scenario::{Profile, Scenario, pick};
+use crate::scenario::{Profile, Scenario, Upgrade, pick};
 use crate::world::{Failure, World};
 use crate::{MS, Random};
 
@@ -115,6 +115,11 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     if draws_a_change || ambush == Some(Ambush::ChangeShards) {
         scenario.let_shards_change();
     }
+    if ambush == Some(Ambush::KillThroughoutAnUpgrade) {
+        scenario.upgrade = Some(Upgrade::Planned);
+    } else if ambush.is_none() && (seed + seed / 50) % 5 == 2 {
+        scenario.upgrade = Some(if profile == Profile::Storm { Upgrade::Planned } else { Upgrade::Rolled });
+    }
     let mut story = Story::new(&scenario, random);
     let failure = story.play(ambush).err();
     story.judge(failure)
@@ -133,6 +138,7 @@ impl<'a> Story<'a> {
         if ambush.is_none() {
             self.ambush_again()?;
         }
+        self.finish_upgrade()?;
         self.settle_old_keys()?;
         self.close_books()
     }
@@ -227,6 +233,7 @@ impl<'a> Story<'a> {
 
     fn strike(&mut self) -> Result<(), Failure> {
         let world = &mut self.world;
+        self.nemesis.begin_to_upgrade(world)?;
         match world.scenario.profile {
             Profile::Calm if world.scenario.first_shards.is_some() => {
                 self.nemesis.change_shards_and_serve(world)?
@@ -288,6 +295,15 @@ impl<'a> Story<'a> {
         let ambush = pick(&mut self.world.random, Ambush::SECOND);
         self.nemesis.ambush(&mut self.world, ambush)?;
         self.stop_trading();
+        self.demand_progress()
+    }
+
+    /// It comes after the faults have been judged, so that its restarts hide nothing.
+    fn finish_upgrade(&mut self) -> Result<(), Failure> {
+        if self.world.scenario.upgrade.is_none() {
+            return Ok(());
+        }
+        self.nemesis.finish_upgrade(&mut self.world)?;
         self.demand_progress()
     }
 
