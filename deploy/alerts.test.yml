@@ -202,6 +202,19 @@ tests:
       - { eval_time: 13m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})' }
       - { eval_time: 20m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})' }
       - { eval_time: 25m, expr: 'count(ALERTS{alertname="SlowBlocks", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 10s
+    input_series:
+      - { series: 'tidewater_serving{node="executor-0"}', values: 1x40 }
+      - { series: 'tidewater_oracle_silent_markets{node="executor-0",oracle="1"}', values: 0 3 0x38 }
+      - { series: 'tidewater_oracle_silent_markets{node="executor-0",oracle="7"}', values: 0x10 3x30 }
+      - { series: 'tidewater_oracle_far_markets{node="executor-0",oracle="8"}', values: 0x10 1x30 }
+    promql_expr_test:
+      - { eval_time: 1m, expr: 'ALERTS{alertname=~"Oracle.*", alertstate="firing"}' }
+      - eval_time: 5m
+        expr: 'count by (alertname, oracle) (ALERTS{alertname=~"Oracle.*", alertstate="firing"})'
+        exp_samples:
+          - { labels: '{alertname="OracleSilent", oracle="7"}', value: 1 }
+          - { labels: '{alertname="OracleDisagrees", oracle="8"}', value: 1 }
   # A drift, a replica that catches up, and then a fall of 11%.
   - interval: 1m
     input_series:

@@ -70,6 +70,20 @@ groups:
         annotations:
           summary: "{{ $value }} markets have a stale price, and take cancels only."
 
+      - alert: OracleSilent
+        expr: max by (oracle) (tidewater_oracle_silent_markets and on (node) tidewater_serving == 1) > 0
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Oracle {{ $labels.oracle }} sends no price for {{ $value }} markets."
+
+      - alert: OracleDisagrees
+        expr: max by (oracle) (tidewater_oracle_far_markets and on (node) tidewater_serving == 1) > 0
+        for: 10s
+        labels: { severity: page }
+        annotations:
+          summary: "Oracle {{ $labels.oracle }} is far from the others in {{ $value }} markets."
+
       - alert: InsuranceFundFalling
         expr: max(tidewater_insurance_fund) < 0.8 * max(max_over_time(tidewater_insurance_fund[1h]))
         labels: { severity: page }

@@ -74,3 +74,23 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     assert_eq!(amounts, [10i128.pow(15), -500_000, -7_000_000, 10_000_000]);
     assert_says(rejected("place buy 1 M 100"), "delisted");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operator_adds_oracles_and_the_mark_is_their_median() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    ok("operator list-market M 100 --tick 0.01 --lot 1");
+    for name in ["second", "third"] {
+        ok(&format!("keygen {name}"));
+        ok(&format!("operator add-oracle {name}"));
+    }
+    assert_says(ok("operator oracles"), "has sent no price yet");
+    for (name, price) in [("oracle", 101), ("second", 5), ("third", 102)] {
+        ok(&format!("operator price M {price} --as {name}"));
+    }
+    // A read reflects its own connection's outcomes, and so all before them.
+    venue.operator.execute(Action::DeadMan { at: None }).await.unwrap();
+    assert_eq!(venue.operator.markets().await.unwrap()[1].mark, Price(10_100));
+    ok("operator remove-oracle second");
+    run(venue.path(), "operator price M 5 --as second", 1);
+}

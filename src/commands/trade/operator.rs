@@ -6,6 +6,7 @@ mod customers;
 mod enrol;
 mod keys;
 mod log;
+mod oracles;
 mod order_trail;
 pub mod past;
 mod sheet;
@@ -52,6 +53,8 @@ pub enum Command {
     },
     #[command(flatten)]
     Customers(customers::Command),
+    #[command(flatten)]
+    Oracles(oracles::Command),
     /// Put money in the insurance fund
     FundInsurance {
         amount: String,
@@ -183,6 +186,7 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::Deposit { account, amount, reference } => {
             Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })
         }
+        Command::Oracles(command) => return oracles::run(command, &session, key).await,
         Command::Customers(command) => return customers::run(command, &session, key).await,
         Command::FundInsurance { amount, reference } => {
             Action::Admin(Admin::FundInsurance { amount: Decimal(amount), reference })

@@ -11,10 +11,10 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules_v3::export::Export;
 use tidewater_types::codec::encode;
-use tidewater_types::{Price, UnixMillis};
+use tidewater_types::{Price, SenderId, UnixMillis};
 
 use crate::Engine;
-use crate::markets::{Basis, Market, Prices};
+use crate::markets::{Basis, Market, Prices, Vote};
 
 type Times = Vec<Range<UnixMillis>>;
 
@@ -114,7 +114,8 @@ fn prices(mut bytes: &[u8], mark: Price) -> Prices {
     let (marked_at, key, run): (_, _, Option<(UnixMillis, Price, Option<Price>)>) =
         BorshDeserialize::deserialize(&mut bytes).expect("rules 3 wrote it");
     let mut prices = Prices::new(marked_at);
-    prices.key = key;
+    let (ran, price) = run.map_or((marked_at, mark), |(since, latest, _)| (since, latest));
+    prices.votes.push(Vote { oracle: SenderId::ORACLE, price, key, ran });
     run.into_iter().for_each(|(since, latest, _)| prices.set_pending(latest, mark, since));
     prices
 }

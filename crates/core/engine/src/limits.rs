@@ -102,6 +102,9 @@ pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);
 
 /// A market with no oracle price for longer than this takes cancels only.
 pub const ORACLE_STALE_MS: u64 = 30_000;
+/// An oracle is reported as silent in a market that it has not priced for this long.
+pub const ORACLE_SILENT_MS: u64 = 5_000;
+pub const MAX_ORACLES: usize = 9;
 pub const FUNDING_SAMPLE_MS: u64 = 5_000;
 pub const FUNDING_INTERVAL_MS: u64 = 3_600_000;
 /// A premium counts at the depth of the *impact size*. That is the greatest of what this much margin buys,

@@ -27,6 +27,11 @@ pub fn report(engine: &Engine, status: &mut Status) {
     ] {
         status.add(name, &[], value);
     }
+    for oracle in engine.oracles() {
+        let number = oracle.sender.to_string();
+        status.add("oracle_silent_markets", &[("oracle", &number)], oracle.silent_markets.into());
+        status.add("oracle_far_markets", &[("oracle", &number)], oracle.far_markets.into());
+    }
     if let Some(Answer::Markets(markets)) = engine.query(SenderId::OPERATOR, &Query::Markets) {
         for market in markets {
             status.add("mark_ticks", &[("market", &market.spec.symbol)], market.mark.0.into());

@@ -184,7 +184,7 @@ impl Copies {
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         let clock = clock.ok_or(Refusal::Unavailable)?;
         // A barred key may be by the wall clocks, and should be told the true cause.
-        shape::check(entry, if overdue { clock.max(entry.key.created()) } else { clock })?;
+        shape::check(entry, login.identity, if overdue { clock.max(entry.key.created()) } else { clock })?;
         while let Some(class) = entry.action.class()
             && let Err(throttle) =
                 self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)

@@ -112,7 +112,9 @@ impl Logins {
         let Some(logins) = self.waiting.get_mut(&key) else { return };
         let before = logins.len();
         logins.retain_mut(|Attempt { connection, final_at, .. }| {
-            if self.is_public && login.is_some_and(|login| login.identity.sender.is_privileged()) {
+            if self.is_public
+                && login.is_some_and(|it| it.identity.sender.is_privileged() || it.identity.may_be_oracle())
+            {
                 sessions.dismiss(*connection, NOT_PRIVATE);
             } else if login.is_some() && venue.is_current(now, time)
                 || login.is_none() && time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))

@@ -2,12 +2,13 @@
 
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::{MAX_CANCELS, MAX_SLOTS};
+use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis};
 
 use crate::limits::MAX_GRANT_MARKETS;
 
 /// `clock` is the venue's.
-pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
+pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis) -> Result<(), Refusal> {
     if entry.key.created() > clock + KEY_FUTURE_MS {
         return Err(Refusal::KeyInFuture);
     }
@@ -17,7 +18,7 @@ pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
         Action::Operate(_) if entry.sender != SenderId::OPERATOR => {
             "only the operator may do this".to_owned()
         }
-        Action::Prices(_) if entry.sender != SenderId::ORACLE => "only the oracle may send prices".to_owned(),
+        Action::Prices(_) if !identity.may_be_oracle() => "only the oracle may send prices".to_owned(),
         action if action.order().is_some_and(|order| order.size.0 == 0) => {
             "an order's size must be above 0".to_owned()
         }

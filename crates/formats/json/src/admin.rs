@@ -35,6 +35,10 @@ pub enum Admin {
     OpenAccount { owner: u32, deposit: Decimal, reference: String },
     /// Puts money in the insurance fund. It cannot be reversed.
     FundInsurance { amount: Decimal, reference: String },
+    /// Registers a key as one more oracle, of 9 at most.
+    AddOracle { public_key: Hex },
+    /// Any but the last. `oracle` is its sender's number.
+    RemoveOracle { oracle: u32 },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,6 +64,7 @@ pub enum AdminQuery {
     },
     /// The last block in which a replaced key of the operator's may still have acted, under an earlier release.
     OldKeysUntil,
+    Oracles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -93,6 +98,21 @@ pub enum AdminAnswer {
     OldKeysUntil {
         height: u64,
     },
+    Oracles {
+        oracles: Vec<Oracle>,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Oracle {
+    pub sender: u32,
+    pub public_key: Hex,
+    /// Towards a majority. One that was added counts from its first price.
+    pub counts: bool,
+    /// How many open markets it has not priced for 5 s.
+    pub silent_markets: u16,
+    /// In how many its price is far from the median.
+    pub far_markets: u16,
 }
 
 /// A block that holds messages of the operator's: when the first ran, and the operator's key until then.
@@ -140,6 +160,8 @@ impl Admin {
                 A::FundInsurance { amount: amount.money()?, reference: checked(reference)? }
             }
             Self::Restrict { holder, per_second } => A::Restrict { holder: HolderId(holder), per_second },
+            Self::AddOracle { public_key } => A::AddOracle { public_key: PublicKey(public_key.0) },
+            Self::RemoveOracle { oracle } => A::RemoveOracle { oracle: SenderId(oracle) },
             Self::Disconnect { holder } => A::Disconnect { holder: HolderId(holder) },
         })
     }
@@ -170,6 +192,8 @@ impl From<admin::Admin> for Admin {
                 Self::FundInsurance { amount: amount.into(), reference }
             }
             A::Restrict { holder, per_second } => Self::Restrict { holder: holder.0, per_second },
+            A::AddOracle { public_key } => Self::AddOracle { public_key: Hex(public_key.0) },
+            A::RemoveOracle { oracle } => Self::RemoveOracle { oracle: oracle.0 },
             A::Disconnect { holder } => Self::Disconnect { holder: holder.0 },
         }
     }
@@ -183,6 +207,7 @@ impl From<AdminQuery> for admin::AdminQuery {
             AdminQuery::Fate { sender, key } => Self::Fate { sender: SenderId(sender), key: key.0 },
             AdminQuery::Payment { reference } => Self::Payment { reference },
             AdminQuery::Activity { since_ms } => Self::Activity { since: since_ms },
+            AdminQuery::Oracles => Self::Oracles,
             AdminQuery::OldKeysUntil => Self::OldKeysUntil,
         }
     }
@@ -197,6 +222,7 @@ impl From<admin::AdminQuery> for AdminQuery {
             Q::Fate { sender, key } => Self::Fate { sender: sender.0, key: Key(key) },
             Q::Payment { reference } => Self::Payment { reference },
             Q::Activity { since } => Self::Activity { since_ms: since },
+            Q::Oracles => Self::Oracles,
             Q::OldKeysUntil => Self::OldKeysUntil,
         }
     }
@@ -224,6 +250,16 @@ impl AdminAnswer {
                 reversed: payment.reversed.map(|height| height.0),
             },
             A::OldKeysUntil(height) => Self::OldKeysUntil { height: height.0 },
+            A::Oracles(oracles) => {
+                let describe = |it: &admin::OracleView| Oracle {
+                    sender: it.sender.0,
+                    public_key: Hex(it.public_key.0),
+                    counts: it.counts,
+                    silent_markets: it.silent_markets,
+                    far_markets: it.far_markets,
+                };
+                Self::Oracles { oracles: oracles.iter().map(describe).collect() }
+            }
             A::Activity(blocks) => {
                 let describe = |it: &admin::Activity| Activity {
                     height: it.height.0,

@@ -33,6 +33,10 @@ pub enum Admin {
     OpenAccount { owner: SenderId, deposit: Money, reference: String },
     /// Puts money in the insurance fund. It cannot be reversed.
     FundInsurance { amount: Money, reference: String },
+    /// Registers a key as one more oracle, of 9 at most. Its holder is [`SenderId::ORACLE`].
+    AddOracle { public_key: PublicKey },
+    /// Any but the last.
+    RemoveOracle { oracle: SenderId },
 }
 
 /// For the operator and the reader.
@@ -59,6 +63,7 @@ pub enum AdminQuery {
     /// The last block in which a replaced key of the operator's may still have acted, as rules 2 allowed. Not found if
     /// there is none.
     OldKeysUntil,
+    Oracles,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -69,6 +74,19 @@ pub enum AdminAnswer {
     /// The oldest first. To go on, ask from just after the last one's time.
     Activity(Vec<Activity>),
     OldKeysUntil(Height),
+    Oracles(Vec<OracleView>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OracleView {
+    pub sender: SenderId,
+    pub public_key: PublicKey,
+    /// Towards a majority. One that was added counts from its first price.
+    pub counts: bool,
+    /// How many open markets it has not priced for 5 s.
+    pub silent_markets: u16,
+    /// In how many its price is far from the median.
+    pub far_markets: u16,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

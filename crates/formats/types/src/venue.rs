@@ -51,6 +51,13 @@ pub struct Identity {
     pub holder: HolderId,
 }
 
+impl Identity {
+    /// The first oracle is the holder of all. Only the engine knows which of its keys the operator has chosen.
+    pub fn may_be_oracle(self) -> bool {
+        self.holder.0 == SenderId::ORACLE.0
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MarketSpec {
     pub symbol: String,

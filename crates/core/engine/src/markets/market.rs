@@ -8,7 +8,7 @@ use tidewater_types::{MarketId, Order, Price, Rejection, Side, TimeInForce, Unix
 use super::basis::Basis;
 use super::funding::Funding;
 use super::old_leverages::OldLeverages;
-use super::oracle::Prices;
+use super::price_guard::Prices;
 use crate::limits::{
     DEFAULT_MAX_OPEN_INTEREST, MAX_BAND_BPS, MAX_FEE_PPM, MAX_LEVERAGE, MAX_LOT_VALUE, MAX_SYMBOL_BYTES,
     MAX_TICK_VALUE, ORACLE_STALE_MS,

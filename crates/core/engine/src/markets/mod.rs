@@ -5,27 +5,31 @@ mod bounds;
 mod funding;
 mod market;
 mod old_leverages;
-mod oracle;
+mod oracles;
+mod price_guard;
 mod terms;
 
 use std::mem;
 use std::ops::Index;
 
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{MarketId, Rejection, UnixMillis};
+use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 
 pub use self::basis::Basis;
 pub use self::bounds::Bounds;
 pub use self::funding::Funding;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
-pub use self::oracle::Prices;
+use self::oracles::Oracle;
+pub use self::oracles::Vote;
+pub use self::price_guard::Prices;
 use self::terms::OrderTerms;
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
-use crate::store::{Table, Visit, prefetch};
+use crate::store::{Table, Visit, Whole, prefetch};
 
 pub struct Markets {
     // State.
     table: Table<Market>,
+    oracles: Vec<Oracle>,
 
     // Derived.
     /// Rises whenever the worth or margin of some lot changes.
@@ -38,7 +42,7 @@ pub struct Markets {
 
 impl Default for Markets {
     fn default() -> Self {
-        Self::restore(Table::default())
+        Self::restore(Table::default(), vec![Oracle { sender: SenderId::ORACLE, counts: true }])
     }
 }
 
@@ -54,16 +58,17 @@ impl Index<MarketId> for Markets {
 impl Markets {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("markets", &mut self.table);
+        visit("oracles", &mut Whole(&mut self.oracles));
     }
 
     pub fn derive(&mut self) {
-        *self = Self::restore(mem::take(&mut self.table));
+        *self = Self::restore(mem::take(&mut self.table), mem::take(&mut self.oracles));
     }
 
-    fn restore(table: Table<Market>) -> Self {
+    fn restore(table: Table<Market>, oracles: Vec<Oracle>) -> Self {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        Self { table, version: 1, terms, bounded_since: 1, frozen }
+        Self { table, oracles, version: 1, terms, bounded_since: 1, frozen }
     }
 
     #[inline]

@@ -26,6 +26,8 @@ pub(super) fn phase(admin: &Admin) -> Option<Phase> {
         Admin::ReplaceKey { .. }
         | Admin::Freeze { .. }
         | Admin::Restrict { .. }
+        | Admin::AddOracle { .. }
+        | Admin::RemoveOracle { .. }
         | Admin::Disconnect { .. } => None,
     }
 }
@@ -81,6 +83,12 @@ impl Engine {
                 self.access.restrict(holder, per_second, key)?;
                 self.policy.change();
             }
+            Admin::AddOracle { public_key } => {
+                let sender = self.markets.add_oracle(|| self.access.mint(SenderId::ORACLE, public_key))?;
+                self.books.fit(&self.access, &self.accounts);
+                return Ok(Effect::Registered { sender });
+            }
+            Admin::RemoveOracle { oracle } => self.markets.remove_oracle(oracle)?,
             Admin::Disconnect { holder } => {
                 self.check_customer(holder)?;
                 self.access.disconnect(holder);

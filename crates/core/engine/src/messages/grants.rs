@@ -27,6 +27,10 @@ impl Engine {
     }
 
     pub(super) fn retire_key(&mut self, sender: SenderId, agent: SenderId) -> Result<Effect, Rejection> {
+        // The first oracle is the others' holder, and must not silence them.
+        if self.markets.is_oracle(agent) {
+            return Err(Rejection::NotAuthorised);
+        }
         self.access.retire_key(sender, agent, &self.accounts)?;
         Ok(Effect::Swept {
             orders: self.trading().sweep_all(Scope::of_sender(agent), Removal::Revoked) as u32,

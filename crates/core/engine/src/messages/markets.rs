@@ -1,4 +1,4 @@
-//! The messages about a market: the operator lists it, halts it, gives it new terms and delists it, and the oracle prices it.
+//! The messages about a market: the operator lists it, halts it, gives it new terms and delists it, and the oracles price it.
 
 use tidewater_types::detail::Detail;
 use tidewater_types::risk::Terms;
@@ -9,6 +9,7 @@ use crate::Engine;
 use crate::block::name_of;
 use crate::controls::Setting;
 use crate::limits::MAX_DEPOSITS;
+use crate::markets::Vote;
 
 impl Engine {
     pub(super) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
@@ -47,7 +48,7 @@ impl Engine {
     /// Takes every price that it can. It is rejected only if it can take none.
     pub(super) fn take_prices(
         &mut self,
-        entry @ &Entry { key, .. }: &Entry,
+        entry @ &Entry { sender: oracle, key, .. }: &Entry,
         gateway: GatewayId,
         prices: &[(MarketId, Price)],
     ) -> Result<Effect, Rejection> {
@@ -55,7 +56,8 @@ impl Engine {
         let mut refused = Vec::new();
         for (place, &(market, price)) in prices.iter().enumerate() {
             let is_held = self.markets.get(market).is_ok() && self.accounts.open_interest(market) > 0;
-            if let Err(reason) = self.markets.take_price(market, price, key, is_held, &self.clock) {
+            let vote = Vote { oracle, price, key, ran: self.clock.now() };
+            if let Err(reason) = self.markets.take_price(market, vote, is_held, &self.clock) {
                 let place = place.try_into().unwrap_or(u16::MAX);
                 self.block.explain(name_of(entry), gateway, Detail::PriceRefused { place, market, reason });
                 refused.push((market, reason));

@@ -199,7 +199,7 @@ impl Engine {
             Action::Withdraw { account, amount } => {
                 (Some(account), done(self.withdraw(sender, account, amount)))
             }
-            Action::Prices(ref prices) if sender == SenderId::ORACLE => {
+            Action::Prices(ref prices) if self.markets.is_oracle(sender) => {
                 (None, self.take_prices(entry, claim.gateway, prices))
             }
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),

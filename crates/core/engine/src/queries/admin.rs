@@ -1,6 +1,6 @@
 //! The operator's questions about its customers.
 
-use tidewater_types::admin::{AdminAnswer, AdminQuery, SenderView};
+use tidewater_types::admin::{AdminAnswer, AdminQuery, OracleView, SenderView};
 use tidewater_types::venue::Identity;
 use tidewater_types::{AccountId, HolderId};
 
@@ -19,6 +19,21 @@ impl Engine {
             .collect()
     }
 
+    pub fn oracles(&self) -> Vec<OracleView> {
+        let views = self.markets.oracles().iter().map(|oracle| {
+            let (silent_markets, far_markets) = self.markets.faults_of(oracle.sender, self.clock.now());
+            let public_key = self.access.public_key(oracle.sender).expect("an oracle is a sender");
+            OracleView {
+                sender: oracle.sender,
+                public_key,
+                counts: oracle.counts,
+                silent_markets,
+                far_markets,
+            }
+        });
+        views.collect()
+    }
+
     /// `None` if nothing is found. A fate is only as the engine knows it, without the archive.
     pub(super) fn admin_answer(&self, query: &AdminQuery) -> Option<AdminAnswer> {
         Some(match *query {
@@ -30,6 +45,7 @@ impl Engine {
             AdminQuery::Payment { ref reference } => {
                 AdminAnswer::Payment(self.access.registry().payment(hash_of(reference))?)
             }
+            AdminQuery::Oracles => AdminAnswer::Oracles(self.oracles()),
             AdminQuery::OldKeysUntil => AdminAnswer::OldKeysUntil(self.access.old_keys_until()?),
             AdminQuery::Activity { since } => {
                 // A page ends between two milliseconds, so that the next can start from a time.

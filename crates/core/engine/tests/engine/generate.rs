@@ -28,6 +28,8 @@ pub struct Traffic {
     /// Prices, sizes and money are all near their limits.
     huge: bool,
     marks: Vec<u32>,
+    /// The first, and up to three that follow the traders.
+    oracles: Vec<SenderId>,
     pub made: Vec<Entry>,
     /// Made, but overtaken by what follows.
     delayed: Vec<Entry>,
@@ -52,6 +54,11 @@ impl Traffic {
             now: START,
             huge,
             marks,
+            oracles: [1]
+                .into_iter()
+                .chain((SENDERS..).take((seed % 9).saturating_sub(5) as usize))
+                .map(SenderId)
+                .collect(),
             made: vec![],
             delayed: vec![],
         }
@@ -92,6 +99,8 @@ impl Traffic {
         operations.extend(
             (2..SENDERS).map(|sender| Operation::Onboard { public_key: public_key(sender), weight: 1 }),
         );
+        let add = |it: &SenderId| Operation::Admin(admin::Admin::AddOracle { public_key: public_key(it.0) });
+        operations.extend(self.oracles[1..].iter().map(add));
         let terms = Terms { max_open_interest: Some(Money(1 << 90)), ..Terms::default() };
         operations.extend(
             (1..MARKETS).map(|id| Operation::Control(Control::SetTerms { market: MarketId(id), terms })),
@@ -249,6 +258,15 @@ impl Traffic {
             price: Price(self.mostly(price, &[0, 1, near / 2, near.saturating_add(near / 9), u32::MAX])),
             size: Size(self.mostly(size, &[0, 1, u32::MAX])),
         }
+    }
+
+    fn oracles_message(&mut self) -> (SenderId, Action) {
+        let oracle = self.oracles[self.made.len() % self.oracles.len()];
+        if self.oracles.len() > 1 && self.one_in(60) {
+            let remove = Operation::Admin(admin::Admin::RemoveOracle { oracle });
+            return (SenderId::OPERATOR, Action::Operate(remove.into()));
+        }
+        (oracle, self.prices())
     }
 
     fn prices(&mut self) -> Action {
@@ -450,7 +468,7 @@ impl Traffic {
                     },
                 )
             }
-            35..41 => (SenderId::ORACLE, self.prices()),
+            35..41 => self.oracles_message(),
             41..45 => (SenderId::OPERATOR, Action::Operate(self.operation().into())),
             _ => (trader, Action::Place(self.order(account))),
         };

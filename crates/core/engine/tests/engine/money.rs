@@ -7,6 +7,7 @@ mod funding;
 mod halts;
 mod invariants;
 mod limits;
+mod oracles;
 mod paths;
 mod pending;
 mod pledges;

@@ -193,6 +193,12 @@ impl Venue {
         SenderId(self.senders - 1)
     }
 
+    pub fn add_oracle(&mut self) -> SenderId {
+        self.operate(Operation::Admin(admin::Admin::AddOracle { public_key: public_key(self.senders) }));
+        self.senders += 1;
+        SenderId(self.senders - 1)
+    }
+
     /// The key exists from the next seal, and no other may be registered before that but by this.
     pub fn mint(&mut self, minter: SenderId) -> SenderId {
         self.send(

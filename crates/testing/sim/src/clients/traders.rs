@@ -21,6 +21,8 @@ const AGENTS: Range<u32> = 5..8;
 const FLOODERS: Range<u32> = 8..11;
 /// In a storm they offer about three times the capacity, by cost.
 const STORM_FLOOD_GAP_US: Micros = 2_500;
+/// Some storms have these oracles besides the first.
+const MORE_ORACLES: Range<u32> = 11..13;
 const ACCOUNTS: u32 = OWNERS.end - OWNERS.start;
 const MARKETS: u16 = 2;
 const FIRST_PRICE: u32 = 1000;
@@ -43,6 +45,7 @@ pub struct Traders {
     /// In a storm during an overload: how much the flooders have sent.
     flooded: Option<u32>,
     price: u32,
+    has_more_oracles: bool,
     /// Orders that may still rest.
     orders: Vec<(SenderId, Key)>,
     next_us: Micros,
@@ -61,6 +64,7 @@ impl Traders {
             capacity,
             flooded: profile.is_overloaded_storm(scenario.seed).then_some(0),
             price: FIRST_PRICE,
+            has_more_oracles: Self::more_oracles(scenario).next().is_some(),
             orders: Vec::new(),
             next_us: now_us,
             next_flood_us: now_us,
@@ -85,6 +89,12 @@ impl Traders {
             })
         });
         onboard.chain(list).chain([Operation::SetCapacity { per_second: scenario.capacity }]).collect()
+    }
+
+    pub fn more_oracles(scenario: &Scenario) -> impl Iterator<Item = Operation> + use<> {
+        let has_them = scenario.profile == Profile::Storm && scenario.seed % 3 == 1;
+        let add = |place| Operation::Admin(admin::Admin::AddOracle { public_key: public_key(place) });
+        MORE_ORACLES.filter(move |_| has_them).map(add)
     }
 
     /// The operator's work once the senders have numbers. It runs in order.
@@ -191,6 +201,13 @@ impl Traders {
         let key =
             clients.key(now_us, if old { KEY_LIFETIME_MS - self.random.random_range(0..400) } else { 0 });
         let (sender, action) = self.action(key);
+        if let (Action::Prices(prices), true) = (&action, self.has_more_oracles) {
+            // The second agrees, and the third is wrong.
+            for (oracle, factor) in MORE_ORACLES.zip(1..) {
+                let action = Action::Prices(prices.iter().map(|it| (it.0, Price(it.1.0 * factor))).collect());
+                clients.submit(now_us, Entry { sender: SenderId(oracle), key, action }, None, 3);
+            }
+        }
         let retries = pick(&mut self.random, &[0, 0, 1, 3, 10]);
         let entry = Entry { sender, key, action };
         _ = if retries == 1 {

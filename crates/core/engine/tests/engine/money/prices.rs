@@ -12,7 +12,7 @@ use crate::venue::{Venue, audit, post_only, restored};
 const NEAR: u32 = 40;
 
 /// Ann is long at full leverage, over a deep bid.
-fn levered() -> (Venue, Trader) {
+pub fn levered() -> (Venue, Trader) {
     let (mut venue, ann, bob) = pair(1_000);
     venue.trade(A, ann, bob, 99);
     venue.run(bob.0, Action::Place(post_only(bob.1, Side::Buy, 99, 9_100)));

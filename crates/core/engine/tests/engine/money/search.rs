@@ -49,6 +49,8 @@ struct Search {
     always_restores: bool,
     /// Falsifies each block before it is judged.
     plant: fn(&mut [Record]),
+    /// One of three lies, or is silent.
+    oracles: Vec<SenderId>,
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
     /// Withdrawals, less deposits and the funding that the outsider paid.
@@ -81,6 +83,8 @@ impl Search {
         let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), Price(price)));
         venue.run(SenderId::ORACLE, Action::Prices(first.collect()));
         gang.shuffle(&mut rng);
+        let more = (0..2).filter(|_| seed % 7 == 6).map(|_| venue.add_oracle());
+        let oracles = [SenderId::ORACLE].into_iter().chain(more).collect();
         let halvings = *[0, 0, 9, 11, 13].choose(&mut rng).unwrap();
         venue.engine.halve_budgets(halvings);
         let (mut watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
@@ -102,6 +106,7 @@ impl Search {
             halvings,
             always_restores: false,
             plant: |_| {},
+            oracles,
             prices,
             taken,
         }
@@ -117,8 +122,11 @@ impl Search {
             self.quote();
         }
         let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
-        let prices = spoken.map(|(market, &(price, _))| (MarketId(market), Price(price))).collect();
-        self.venue.send(SenderId::ORACLE, Action::Prices(prices));
+        let lie = (self.venue.now / 700 % 4) as u32;
+        for (&oracle, halves) in self.oracles.iter().zip([2, 2, lie]) {
+            let prices = spoken.clone().map(|(market, it)| (MarketId(market), Price(it.0 * halves / 2)));
+            self.venue.send(oracle, Action::Prices(prices.collect()));
+        }
         let mut records = self.venue.seal();
         (self.plant)(&mut records);
         for change in changes(&records) {

@@ -200,8 +200,8 @@ impl Exchange {
                 self.deposits -= amount;
             }
             Action::Prices(prices) => {
-                ensure(sender.0 == 1, NotAuthorised)?;
-                return self.take_prices(&prices, key);
+                ensure(self.oracles.contains_key(&sender), NotAuthorised)?;
+                return self.take_prices(&prices, block::OrderRef { sender, key });
             }
             Action::Operate(operation) => {
                 ensure(sender.0 == 0, NotAuthorised)?;
@@ -271,6 +271,16 @@ impl Exchange {
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
                 self.decide(format!("weight {holder}"), key)?;
                 self.weigh(holder, weight);
+            }
+            Operation::Admin(admin::Admin::AddOracle { public_key }) => {
+                let effect = self.register(public_key, 1)?;
+                self.oracles.insert(SenderId(self.senders.len() as u32 - 1), false);
+                return Ok(effect);
+            }
+            Operation::Admin(admin::Admin::RemoveOracle { oracle }) => {
+                ensure(self.oracles.contains_key(&oracle), UnknownSender)?;
+                ensure(self.oracles.len() > 1, OutOfRange)?;
+                self.oracles.remove(&oracle);
             }
             Operation::Admin(_) => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Operation::Control(control) => self.control(control, key)?,

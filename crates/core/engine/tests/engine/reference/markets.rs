@@ -10,6 +10,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
+use super::oracles::{Votes, median};
 use super::risk::ceil;
 use super::trading::direction;
 use super::{Exchange, ensure};
@@ -19,7 +20,8 @@ pub struct Market {
     pub spec: MarketSpec,
     pub mark: i128,
     priced_at: u64,
-    price_key: Key,
+    heard_at: u64,
+    votes: Votes,
     pub pending: Option<i128>,
     /// Each earlier price, with the mark beside it and when a later price came and was made.
     earlier: Vec<(i128, i128, u64, u64)>,
@@ -74,7 +76,8 @@ impl Market {
         Self {
             mark,
             priced_at: now,
-            price_key: Key::default(),
+            heard_at: 0,
+            votes: Votes::new(),
             pending: None,
             earlier: vec![],
             settled: 0,
@@ -99,13 +102,13 @@ impl Market {
 
     fn set_mark(&mut self, price: i128, now: u64) {
         self.pause.is_owed |= self.is_stale(now);
-        (self.mark, self.priced_at) = (price, now);
+        (self.mark, self.priced_at) = (price, self.priced_at.max(self.heard_at));
         self.pending = None;
     }
 
     fn hear(&mut self, price: i128, now: u64, made: u64) {
         let last_in_slot = |at: u64| self.earlier.iter().rfind(|it| it.2 / 100 == at / 100).unwrap();
-        let is_recent = |last: &(_, _, u64, u64)| now - last.2 < 1_000 || made - last.3 < 1_000;
+        let is_recent = |last: &(_, _, u64, u64)| now - last.2 < 1_000 || made < last.3 + 1_000;
         self.earlier = self.earlier.iter().copied().filter(|it| is_recent(last_in_slot(it.2))).collect();
         self.earlier.push((self.pending.unwrap_or(self.mark), self.mark, now, made));
         let moves =
@@ -125,7 +128,7 @@ impl Market {
     }
 
     pub fn is_silent(&self, now: u64) -> bool {
-        self.earlier.last().is_none_or(|it| now.saturating_sub(it.2) >= 2_000)
+        now.saturating_sub(self.heard_at) >= 2_000
     }
 
     /// What a long lot would gain by the pending price.
@@ -256,11 +259,14 @@ impl Exchange {
         Ok(())
     }
 
-    pub fn take_prices(&mut self, prices: &[(MarketId, Price)], key: Key) -> Result<Effect, Rejection> {
-        let message = block::OrderRef { sender: SenderId::ORACLE, key };
-        self.check_not_future(key)?;
+    pub fn take_prices(
+        &mut self,
+        prices: &[(MarketId, Price)],
+        message: block::OrderRef,
+    ) -> Result<Effect, Rejection> {
+        self.check_not_future(message.key)?;
         let results: Vec<_> =
-            prices.iter().map(|&(market, price)| self.take_price(market, price, key)).collect();
+            prices.iter().map(|&(market, price)| self.take_price(market, price, message)).collect();
         for (place, (&(market, _), result)) in (0..).zip(prices.iter().zip(&results)) {
             let detail = result.err().map(|reason| detail::Detail::PriceRefused { place, market, reason });
             self.records.extend(detail.map(|detail| Record::Detail { message, detail }));
@@ -272,18 +278,29 @@ impl Exchange {
         Ok(Effect::PartlyPriced { refused: refused as u16, market: prices[first].0, reason })
     }
 
-    fn take_price(&mut self, id: MarketId, price: Price, key: Key) -> Result<(), Rejection> {
+    fn take_price(
+        &mut self,
+        id: MarketId,
+        price: Price,
+        block::OrderRef { sender, key }: block::OrderRef,
+    ) -> Result<(), Rejection> {
         self.check_listed(id)?;
         let (now, is_held) = (self.now, self.open_interest(id) > 0);
-        let market = self.market_mut(id);
+        let market = &mut self.markets[usize::from(id.0)];
         check_price(&market.spec, price)?;
-        ensure(key != market.price_key, OutOfRange)?;
-        if key > market.price_key {
-            market.price_key = key;
+        let newest = market.votes.get(&sender).map(|it| it.1).unwrap_or_default();
+        ensure(key != newest, OutOfRange)?;
+        if key < newest {
+            return Ok(());
+        }
+        market.votes.insert(sender, (price.0.into(), key, now));
+        self.oracles.insert(sender, true);
+        if let Some((price, ran, made)) = median(&market.votes, &self.oracles, market.leverage, now) {
+            market.heard_at = ran;
             if is_held {
-                market.hear(price.0.into(), now, key.created());
+                market.hear(price, now, made);
             } else {
-                market.set_mark(price.0.into(), now);
+                market.set_mark(price, now);
                 market.earlier.clear();
             }
         }

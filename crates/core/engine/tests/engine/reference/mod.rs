@@ -9,6 +9,7 @@ mod aftermath;
 mod arrival;
 mod labels;
 mod markets;
+mod oracles;
 mod orders;
 mod pledges;
 mod risk;
@@ -51,6 +52,8 @@ type CancelAll = (Option<SenderId>, Option<AccountId>, Option<MarketId>, Key);
 struct Exchange {
     now: u64,
     senders: Vec<(PublicKey, HolderId)>,
+    /// With whether each counts yet.
+    oracles: BTreeMap<SenderId, bool>,
     policy: Policy,
     markets: Vec<Market>,
     accounts: Vec<Account>,
@@ -151,7 +154,10 @@ fn step(action: &Action) -> u8 {
 impl Reference {
     pub fn new(genesis: &Genesis) -> Self {
         let senders = vec![(genesis.operator, HolderId(0)), (genesis.oracle, HolderId(1))];
-        Self { exchange: Exchange { senders, ..Exchange::default() }, ..Self::default() }
+        Self {
+            exchange: Exchange { senders, oracles: [(SenderId::ORACLE, true)].into(), ..Exchange::default() },
+            ..Self::default()
+        }
     }
 
     pub fn advance(&mut self, time: u64) {

@@ -1,4 +1,4 @@
-//! From the oracle's prices to the mark.
+//! From the oracles' median to the mark.
 //!
 //! The mark follows at once a price that is near every mark of the last second. Otherwise it moves only as far as all prices of
 //! the last second agree, and the newest is *pending*. So prices that are wrong for less than a second close no sound position,
@@ -8,11 +8,10 @@
 //! backlog or a leap of the oracle's clock would leave no time to put it right.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Key, MarketId, Price, Rejection, UnixMillis};
+use tidewater_types::{Price, UnixMillis};
 
-use super::Markets;
 use super::market::Market;
-use crate::clock::Clock;
+use super::oracles::Vote;
 use crate::limits::{FAR_PRICE_WAIT_MS, PRICE_SLOT_MS};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -37,9 +36,14 @@ impl Range {
 
 /// When a price ran, and when its key was created.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Moment {
-    ran: UnixMillis,
-    made: UnixMillis,
+pub(super) struct Moment {
+    pub ran: UnixMillis,
+    pub made: UnixMillis,
+}
+
+pub(super) struct Reading {
+    pub price: Price,
+    pub as_of: Moment,
 }
 
 impl Moment {
@@ -66,9 +70,10 @@ impl Replaced {
 pub struct Prices {
     /// When the mark was last set.
     pub marked_at: UnixMillis,
-    /// The oracle's newest message. One that it overtook must not undo it.
-    pub key: Key,
-    /// Its newest price, unless that is the mark.
+    /// The time of the newest median.
+    heard_at: UnixMillis,
+    pub votes: Vec<Vote>,
+    /// The newest median, unless that is the mark.
     pending: Option<Price>,
     /// In the last second, the oldest first.
     replaced: Vec<Replaced>,
@@ -76,7 +81,7 @@ pub struct Prices {
 
 impl Prices {
     pub fn new(marked_at: UnixMillis) -> Self {
-        Self { marked_at, key: Key::default(), pending: None, replaced: Vec::new() }
+        Self { marked_at, heard_at: 0, votes: Vec::new(), pending: None, replaced: Vec::new() }
     }
 
     pub fn pending(&self) -> Option<Price> {
@@ -98,14 +103,15 @@ impl Prices {
     /// For a far price that an earlier release had heard.
     pub fn set_pending(&mut self, price: Price, mark: Price, since: UnixMillis) {
         self.replace(price, mark, Moment { ran: since, made: since });
+        self.heard_at = since;
     }
 }
 
 impl Market {
     pub fn set_mark(&mut self, price: Price, now: UnixMillis) {
         self.was_closed |= self.is_stale(now);
-        self.mark = price;
-        (self.prices.marked_at, self.prices.pending) = (now, None);
+        (self.mark, self.prices.pending) = (price, None);
+        self.prices.marked_at = self.prices.marked_at.max(self.prices.heard_at);
     }
 
     /// What a lot that is held long would gain by the pending price.
@@ -121,18 +127,22 @@ impl Market {
 
     /// The same, but no gain counts once the oracle has fallen silent, since only another price can make a pending one act.
     pub fn imminent_gain(&self, lots: i64, now: UnixMillis) -> i128 {
-        let heard_at = self.prices.replaced.last().map_or(0, |it| it.at.ran);
         let gain = self.pending_gain(lots);
-        if now.saturating_sub(heard_at) < 2 * FAR_PRICE_WAIT_MS { gain } else { gain.min(0) }
+        if now.saturating_sub(self.prices.heard_at) < 2 * FAR_PRICE_WAIT_MS { gain } else { gain.min(0) }
     }
 
     /// Within half the maintenance rate, which an account with its initial margin survives.
-    fn is_near(&self, price: Price, mark: Price) -> bool {
+    pub(super) fn is_near(&self, price: Price, mark: Price) -> bool {
         u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()
     }
 
-    fn offer(&mut self, price: Price, key: Key, now: UnixMillis) {
-        let moment = Moment { ran: now, made: key.created() };
+    pub(super) fn offer(&mut self, Reading { price, as_of }: Reading, is_held: bool, now: UnixMillis) {
+        self.prices.heard_at = as_of.ran;
+        if !is_held {
+            self.prices.replaced.clear();
+            return self.set_mark(price, now);
+        }
+        let moment = Moment { ran: now, ..as_of };
         let Replaced { prices, mut marks, .. } = self.prices.replace(price, self.mark, moment);
         let agreed = prices.join(Range::at(price)).nearest_to(self.mark);
         if agreed != self.mark {
@@ -147,37 +157,5 @@ impl Market {
         } else {
             self.prices.pending = Some(price);
         }
-    }
-}
-
-impl Markets {
-    /// A market in which no position `is_held` takes any price at once.
-    pub fn take_price(
-        &mut self,
-        id: MarketId,
-        price: Price,
-        key: Key,
-        is_held: bool,
-        clock: &Clock,
-    ) -> Result<(), Rejection> {
-        let market = self.listed(id)?;
-        market.check_mark(price)?;
-        // Or else a message that names a market twice would say two things.
-        if key == market.prices.key {
-            return Err(Rejection::OutOfRange);
-        }
-        if !clock.is_overtaken(key, market.prices.key) {
-            let now = clock.now();
-            self.change(id, |market| {
-                if is_held {
-                    market.offer(price, key, now);
-                } else {
-                    market.set_mark(price, now);
-                    market.prices.replaced.clear();
-                }
-                market.prices.key = key;
-            });
-        }
-        Ok(())
     }
 }

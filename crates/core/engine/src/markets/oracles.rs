@@ -1,0 +1,123 @@
+//! From several oracles' prices to the one that is offered to the mark.
+//!
+//! It is the median of the fresh ones, and is as old as the newest price that completes a majority. So fewer than half of
+//! the oracles can neither take it outside the others' prices, nor keep a market open, nor close one.
+
+use std::cmp::Reverse;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{Key, MarketId, Price, Rejection, SenderId, UnixMillis};
+
+use super::Markets;
+use super::market::Market;
+use super::price_guard::{Moment, Reading};
+use crate::clock::Clock;
+use crate::limits::{MAX_ORACLES, ORACLE_SILENT_MS, ORACLE_STALE_MS, in_range};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Oracle {
+    pub sender: SenderId,
+    /// From its first price. Or else adding one would close every market until its feeder ran.
+    pub counts: bool,
+}
+
+/// An oracle's newest price for a market.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Vote {
+    pub oracle: SenderId,
+    pub price: Price,
+    /// A message that this one overtook must not undo it.
+    pub key: Key,
+    pub ran: UnixMillis,
+}
+
+impl Market {
+    fn vote_of(&self, oracle: SenderId) -> Option<&Vote> {
+        self.prices.votes.iter().find(|it| it.oracle == oracle)
+    }
+
+    /// `None` without a majority of fresh prices, or if they are split into two halves that are far apart.
+    fn median(&self, majority: usize, now: UnixMillis) -> Option<Reading> {
+        let is_fresh = |vote: &&Vote| now.saturating_sub(vote.ran) <= ORACLE_STALE_MS;
+        let mut votes: Vec<&Vote> = self.prices.votes.iter().filter(is_fresh).collect();
+        let mut by_majority = |time: fn(&Vote) -> UnixMillis| {
+            votes.sort_unstable_by_key(|vote| Reverse(time(vote)));
+            votes.get(majority - 1).map(|vote| time(vote))
+        };
+        let as_of = Moment { ran: by_majority(|it| it.ran)?, made: by_majority(|it| it.key.created())? };
+        votes.sort_unstable_by_key(|vote| vote.price);
+        let (low, high) = (votes[(votes.len() - 1) / 2].price, votes[votes.len() / 2].price);
+        self.is_near(low, high).then_some(Reading { price: Price(low.0.midpoint(high.0)), as_of })
+    }
+}
+
+impl Markets {
+    pub fn oracles(&self) -> &[Oracle] {
+        &self.oracles
+    }
+
+    pub fn is_oracle(&self, sender: SenderId) -> bool {
+        self.oracles.iter().any(|it| it.sender == sender)
+    }
+
+    pub fn add_oracle(
+        &mut self,
+        register: impl FnOnce() -> Result<SenderId, Rejection>,
+    ) -> Result<SenderId, Rejection> {
+        in_range(self.oracles.len() < MAX_ORACLES)?;
+        register().inspect(|&sender| self.oracles.push(Oracle { sender, counts: false }))
+    }
+
+    pub fn remove_oracle(&mut self, oracle: SenderId) -> Result<(), Rejection> {
+        if !self.is_oracle(oracle) {
+            return Err(Rejection::UnknownSender);
+        }
+        in_range(self.oracles.len() > 1)?;
+        self.oracles.retain(|it| it.sender != oracle);
+        for id in self.ids() {
+            self.change(id, |market| market.prices.votes.retain(|it| it.oracle != oracle));
+        }
+        Ok(())
+    }
+
+    /// A market in which no position `is_held` takes any median at once.
+    pub fn take_price(
+        &mut self,
+        id: MarketId,
+        vote: Vote,
+        is_held: bool,
+        clock: &Clock,
+    ) -> Result<(), Rejection> {
+        let market = self.listed(id)?;
+        market.check_mark(vote.price)?;
+        let newest = market.vote_of(vote.oracle).map_or(Key::default(), |it| it.key);
+        // Or else a message that names a market twice would say two things.
+        in_range(vote.key != newest)?;
+        if clock.is_overtaken(vote.key, newest) {
+            return Ok(());
+        }
+        self.oracles.iter_mut().for_each(|it| it.counts |= it.sender == vote.oracle);
+        let majority = self.oracles.iter().filter(|it| it.counts).count() / 2 + 1;
+        self.change(id, |market| {
+            market.prices.votes.retain(|it| it.oracle != vote.oracle);
+            market.prices.votes.push(vote);
+            if let Some(median) = market.median(majority, clock.now()) {
+                market.offer(median, is_held, clock.now());
+            }
+        });
+        Ok(())
+    }
+
+    /// Among the markets that need prices: in how many the oracle is silent, and in how many it is far from the median.
+    pub fn faults_of(&self, oracle: SenderId, now: UnixMillis) -> (u16, u16) {
+        let (mut silent, mut far) = (0, 0);
+        for market in self.iter().filter(|it| !it.halted && !it.delisted) {
+            let median = market.prices.pending().unwrap_or(market.mark);
+            match market.vote_of(oracle).filter(|it| now.saturating_sub(it.ran) <= ORACLE_SILENT_MS) {
+                None => silent += 1,
+                Some(vote) => far += u16::from(!market.is_near(vote.price, median)),
+            }
+        }
+        (silent, far)
+    }
+}
