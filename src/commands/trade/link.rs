@@ -11,6 +11,7 @@ use tidewater_types::{AccountId, Action, Effect};
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, UNKNOWN_FATE, Venue};
 use crate::commands::table::{print, remark};
+use crate::commands::up::plain;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -53,13 +54,17 @@ async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     let gateways = &session.cluster.gateways;
     // Some clients resolve `info` against it, as a browser does, which drops all that follows the last slash.
     let url = format!("https://{}{PATH}/{token}/", gateways[session.venue.gateway].http);
+    let plain_url = plain::address(&session.cluster.folder).map(|it| format!("http://{it}{PATH}/{token}/"));
     let (address, private_key) = (wallet.address(), wallet.private_key());
     if session.venue.json {
         return Ok(print(
-            json!({ "url": url, "address": address, "private_key": private_key, "sender": agent }),
+            json!({ "url": url, "plain_url": plain_url, "address": address, "private_key": private_key, "sender": agent }),
         )?);
     }
     print(format_args!("url          {url}\naddress      {address}\nprivate key  {private_key}"))?;
+    if let Some(url) = plain_url {
+        print(format_args!("without TLS  {url}"))?;
+    }
     remark(format_args!(
         "These are shown only once. The URL reads account {account}, and with the key it trades. \
          Use the key nowhere else.\n`tidewater retire-key {agent}` ends both."

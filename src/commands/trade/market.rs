@@ -3,7 +3,7 @@
 use std::io;
 
 use clap::builder::PossibleValuesParser;
-use tidewater_json::{Candle, Level, Page, Period, Query, Span, Ticker, TradeRow};
+use tidewater_json::{Candle, FundingRateRow, Level, Page, Period, Query, Span, Ticker, TradeRow};
 use tidewater_types::query::market::INTERVALS;
 
 use super::history::{parse_time, remark_if, utc};
@@ -21,6 +21,14 @@ pub enum Command {
     Trades {
         market: String,
         #[arg(long, default_value_t = 20)]
+        limit: u32,
+        #[command(flatten)]
+        venue: Venue,
+    },
+    /// List the funding rates that a market charged last
+    FundingRates {
+        market: String,
+        #[arg(long, default_value_t = 24)]
         limit: u32,
         #[command(flatten)]
         venue: Venue,
@@ -55,6 +63,9 @@ impl Command {
             Self::Trades { market, limit, venue } => {
                 let span = Span { limit: Some(limit), ..Span::default() };
                 (venue, Query::Trades { market, span })
+            }
+            Self::FundingRates { market, limit, venue } => {
+                (venue, Query::FundingRates { market, span: Span { limit: Some(limit), ..Span::default() } })
             }
             Self::Candles { market, interval, until, limit, venue } => {
                 let period =
@@ -91,6 +102,13 @@ pub fn show_trades(trades: Page<TradeRow>) -> io::Result<()> {
     };
     table(["id", "time", "taker", "price", "size", "kind"], trades.rows.into_iter().map(row))?;
     remark_if(trades.incomplete);
+    Ok(())
+}
+
+pub fn show_rates(rates: Page<FundingRateRow>) -> io::Result<()> {
+    let row = |it: FundingRateRow| [utc(it.time_ms), percent(it.rate_ppb), it.price.0];
+    table(["time", "longs paid", "mark"], rates.rows.into_iter().map(row))?;
+    remark_if(rates.incomplete);
     Ok(())
 }
 

@@ -117,6 +117,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
             risk.into_iter().filter(|risk| !risk.delisted).map(risk_row),
         ),
         Answer::Tickers { tickers, .. } => super::market::show_tickers(tickers),
+        Answer::FundingRates { funding_rates } => super::market::show_rates(funding_rates),
         Answer::Trades { trades } => super::market::show_trades(trades),
         Answer::Days { days: candles } | Answer::Candles { candles } => super::market::show_candles(candles),
         Answer::Signers { signers } => signers.iter().try_for_each(|it| print(hex::encode(it.address.0))),

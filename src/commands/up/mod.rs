@@ -1,5 +1,6 @@
 mod demo;
 mod life;
+pub mod plain;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -74,6 +75,7 @@ async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let dashboard = Dashboard::bind(file.clone(), None).await?;
+    let plain = plain::bind(&file.folder).await.context("cannot open a port without TLS")?;
     // Prices must go on, whether or not anybody reads what this prints.
     let (shown, page) = (file.clone(), dashboard.address()?);
     std::thread::spawn(move || print_guide(&shown, page));
@@ -82,6 +84,7 @@ async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
         _ = terminate.recv() => Ok(()),
         () = life::Life::new(oracle, maker).run(is_still) => Ok(()),
         error = dashboard.serve() => error,
+        error = plain::serve(plain, file) => error,
         error = report_deaths(cluster) => error,
     };
     LogQueue::drain();

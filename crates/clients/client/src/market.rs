@@ -1,7 +1,7 @@
 //! Market data. [`Client::public`](crate::Client::public) reads it with no login.
 
 use tidewater_types::MarketId;
-use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker, Trade};
+use tidewater_types::query::market::{Candle, FundingRate, MarketAnswer, MarketQuery, Ticker, Trade};
 use tidewater_types::query::past::{Page, Span};
 use tidewater_types::query::{Answer, Query};
 
@@ -23,6 +23,11 @@ impl Sender {
     pub async fn trades(&self, market: MarketId, span: Span) -> Result<Page<Trade>, Error> {
         let query = Query::Market(MarketQuery::Trades { market, span });
         ask!(self, query, Answer::Market(MarketAnswer::Trades(page)) => page)
+    }
+
+    pub async fn funding_rates(&self, market: MarketId, span: Span) -> Result<Page<FundingRate>, Error> {
+        let query = Query::Market(MarketQuery::FundingRates { market, span });
+        ask!(self, query, Answer::Market(MarketAnswer::FundingRates(page)) => page)
     }
 
     /// The last `limit` candles of this length, oldest first. [`MarketQuery::Candles`] can ask for earlier ones.

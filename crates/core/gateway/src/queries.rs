@@ -84,6 +84,7 @@ fn lacks_blocks(query: &Query, answer: &Answer) -> bool {
     match answer {
         Answer::Past(page) => page.is_incomplete(),
         Answer::Market(MarketAnswer::Trades(page)) => page.incomplete,
+        Answer::Market(MarketAnswer::FundingRates(page)) => page.incomplete,
         Answer::Error(QueryError::TooOld) => {
             matches!(query, Query::Market(_) | Query::Fills { .. } | Query::Past(_))
         }

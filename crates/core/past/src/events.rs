@@ -7,6 +7,7 @@ use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::{Predecessor, Quoted, Sweep};
+use tidewater_types::query::market::FundingRate;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::stops::{Fired, Trigger};
 use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
@@ -28,6 +29,8 @@ pub enum Event {
     Operated,
     /// A large sweep began. It comes under the same account, since it may be of many.
     Swept(Sweep),
+    /// So does this.
+    Rate(FundingRate),
 }
 
 /// An order as it ran.
@@ -106,6 +109,9 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
             }
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
             Record::Fired(fired) => emit(fired.0.order.account, Event::Fired(*fired.0)),
+            Record::FundingRate { market, rate_ppb, price } => {
+                emit(Party::HIDDEN.account, Event::Rate(FundingRate { market, rate_ppb, price }))
+            }
             Record::Labelled { label, .. } => labelled = Some(label),
             Record::Ran { entry, account, effect } => {
                 if let Effect::Opened { account } = effect {

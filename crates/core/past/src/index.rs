@@ -53,6 +53,9 @@ pub(crate) struct Progress {
     pub successions: Successions,
     #[borsh(skip)]
     pub concerned: Concerned,
+    /// Whether [`List::RatesFrom`] has a row of this run.
+    #[borsh(skip)]
+    pub files_rates: bool,
     pub candles: Candles,
 }
 
@@ -236,6 +239,9 @@ impl Index {
         let moment = Moment { set_backs: self.progress.clock.set_backs(), time };
         let run_start = self.progress.clock.run_start();
         self.listed.clear();
+        if !std::mem::replace(&mut self.progress.files_rates, true) {
+            lists.push(List::RatesFrom, (number, 0), &number);
+        }
         // The kind of a fill whose maker had no order, and so was not on the book. Its taker comes next.
         let mut forced = None;
         let filed = events(block, |account, Row { cursor, time, item }| {
@@ -302,6 +308,9 @@ impl Index {
                     lists.push(List::Operator, (number, 0), &start)
                 }
                 Event::Operated => {}
+                Event::Rate(item) => {
+                    lists.push(List::FundingRates(item.market), spot, &Row { cursor, time, item })
+                }
                 Event::Swept(item) => sweeps::note(lists, &Row { cursor, time, item }),
                 Event::Ended(order, market, status) => {
                     concerned.note(account, order, Doing::Changing);

@@ -53,6 +53,9 @@ pub enum List {
     /// The orders whose successors had yet to run, at each write.
     Successions,
     Trades(MarketId),
+    FundingRates(MarketId),
+    /// The first block of each run. Release 0.3.0 filed no rates, so those before the first may be missing.
+    RatesFrom,
     /// By their length in minutes.
     Candles(MarketId, u32),
 }
@@ -123,6 +126,8 @@ impl List {
             Self::Amendments(sender, period) => (29, u64::from(period) << 32 | u64::from(sender.0)),
             Self::Successions => (30, 0),
             Self::Stretches(account, doing) => (31, of(account) | doing as u64),
+            Self::FundingRates(market) => (40, market.0.into()),
+            Self::RatesFrom => (41, 0),
             Self::GroupChanges(group, period) => (254, u64::from(!period) << 32 | u64::from(group.0)),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };

@@ -1,4 +1,4 @@
-//! Answers queries for a market's trades and candles.
+//! Answers queries for a market's trades, candles and funding rates.
 
 use tidewater_types::MarketId;
 use tidewater_types::query::QueryError;
@@ -7,7 +7,7 @@ use tidewater_types::query::past::Span;
 
 use crate::candles::{DAY_MS, HOUR_MS, floor, join, part_of};
 use crate::index::Progress;
-use crate::lists::List;
+use crate::lists::{EVERYWHERE, List};
 use crate::pages::Failure;
 use crate::{Blocks, Index};
 
@@ -30,6 +30,16 @@ impl Index {
                 let since = since.map(|since| floor(since, length_ms));
                 let span = Span { since, until, limit: limit.clamp(1, MOST_CANDLES), ..Span::default() };
                 Ok(MarketAnswer::Candles { market, candles: index.candles(blocks, market, length_ms, span)? })
+            }
+            MarketQuery::FundingRates { market, span } => {
+                let reach = index.reach(blocks, span)?;
+                let mut page = index.page(&reach, index.rows(List::FundingRates(market), &reach)?)?;
+                let first = index.lists.rows(List::RatesFrom, &EVERYWHERE, false, 1)?.pop();
+                // The first rules recorded no rate, and an older index has none for the blocks that it stands in for.
+                let first = first.unwrap_or(index.last() + 1).max(index.progress.last_without_ledger + 1);
+                let unlisted = index.progress.holes.iter().copied().chain([(1, first)]);
+                page.incomplete |= unlisted.filter(|(start, end)| start < end).any(|it| reach.touches(it));
+                Ok(MarketAnswer::FundingRates(page))
             }
             MarketQuery::Days { market } => index.days(blocks, market).map(MarketAnswer::Days),
             MarketQuery::Candles { .. }

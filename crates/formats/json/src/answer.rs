@@ -96,6 +96,9 @@ pub enum Answer {
     Trades {
         trades: Page<TradeRow>,
     },
+    FundingRates {
+        funding_rates: Page<crate::FundingRateRow>,
+    },
     Candles {
         candles: Vec<Candle>,
     },

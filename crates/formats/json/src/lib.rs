@@ -32,7 +32,7 @@ pub use admin::{Activity, Admin, AdminAnswer, AdminQuery};
 pub use answer::{Account, AccountSummary, Answer, Book, Level, Market, OpenOrder};
 pub use certificate::{Certificate, KeyCertificate};
 pub use details::{Details, RefusedPrice};
-pub use market::{Candle, Period, Ticker, TradeRow};
+pub use market::{Candle, FundingRateRow, Period, Ticker, TradeRow};
 pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce, TriggerKind};
 pub use orders::{Label, Ladder, Limits, Order, Protection, Quote};
 pub use outcome::{Effect, Fate, Outcome, Verdict};

@@ -50,6 +50,16 @@ pub struct TradeRow {
     pub kind: String,
 }
 
+/// Longs paid shorts `rate_ppb` billionths of their positions' value at `price`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct FundingRateRow {
+    pub cursor: Cursor,
+    pub time_ms: u64,
+    pub market: String,
+    pub rate_ppb: i64,
+    pub price: Decimal,
+}
+
 /// A period's trades on the book.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Candle {
@@ -109,6 +119,9 @@ pub(crate) fn describe_query(query: MarketQuery, catalog: &Catalog) -> Result<Qu
         }
         MarketQuery::Depth { .. } => return Err(Invalid::Shape("only the binary protocol has this query")),
         MarketQuery::Days { market } => Query::Days { market: describe_any(market, catalog)? },
+        MarketQuery::FundingRates { market, span } => {
+            Query::FundingRates { market: catalog.symbol(market)?, span: span.into() }
+        }
         MarketQuery::Trades { market, span } => {
             Query::Trades { market: catalog.symbol(market)?, span: span.into() }
         }
@@ -136,6 +149,9 @@ pub(crate) fn describe_answer(answer: &MarketAnswer, catalog: &Catalog) -> Resul
         MarketAnswer::Days(days) => Answer::Days {
             days: each(days, |(market, day)| catalog.spec(*market).map(|spec| Candle::describe(day, spec)))?,
         },
+        MarketAnswer::FundingRates(page) => {
+            Answer::FundingRates { funding_rates: Page::describe(page, catalog, FundingRateRow::describe)? }
+        }
         MarketAnswer::Trades(page) => {
             Answer::Trades { trades: Page::describe(page, catalog, TradeRow::describe)? }
         }
@@ -181,6 +197,14 @@ impl TradeRow {
             size: Decimal(spec.format_lots(item.size.0)),
             kind: item.kind.name().into(),
         })
+    }
+}
+
+impl FundingRateRow {
+    fn describe(&Row { cursor, time, item }: &Row<market::FundingRate>, catalog: &Catalog) -> Result<Self> {
+        let spec = catalog.spec(item.market)?;
+        let (market, price) = (spec.symbol.clone(), Decimal(spec.format_price(item.price)));
+        Ok(Self { cursor: Cursor(cursor.into()), time_ms: time, market, rate_ppb: item.rate_ppb, price })
     }
 }
 

@@ -160,6 +160,12 @@ pub enum Query {
         #[serde(default)]
         span: Span,
     },
+    /// Likewise.
+    FundingRates {
+        market: String,
+        #[serde(default)]
+        span: Span,
+    },
     Candles {
         market: String,
         #[serde(default)]
@@ -300,6 +306,10 @@ impl Query {
             Self::Trades { ref market, span } => {
                 let span = Span { newest_first: span.newest_first.or(Some(true)), ..span };
                 Q::Market(MarketQuery::Trades { market: catalog.id(market)?, span: span.into() })
+            }
+            Self::FundingRates { ref market, span } => {
+                let span = Span { newest_first: span.newest_first.or(Some(true)), ..span };
+                Q::Market(MarketQuery::FundingRates { market: catalog.id(market)?, span: span.into() })
             }
             Self::Candles { ref market, ref period } => Q::Market(period.resolve(market, catalog)?),
             Self::Certificate { key, sender } => {

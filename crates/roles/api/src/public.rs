@@ -25,6 +25,7 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(days))
         .routes(routes!(trades))
         .routes(routes!(candles))
+        .routes(routes!(funding_rates))
 }
 
 /// Every market
@@ -95,6 +96,12 @@ async fn days(Anybody(caller): Anybody, Params((), Which { market }): Params<(),
 #[utoipa::path(get, path = "/v1/markets/{market}/trades", params(("market" = String, Path), Span), security((), ("token" = [])), responses(Answers))]
 async fn trades(Anybody(caller): Anybody, Params(market, span): Params<String, Span>) -> Answered {
     ask(caller, Query::Trades { market, span }).await
+}
+
+/// The funding rates that a market has charged, the newest first unless `newest_first` is false
+#[utoipa::path(get, path = "/v1/markets/{market}/funding", params(("market" = String, Path), Span), security((), ("token" = [])), responses(Answers))]
+async fn funding_rates(Anybody(caller): Anybody, Params(market, span): Params<String, Span>) -> Answered {
+    ask(caller, Query::FundingRates { market, span }).await
 }
 
 /// A market's candles

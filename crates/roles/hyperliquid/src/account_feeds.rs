@@ -5,6 +5,7 @@ use std::convert::Infallible;
 
 use axum::extract::ws::Utf8Bytes;
 use serde_json::json;
+use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::label::LabelledOrder;
@@ -12,7 +13,6 @@ use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
-use tokio::time::sleep;
 
 use crate::accounts::Account;
 use crate::channel::unpack;
@@ -22,13 +22,14 @@ use crate::history::shown;
 use crate::http::Caller;
 use crate::positions::Positions;
 use crate::shapes::Standing;
-use crate::socket::{Outbox, RESUME_AFTER, error, message};
+use crate::socket::{Outbox, message, outlast};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Private {
     Orders,
     Fills,
-    /// Fills again, under another name and with no snapshot.
+    Fundings,
+    /// Fills and funding again, under another name and with no snapshot.
     Events,
 }
 
@@ -82,6 +83,12 @@ impl Private {
                     &json!({ "isSnapshot": true, "user": user, "fills": fills, "incomplete": incomplete }),
                 ));
             }
+            Self::Fundings => {
+                let ((fundings, incomplete), user) =
+                    (account.payments_until(height).await?, account.link.token.wallet);
+                let data = json!({ "isSnapshot": true, "user": user, "fundings": fundings, "incomplete": incomplete });
+                snapshot = Some(message("userFundings", &data));
+            }
             Self::Events => {}
         }
         Ok(Follower { private: self, account, height, snapshot, open, gap, positions: None })
@@ -95,11 +102,9 @@ impl Follower {
         }
         loop {
             let Err(failure) = self.pass_on(&caller, &out).await;
-            if !failure.is_passing() {
+            if let Err(failure) = outlast(failure, &out).await {
                 return failure;
             }
-            _ = out.send(error(&failure)).await;
-            sleep(RESUME_AFTER).await;
         }
     }
 
@@ -116,11 +121,14 @@ impl Follower {
                 if !self.account.link.channel.is_usable() {
                     self.account.link = caller.link().await?;
                 }
+                // These come first, since reading them can fail and changes nothing here.
+                let payments = self.payments(height, &records).await?;
                 let text = match self.private {
                     Private::Orders => self.orders(height, &records).await?,
                     Private::Fills | Private::Events => self.fills(height, &records).await?,
+                    Private::Fundings => None,
                 };
-                if let Some(text) = text {
+                for text in payments.into_iter().chain(text) {
                     _ = out.send(text).await;
                 }
             }
@@ -245,6 +253,23 @@ impl Follower {
             return Err(Failure::unavailable());
         }
         Ok(states.into_iter().map(shown).collect())
+    }
+
+    pub async fn payments(&self, height: Height, records: &[Record]) -> Result<Vec<Utf8Bytes>> {
+        let is_payment =
+            |it: &&Record| matches!(it, Record::Balance(BalanceChange { cause: Cause::Funding { .. }, .. }));
+        let count = records.iter().filter(is_payment).count();
+        if count == 0 || matches!(self.private, Private::Orders | Private::Fills) {
+            return Ok(Vec::new());
+        }
+        let fundings = self.account.payments_of(height, count).await?;
+        Ok(match self.private {
+            Private::Events => fundings.iter().map(|it| message("user", &json!({ "funding": it }))).collect(),
+            _ => vec![message(
+                "userFundings",
+                &json!({ "user": self.account.link.token.wallet, "fundings": fundings }),
+            )],
+        })
     }
 
     pub async fn fills(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {

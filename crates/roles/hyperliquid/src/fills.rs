@@ -9,7 +9,7 @@ use tidewater_types::{Height, UnixMillis};
 
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
-use crate::pages::{MOST_SHOWN, newest, newest_first, of_blocks, oldest_first};
+use crate::pages::{MOST_SHOWN, between, newest, newest_first, of_blocks};
 use crate::positions::Starts;
 
 /// With its order's label.
@@ -47,27 +47,8 @@ impl Account {
         if page.incomplete { Err(not_all_kept()) } else { Ok(page.rows) }
     }
 
-    /// Both times are included. A client goes on from the last time that it got, so the answer has all of that time.
     pub async fn fills_between(&self, since: UnixMillis, last: Option<UnixMillis>) -> Result<Vec<FillRow>> {
-        let until = last.map(|last| last.saturating_add(1));
-        let (mut span, mut rows) = (Span { since: Some(since), until, ..oldest_first() }, Vec::new());
-        loop {
-            let page = self.labelled_fills(span).await?;
-            if page.incomplete {
-                return Err(not_all_kept());
-            }
-            span.after = page.rows.last().map(|row| row.cursor).or(span.after);
-            rows.extend(page.rows);
-            // Where an earlier release set the clock back, later blocks may have earlier times.
-            rows.sort_by_key(|row| row.time);
-            if let Some(last) = rows.get(MOST_SHOWN - 1).map(|row| row.time) {
-                rows.retain(|row| row.time <= last);
-                span.until = Some(last + 1);
-            }
-            if !page.more {
-                return Ok(rows);
-            }
-        }
+        between(MOST_SHOWN, since, last, |span| self.labelled_fills(span)).await?.ok_or_else(not_all_kept)
     }
 
     /// The `count` fills of one block.

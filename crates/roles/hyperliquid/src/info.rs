@@ -35,6 +35,9 @@ enum Question {
     UserFills { user: Address },
     UserFillsByTime { user: Address, start_time: UnixMillis, end_time: Option<UnixMillis> },
     ExtraAgents { user: Address },
+    FundingHistory { coin: String, start_time: UnixMillis, end_time: Option<UnixMillis> },
+    UserFunding { user: Address, start_time: Option<UnixMillis>, end_time: Option<UnixMillis> },
+    MaxBuilderFee {},
 }
 
 /// What would change the answer to a question or a subscription, and is not offered.
@@ -116,6 +119,13 @@ impl Caller {
                 let account = self.account(user).await?;
                 text(&account.show_fills(account.fills_between(start_time, end_time).await?).await?)
             }
+            Question::FundingHistory { coin, start_time, end_time } => {
+                text(&public.rates_between(&coin, start_time, end_time).await?)
+            }
+            Question::UserFunding { user, start_time, end_time } => {
+                text(&self.account(user).await?.payments_between(start_time.unwrap_or(0), end_time).await?)
+            }
+            Question::MaxBuilderFee {} => text(&0),
             Question::ExtraAgents { user } => text(&self.account(user).await?.agents().await?),
         })
     }

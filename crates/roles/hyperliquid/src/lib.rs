@@ -16,6 +16,7 @@ mod failure;
 mod feed;
 mod fills;
 mod funding;
+mod funding_history;
 mod history;
 mod http;
 mod info;
@@ -30,6 +31,7 @@ mod positions;
 mod shapes;
 mod signature;
 mod socket;
+mod state_feeds;
 mod submit;
 mod subscriptions;
 #[cfg(test)]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use tidewater_types::query::market::{MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{Cursor, MOST_ROWS, Page, PastAnswer, PastQuery, Row, Span};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Height, MarketId};
+use tidewater_types::{Height, MarketId, UnixMillis};
 
 use crate::channel::{Channel, unpack};
 use crate::failure::{Failure, Result};
@@ -67,6 +67,35 @@ pub async fn newest<T, F: Future<Output = Result<Page<T>>>>(
         page.incomplete = read(Span { since, limit: 1, ..span }).await?.incomplete;
     }
     Ok(page)
+}
+
+/// The first `count` rows from one time to another, which are both included, or `None` if some may be missing. A client
+/// goes on from the last time that it got, so all rows of that time follow.
+pub async fn between<T, F: Future<Output = Result<Page<T>>>>(
+    count: usize,
+    since: UnixMillis,
+    last: Option<UnixMillis>,
+    read: impl Fn(Span) -> F,
+) -> Result<Option<Vec<Row<T>>>> {
+    let until = last.map(|last| last.saturating_add(1));
+    let (mut span, mut rows) = (Span { since: Some(since), until, ..oldest_first() }, Vec::new());
+    loop {
+        let page = read(span).await?;
+        if page.incomplete {
+            return Ok(None);
+        }
+        span.after = page.rows.last().map(|row| row.cursor).or(span.after);
+        rows.extend(page.rows);
+        // Where an earlier release set the clock back, later blocks may have earlier times.
+        rows.sort_by_key(|row| row.time);
+        if let Some(last) = rows.get(count - 1).map(|row| row.time) {
+            rows.retain(|row| row.time <= last);
+            span.until = Some(last + 1);
+        }
+        if !page.more {
+            return Ok(Some(rows));
+        }
+    }
 }
 
 /// The rows of these blocks, oldest first. About `count` are expected.

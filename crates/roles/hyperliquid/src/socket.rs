@@ -35,6 +35,16 @@ pub fn message(channel: &str, data: &impl Serialize) -> Utf8Bytes {
     format!(r#"{{"channel":"{channel}","data":{}}}"#, text(data)).into()
 }
 
+/// Tells of a failure that will pass, and waits until its channel should try again. Any other is returned.
+pub async fn outlast(failure: Failure, out: &Outbox) -> std::result::Result<(), Failure> {
+    if !failure.is_passing() {
+        return Err(failure);
+    }
+    _ = out.send(error(&failure)).await;
+    tokio::time::sleep(RESUME_AFTER).await;
+    Ok(())
+}
+
 pub fn error(failure: &Failure) -> Utf8Bytes {
     message("error", &failure.message)
 }

@@ -21,6 +21,7 @@ use crate::info::Options;
 use crate::market_data::minutes;
 use crate::market_feeds::{self, Public};
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
+use crate::state_feeds::State;
 
 pub const MAX_SUBSCRIPTIONS: usize = 1024;
 /// With no token, as for the public elsewhere.
@@ -54,6 +55,15 @@ enum Subscription {
     UserFills {
         user: Address,
     },
+    UserFundings {
+        user: Address,
+    },
+    ClearinghouseState {
+        user: Address,
+    },
+    OpenOrders {
+        user: Address,
+    },
     #[serde(alias = "user")]
     UserEvents {
         user: Address,
@@ -64,6 +74,7 @@ enum Subscription {
 enum Name {
     Public(Public),
     Private(Private, Address),
+    State(State, Address),
 }
 
 /// A `subscribe` or an `unsubscribe`.
@@ -180,6 +191,9 @@ impl Subscriptions {
             Subscription::AllMids {} => Name::Public(Public::Mids),
             &Subscription::OrderUpdates { user } => Name::Private(Private::Orders, user),
             &Subscription::UserFills { user } => Name::Private(Private::Fills, user),
+            &Subscription::UserFundings { user } => Name::Private(Private::Fundings, user),
+            &Subscription::ClearinghouseState { user } => Name::State(State::Positions, user),
+            &Subscription::OpenOrders { user } => Name::State(State::OpenOrders, user),
             &Subscription::UserEvents { user } => Name::Private(Private::Events, user),
         })
     }
@@ -192,6 +206,10 @@ impl Subscriptions {
                     self.caller.markets().coins_with(&*self.caller.channel().await?, |_| true).await?;
                 let from = height.map(|height| Height(height.0 + 1));
                 Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
+            }
+            Name::State(state, user) => {
+                self.caller.account(user).await?.view().await?;
+                Box::pin(state.follow(self.caller.clone(), user, out))
             }
             Name::Private(private, user) => {
                 let account = self.caller.account(user).await?;

@@ -11,7 +11,7 @@ from ._subscription import Subscription
 from ._time import Backoff
 from .actions import PerClass
 from .errors import QueryFailed, TidewaterError
-from .market import Candle, Interval, Period, Ticker, TradeRow
+from .market import Candle, FundingRateRow, Interval, Period, Ticker, TradeRow
 from .outcomes import Details, Fate
 
 T = TypeVar("T")
@@ -60,6 +60,10 @@ class Reader:
     async def trades(self, market: str, **span: Unpack[past.Span]) -> past.Page[TradeRow]:
         """One page of a market's trades, the newest first unless `newest_first` is false."""
         return _present((await self._ask("trades", market=market, span=span)).trades)
+
+    async def funding_rates(self, market: str, **span: Unpack[past.Span]) -> past.Page[FundingRateRow]:
+        """One page of the rates that a market has charged, the newest first unless `newest_first` is false."""
+        return _present((await self._ask("funding_rates", market=market, span=span)).funding_rates)
 
     async def candles(self, market: str, interval: Interval = "1m", **period: Unpack[Period]) -> list[Candle]:
         """Oldest first. A period without a trade has no candle."""

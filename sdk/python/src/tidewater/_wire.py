@@ -53,6 +53,7 @@ class AnswerBody(Plain):
     tickers: list[market.Ticker] | None = None
     days: list[market.Candle] | None = None
     trades: past.Page[market.TradeRow] | None = None
+    funding_rates: past.Page[market.FundingRateRow] | None = None
     candles: list[market.Candle] | None = None
     accounts: list[views.AccountSummary] | None = None
     details: outcomes.Details | None = None

@@ -51,6 +51,16 @@ class TradeRow(Plain):
     kind: str
 
 
+class FundingRateRow(Plain):
+    """Longs paid shorts `rate_ppb` billionths of their positions' value at `price`."""
+
+    cursor: str
+    time_ms: int
+    market: str
+    rate_ppb: int
+    price: Decimal
+
+
 class Candle(Plain):
     """A period's trades on the book."""
 

@@ -57,15 +57,20 @@ pub enum MarketQuery {
     FullTickers {
         market: Option<MarketId>,
     },
+    FundingRates {
+        market: MarketId,
+        span: Span,
+    },
 }
 
 impl MarketQuery {
     pub fn market(self) -> Option<MarketId> {
         match self {
             Self::Tickers { market } | Self::FullTickers { market } | Self::Days { market } => market,
-            Self::Trades { market, .. } | Self::Candles { market, .. } | Self::Depth { market } => {
-                Some(market)
-            }
+            Self::Trades { market, .. }
+            | Self::FundingRates { market, .. }
+            | Self::Candles { market, .. }
+            | Self::Depth { market } => Some(market),
         }
     }
 }
@@ -78,6 +83,7 @@ pub enum MarketAnswer {
     Candles { market: MarketId, candles: Vec<Candle> },
     Depth(Depth),
     FullTickers { height: Height, time: UnixMillis, tickers: Vec<FullTicker> },
+    FundingRates(Page<FundingRate>),
 }
 
 /// Levels from the best price outwards. It holds all of block `height`, and may hold cancels and post-only orders of the next.
@@ -131,6 +137,14 @@ pub struct Trade {
     pub price: Price,
     pub size: Size,
     pub kind: FillKind,
+}
+
+/// Longs paid shorts this many billionths of their positions' value at `price`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FundingRate {
+    pub market: MarketId,
+    pub rate_ppb: i64,
+    pub price: Price,
 }
 
 /// A period's trades on the book. Deleveraging and settlement are left out, since nobody bid their prices.

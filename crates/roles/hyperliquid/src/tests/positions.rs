@@ -271,3 +271,32 @@ async fn funding_says_that_it_lacks_history_until_that_is_repaired() {
     tokio::time::sleep(Duration::from_secs(61)).await;
     assert_funding(&account, &past).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_payment_of_funding_is_the_same_in_the_history_and_on_the_socket() {
+    let mut past = Past::default();
+    past.trade(0, -3);
+    [5, 6, -7].into_iter().for_each(|amount| past.pay(0, amount));
+    let records = Vec::from_iter(past.funding[1..].iter().map(|row| Record::Balance(row.item)));
+    let (account, past) = account_with(past).await;
+    let mut listed = account.payments_between(START + 2, None).await.unwrap();
+    let wanted = ["-0.000006", "0.000007"].map(|usdc| {
+        serde_json::json!({
+            "time": START + 2, "coin": "BTC", "usdc": usdc, "szi": "-3", "fundingRate": "0.000000001", "nSamples": null,
+        })
+    });
+    assert_eq!(listed.len(), 2);
+    for (row, wanted) in listed.iter_mut().zip(&wanted) {
+        assert_eq!(row["delta"].as_object_mut().unwrap().remove("type").unwrap(), "funding");
+        assert_eq!(&row["delta"], wanted);
+    }
+    let follower = Private::Fundings.start(account_of(&account), Height(1)).await.unwrap();
+    let heard = follower.payments(Height(2), &records).await.unwrap();
+    assert_eq!(
+        serde_json::from_str::<Value>(&heard[0]).unwrap()["data"]["fundings"],
+        serde_json::json!(wanted)
+    );
+    assert_eq!(account.payments_until(Height(1)).await.unwrap().0.len(), 1);
+    lock(&past).lost = Some(Height(1));
+    assert_eq!(account.payments_between(0, None).await.unwrap_err().status, 410);
+}

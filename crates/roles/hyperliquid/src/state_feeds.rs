@@ -1,0 +1,73 @@
+//! The private channels that send a whole answer again whenever it has changed.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use serde_json::{Value, json};
+use tidewater_types::client::{Topic, Update};
+use tokio::time::{sleep, timeout};
+
+use crate::Address;
+use crate::accounts::Account;
+use crate::failure::{Failure, Result};
+use crate::feed::Feed;
+use crate::http::Caller;
+use crate::socket::{Outbox, message, outlast};
+
+/// Between two reads. Marks move equity with no record on the account, so it is read again after the longest.
+const LEAST_WAIT: Duration = Duration::from_millis(100);
+const LONGEST_WAIT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum State {
+    Positions,
+    OpenOrders,
+}
+
+impl State {
+    pub async fn follow(self, caller: Caller, user: Address, out: Outbox) -> Failure {
+        loop {
+            let Err(failure) = self.pass_on(&caller, user, &out).await;
+            if let Err(failure) = outlast(failure, &out).await {
+                return failure;
+            }
+        }
+    }
+
+    async fn pass_on(self, caller: &Caller, user: Address, out: &Outbox) -> Result<Infallible> {
+        let (channel, field) = match self {
+            Self::Positions => ("clearinghouseState", "clearinghouseState"),
+            Self::OpenOrders => ("openOrders", "orders"),
+        };
+        let account = caller.account(user).await?;
+        let (key, topic) = (account.link.token.public_key(), Topic::Account(account.id()));
+        let (mut feed, mut sent) = (Feed::open(&caller.service.bridge, Some(key), topic, None).await?, None);
+        loop {
+            let state = self.read(&account).await?;
+            let mut timeless = state.clone();
+            timeless.get_mut("time").map(Value::take);
+            if sent.as_ref() != Some(&timeless) {
+                _ = out.send(message(channel, &json!({ "dex": "", "user": user, field: state }))).await;
+                sent = Some(timeless);
+            }
+            sleep(LEAST_WAIT).await;
+            timeout(LONGEST_WAIT - LEAST_WAIT, await_change(&mut feed, &account)).await.unwrap_or(Ok(()))?;
+        }
+    }
+
+    async fn read(self, account: &Account) -> Result<Value> {
+        match self {
+            Self::Positions => account.state().await,
+            Self::OpenOrders => Ok(serde_json::from_str(&account.open_orders().await?)?),
+        }
+    }
+}
+
+async fn await_change(feed: &mut Feed, account: &Account) -> Result<()> {
+    let records = |update| usize::from(matches!(update, Update::Account(records) if !records.is_empty()));
+    loop {
+        if let (heights, 1..) = feed.next_run(records).await? {
+            return account.link.channel.catch_up(*heights.end()).await;
+        }
+    }
+}
