@@ -19,5 +19,8 @@ mod store;
 mod support;
 mod survivor;
 mod up;
+// Only such a build can play the next release.
+#[cfg(debug_assertions)]
+mod upgrading;
 #[path = "../weed/mod.rs"]
 mod weed;

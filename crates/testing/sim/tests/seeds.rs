@@ -33,6 +33,8 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "sieges",
         "slow venues",
         "snapshots lent",
+        "steps back",
+        "upgrades",
         "workers added",
         "workers removed",
         "wrong clocks",
@@ -157,6 +159,11 @@ fn the_four_that_are_left_restart_one_at_a_time_with_any_disk() {
 #[test]
 fn a_change_of_the_number_of_workers_keeps_every_promise_with_no_excuse() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::ChangeShards, seed));
+}
+
+#[test]
+fn an_upgrade_goes_forward_back_and_forward_again_with_kills_at_each_stage() {
+    assert_all_pass(0..16, |seed| run_ambush(Ambush::KillThroughoutAnUpgrade, seed));
 }
 
 #[test]
