@@ -22,7 +22,7 @@ const DO_NOT_RESTART: u8 = 78;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// Such as primary-0, worker-0-1, gateway-0 or follower-0
+    /// Such as primary-0, worker-0-1, gateway-0, follower-0 or relay-0
     name: NodeName,
     /// The folder with cluster.toml and this node's certificate. Its data goes there too
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
@@ -75,7 +75,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
     if cluster.pace_us <= longest_pace_us {
         match args.name.0 {
-            NodeId::Worker(..) => memory::stay_ahead_of_the_heap(32, RESTART)?,
+            NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
             node => {
                 memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(cluster, node))?;

@@ -17,6 +17,7 @@ mod past;
 mod public_certificate;
 mod python;
 mod quoting;
+mod relays;
 mod released;
 mod risk;
 mod sick;

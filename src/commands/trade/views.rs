@@ -105,6 +105,16 @@ pub enum Watched {
     Headers,
     /// A snapshot of a book, and then its changes
     Book { market: String },
+    /// A book's best levels, as they change
+    Depth {
+        market: String,
+        /// Of each side: 1, 5, 10, 20, 50 or 100 [default: 20]
+        #[arg(long)]
+        levels: Option<u16>,
+        /// The least time between updates: 0, 100, 250 or 1000 [default: 100]
+        #[arg(long)]
+        interval_ms: Option<u16>,
+    },
     /// A market's trades
     Trades { market: String },
     /// The mark, best prices, funding, open interest and halts of one market or of all, as they change
@@ -212,6 +222,7 @@ async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow:
     let topic = match watched {
         Watched::Headers => Topic::Headers {},
         Watched::Book { market } => Topic::Book { market },
+        Watched::Depth { market, levels, interval_ms } => Topic::Depth { market, levels, interval_ms },
         Watched::Trades { market } => Topic::Trades { market },
         Watched::Tickers { market } => Topic::Tickers { market },
         Watched::Account(on) => Topic::Account { account: on.account },

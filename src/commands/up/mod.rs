@@ -35,6 +35,9 @@ pub struct Args {
     /// How many followers to run beside the replicas
     #[arg(long, default_value_t = 0)]
     followers: u16,
+    /// How many relays feed the gateways: none, or at least two
+    #[arg(long, default_value_t = 0)]
+    relays: u16,
     /// Keep the demo markets still: no price moves, and nobody requotes or takes
     #[arg(long)]
     still: bool,
@@ -46,6 +49,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         shards: before.map_or(Options::default().shards, |before| before.shards),
         topology: args.topology,
         followers: args.followers,
+        relays: args.relays,
         steady_ports: true,
         ..Options::default()
     };

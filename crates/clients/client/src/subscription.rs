@@ -28,7 +28,7 @@ impl Sender {
     pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
         let cursor = match (from, topic) {
-            (Some(_), _) | (None, Topic::Book(_)) => from,
+            (Some(_), _) | (None, Topic::Book(_) | Topic::Depth(_)) => from,
             (None, _) => Some(Height(self.present().await?.0 + 1)),
         };
         let mut subscription = Subscription {

@@ -332,7 +332,7 @@ impl Gateway {
                 self.signatures.job_done();
                 claims.into_iter().for_each(|(claim, holds)| self.verified(now, claim, holds));
             }
-            Finding::Indexed(height, index) => self.feeds.cache.indexed(height, index),
+            Finding::Indexed(index) => self.feeds.supply.indexed(*index),
         }
     }
 

@@ -1,11 +1,10 @@
 //! Work too slow for the thread that trades. A job is a pure function, so it can run anywhere.
 
 use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
-use tidewater_types::block::Block;
+use tidewater_feeds::{Body, Index};
 use tidewater_types::{Entry, Height, HolderId, Micros, PublicKey};
 
 use crate::ConnectionId;
-use crate::feeds::Index;
 
 pub struct Job(pub(crate) Work);
 
@@ -14,13 +13,13 @@ pub struct Done(pub(crate) Finding);
 
 pub(crate) enum Work {
     Verify(Vec<Claim>),
-    Index(Block),
+    Index(Body),
 }
 
 pub(crate) enum Finding {
     /// Each claim, and whether its signature holds.
     Verified(Vec<(Claim, bool)>),
-    Indexed(Height, Index),
+    Indexed(Box<Index>),
 }
 
 /// A signature that has not been checked yet.
@@ -70,7 +69,7 @@ impl Job {
     pub fn run(self) -> Done {
         Done(match self.0 {
             Work::Verify(claims) => Finding::Verified(verify(claims)),
-            Work::Index(block) => Finding::Indexed(block.header.height, Index::of(&block.body)),
+            Work::Index(body) => Finding::Indexed(body.index().into()),
         })
     }
 }

@@ -1,5 +1,6 @@
 //! The limits that a client can meet. `docs/protocol.md` states each of them.
 
+pub use tidewater_feeds::TICKERS_EVERY_US;
 use tidewater_types::Micros;
 pub use tidewater_types::peer::ANSWER_TIMEOUT_US;
 
@@ -51,14 +52,12 @@ pub const MAX_SUBSCRIPTIONS_PER_HOLDER: u32 = 1024;
 pub const SLOW_READER_US: Micros = 5_000_000;
 /// A topic that has said nothing for between one and two times this many blocks sends an empty update.
 pub const CURSOR_EVERY_BLOCKS: u64 = 64;
-/// Tickers are looked at this often, and with each block where those are slower.
-pub const TICKERS_EVERY_US: Micros = 50_000;
 
 /// Queries and new subscriptions of one connection that need no login. It may use two seconds' worth at once. All
 /// such connections together have the rate of one holder.
 pub const PUBLIC_QUERIES_PER_S: u64 = 100;
 /// Unanswered, of all of them. It is several times what one connection can ask at once.
 pub const MAX_PUBLIC_QUERIES: u32 = 1024;
-pub const MAX_PUBLIC_SUBSCRIPTIONS: u32 = 1 << 13;
+pub const MAX_PUBLIC_SUBSCRIPTIONS: u32 = 1 << 14;
 /// A connection that has this many subscriptions needs a login for more.
 pub const MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION: usize = 128;

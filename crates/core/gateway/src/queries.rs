@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_feeds::Want;
 use tidewater_types::admin::AdminAnswer;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
@@ -11,7 +12,7 @@ use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, SenderId};
+use tidewater_types::{Fate, HolderId, Micros, NodeId, SenderId};
 
 use crate::feeds::SubscriptionId;
 use crate::limits::{
@@ -30,8 +31,7 @@ const QUERIES_PER_TURN: usize = 512;
 pub enum Waiter {
     Client { connection: ConnectionId, id: u32 },
     Subscription { connection: ConnectionId, id: SubscriptionId },
-    BlockCache(Height),
-    Tickers,
+    Supply(Want),
 }
 
 pub struct Question {
@@ -302,7 +302,7 @@ impl Queries {
                         Waiter::Client { connection, .. } | Waiter::Subscription { connection, .. } => {
                             connection.0
                         }
-                        Waiter::BlockCache(_) | Waiter::Tickers => 0,
+                        Waiter::Supply(_) => 0,
                     };
                     out.send(
                         node,

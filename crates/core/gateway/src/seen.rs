@@ -6,7 +6,7 @@ use tidewater_types::{Height, NodeId};
 /// The outcomes that one connection has been given.
 #[derive(Clone, Copy, Default)]
 pub struct Seen {
-    newest: Height,
+    pub newest: Height,
     /// The node that gave the last one, and the newest block of those that others gave.
     pub source: Option<NodeId>,
     elsewhere: Height,

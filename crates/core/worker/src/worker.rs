@@ -536,7 +536,7 @@ impl Machine for Worker {
                 self.gateways.remove(&gateway);
                 self.intake.arrivals.gateways.note(now.mono_us, gateway, None);
             }
-            NodeId::Executor(_) | NodeId::Follower(_) => {
+            NodeId::Executor(_) | NodeId::Follower(_) | NodeId::Relay(_) => {
                 self.streams.remove(&peer);
                 if peer == NodeId::Executor(self.replica) {
                     self.settings.lose_executor();

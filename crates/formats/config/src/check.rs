@@ -10,7 +10,7 @@ use crate::{Address, ClusterFile, HostList, Mistake};
 pub const MAX_SHARDS: u8 = 64;
 const MAX_HISTORY_MB: u64 = 1_000_000_000;
 const MAX_REGIONS: usize = 16;
-/// Of gateways, and of followers.
+/// Of gateways, of followers and of relays.
 const MAX_EDGE_NODES: usize = 4096;
 
 pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
@@ -52,6 +52,9 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
             Mistake::unless(feeds, format!("{key}[{place}]"), "must be an executor or an earlier follower")?;
         }
     }
+    rising("relay", file.relays.iter().map(|it| it.number.0).collect())?;
+    relay_regions(file.relays.iter().map(|it| it.region).collect(), &file.round_trips_ms)?;
+    file.check_feed_sources()?;
     addresses(file)
 }
 
@@ -93,7 +96,17 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
         region(follower.region, &list.round_trips_ms, format!("follower[{index}].region"))?;
         host(&follower.host, format!("follower[{index}].host"))?;
     }
-    Ok(())
+    numbers("relay", &Vec::from_iter(list.relays.iter().map(|it| Some(it.number.0))))?;
+    Mistake::unless(list.relays.len() != 1, "relay", "one would have no spare: list none, or at least two")?;
+    relay_regions(list.relays.iter().map(|it| it.region).collect(), &list.round_trips_ms)?;
+    list.relays.iter().enumerate().try_for_each(|(index, it)| host(&it.host, format!("relay[{index}].host")))
+}
+
+fn relay_regions(regions: Vec<u8>, round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {
+    Mistake::unless(regions.len() <= MAX_EDGE_NODES, "relay", format!("the limit is {MAX_EDGE_NODES}"))?;
+    (0..)
+        .zip(regions)
+        .try_for_each(|(index, it)| region(it, round_trips_ms, format!("relay[{index}].region")))
 }
 
 fn settings(shards: u8, pace_us: Micros, history: Retention) -> Result<(), Mistake> {
@@ -208,6 +221,9 @@ fn addresses(file: &ClusterFile) -> Result<(), Mistake> {
     }
     for (index, follower) in file.followers.iter().enumerate() {
         keyed.push((format!("follower[{index}].address"), &follower.address));
+    }
+    for (index, relay) in file.relays.iter().enumerate() {
+        keyed.push((format!("relay[{index}].address"), &relay.address));
     }
 
     let mut users = HashMap::new();

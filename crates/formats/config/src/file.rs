@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec,
+    Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, RelayId, ReplicaId, Shard, codec,
 };
 
 use crate::toml_file::parse_toml;
@@ -63,6 +63,8 @@ pub struct ClusterFile {
     pub gateways: Vec<Gateway>,
     #[serde(default, rename = "follower", skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<Follower>,
+    #[serde(default, rename = "relay", skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<crate::Relay>,
 }
 
 /// The last restore that the operator began.
@@ -122,6 +124,9 @@ pub struct Gateway {
     /// Takes feeds and queries off the replicas.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerId>,
+    /// Its feeds come from one of these, best first, and then from no follower or replica.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub relays: Vec<RelayId>,
     /// It faces no internet, so replicas take its word for the operator and the oracle.
     #[serde(default)]
     pub private: bool,
@@ -240,7 +245,7 @@ impl ClusterFile {
             [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().chain(workers)
         });
         let edge = self.gateway_ids().map(NodeId::Gateway).chain(self.follower_ids().map(NodeId::Follower));
-        replicas.chain(edge.collect::<Vec<_>>())
+        replicas.chain(edge.chain(self.relays.iter().map(|it| NodeId::Relay(it.number))).collect::<Vec<_>>())
     }
 
     /// The nodes that are processes: all but the executors, which run inside their primaries.
@@ -273,6 +278,7 @@ impl ClusterFile {
             }
             NodeId::Gateway(_) => None,
             NodeId::Follower(id) => Some(&self.followers[self.follower_index(id)?].address),
+            NodeId::Relay(id) => Some(&self.relays[self.relay_index(id)?].address),
         }
     }
 
@@ -285,6 +291,7 @@ impl ClusterFile {
             }
             NodeId::Gateway(id) => &self.gateway(id).admin,
             NodeId::Follower(id) => &self.follower(id).admin,
+            NodeId::Relay(id) => &self.relay(id).admin,
         }
     }
 
@@ -315,6 +322,7 @@ impl ClusterFile {
             }
             NodeId::Gateway(id) => self.replicas[self.gateway(id).home.index()].region,
             NodeId::Follower(id) => self.follower(id).region,
+            NodeId::Relay(id) => self.relay(id).region,
         }
     }
 }
@@ -338,10 +346,11 @@ impl std::str::FromStr for NodeName {
                 Some(NodeId::Worker(ReplicaId(replica.parse().ok()?), Shard(shard.parse().ok()?)))
             }
             ["gateway", id] => Some(NodeId::Gateway(GatewayId(id.parse().ok()?))),
+            ["relay", id] => Some(NodeId::Relay(RelayId(id.parse().ok()?))),
             ["follower", id] => Some(NodeId::Follower(FollowerId(id.parse().ok()?))),
             _ => None,
         };
-        let names = "primary-0, executor-0, worker-0-1, gateway-0 or follower-0";
+        let names = "primary-0, executor-0, worker-0-1, gateway-0, relay-0 or follower-0";
         parse().map(Self).ok_or_else(|| format!("{text:?} is not a name like {names}"))
     }
 }

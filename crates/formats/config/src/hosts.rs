@@ -7,11 +7,11 @@ use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, GatewayId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::{
-    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION,
-    Worker, check, keys, read_toml,
+    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Relay, RelayHost, Replica,
+    Restore, VERSION, Worker, check, keys, read_toml,
 };
 
-/// How many followers one node feeds while all is well.
+/// How many followers or relays one node feeds while all is well.
 const FAN_OUT: usize = 4;
 const PACE_PER_WORKER_US: Micros = 1_000;
 /// The longest that is chosen unasked.
@@ -41,6 +41,8 @@ pub struct HostList {
     pub gateways: Vec<GatewayHost>,
     #[serde(default, rename = "follower")]
     pub followers: Vec<FollowerHost>,
+    #[serde(default, rename = "relay")]
+    pub relays: Vec<RelayHost>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -155,6 +157,7 @@ impl HostList {
             replicas: Vec::new(),
             gateways: Vec::new(),
             followers: Vec::new(),
+            relays: Vec::new(),
         };
         // Replicas come first, so that adding a gateway or a follower moves none of their ports.
         for replica @ ReplicaHosts { region, host, .. } in ReplicaId::all().map(|id| self.replica(id)) {
@@ -174,10 +177,22 @@ impl HostList {
                 workers,
             });
         }
-        for GatewayHost { number, home, host, follower, private, names } in self.gateways.iter().cloned() {
+        for line in &self.gateways {
+            let (relays, GatewayHost { number, home, host, follower, private, names }) =
+                (self.relays_of(line), line.clone());
             let (clients, http, admin) =
                 (address(&host, false)?, address(&host, false)?, address(&host, true)?);
-            cluster.gateways.push(Gateway { number, home, clients, http, admin, follower, private, names });
+            cluster.gateways.push(Gateway {
+                number,
+                home,
+                clients,
+                http,
+                admin,
+                follower,
+                relays,
+                private,
+                names,
+            });
         }
         for &FollowerHost { number, region, ref host, archive, archive_from } in &self.followers {
             let (address, admin) = (address(host, false)?, address(host, true)?);
@@ -192,6 +207,17 @@ impl HostList {
                 archive_from,
             });
         }
+        for line @ &RelayHost { number, region, ref host } in &self.relays {
+            let (address, admin) = (address(host, false)?, address(host, true)?);
+            cluster.relays.push(Relay {
+                number,
+                region,
+                address,
+                admin,
+                upstreams: self.relay_upstreams(line),
+            });
+        }
+        cluster.relays.sort_by_key(|it| it.number);
         cluster.gateways.sort_by_key(|it| it.number);
         cluster.followers.sort_by_key(|it| it.number);
         Ok(cluster)
@@ -203,21 +229,27 @@ impl HostList {
         let earlier = self.followers.iter().filter(|it| it.region == region && it.number < number);
         let mut earlier: Vec<FollowerId> = earlier.filter_map(|it| it.number).collect();
         earlier.sort_unstable();
-        let place = earlier.len();
+        let parents = parents(earlier.len()).map(|parent| NodeId::Follower(earlier[parent]));
+        parents.chain(self.executors_around(region, earlier.len())).take(3).map(NodeName).collect()
+    }
 
+    /// The nearest first. Ties go round from replica `place`.
+    pub(crate) fn executors_around(&self, region: u8, place: usize) -> impl Iterator<Item = NodeId> {
         let distance_ms = |replica: &ReplicaId| {
             self.round_trips_ms[usize::from(region)][usize::from(self.replica(*replica).region)]
         };
         let mut replicas: Vec<ReplicaId> = ReplicaId::all().collect();
         replicas.rotate_left(place % REPLICAS);
         replicas.sort_by(|a, b| distance_ms(a).total_cmp(&distance_ms(b)));
-
-        let parent = place.checked_sub(2).map(|child| child / FAN_OUT);
-        let cousin = parent.and_then(|parent| parent.checked_sub(2)).map(|child| (child ^ FAN_OUT) + 2);
-        let parents = [parent, parent.map(|parent| parent ^ 1), cousin];
-        let parents = parents.into_iter().flatten().map(|parent| NodeId::Follower(earlier[parent]));
-        parents.chain(replicas.into_iter().map(NodeId::Executor)).take(3).map(NodeName).collect()
+        replicas.into_iter().map(NodeId::Executor)
     }
+}
+
+/// The places that can feed this one in a region's two trees, best first. The first two are the roots.
+pub(crate) fn parents(place: usize) -> impl Iterator<Item = usize> {
+    let parent = place.checked_sub(2).map(|child| child / FAN_OUT);
+    let cousin = parent.and_then(|parent| parent.checked_sub(2)).map(|child| (child ^ FAN_OUT) + 2);
+    [parent, parent.map(|parent| parent ^ 1), cousin].into_iter().flatten()
 }
 
 /// A venue keeps its genesis keys even if their secret halves have been moved somewhere safer, and the

@@ -5,7 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, UdpSocket};
 
 use tidewater_types::NodeId;
 
-use crate::{Address, ClusterFile, Follower, Gateway, Replica, Worker};
+use crate::{Address, ClusterFile, Follower, Gateway, Relay, Replica, Worker};
 
 /// The same fields, whether `$file` is borrowed with `mut` or not.
 macro_rules! listeners {
@@ -23,6 +23,11 @@ macro_rules! listeners {
                 let index = $file.gateway_index(id).expect("the file has this gateway");
                 let Gateway { clients, http, admin, .. } = &$($mut)? $file.gateways[index];
                 vec![clients, http, admin]
+            }
+            NodeId::Relay(id) => {
+                let index = $file.relay_index(id).expect("the file has this relay");
+                let Relay { address, admin, .. } = &$($mut)? $file.relays[index];
+                vec![address, admin]
             }
             NodeId::Follower(id) => {
                 let index = $file.follower_index(id).expect("the file has this follower");

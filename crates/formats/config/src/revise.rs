@@ -97,6 +97,7 @@ pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]
     let everywhere = before.settings_digest() != now.settings_digest();
     let differs = |node| match node {
         NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
+        NodeId::Relay(id) => before.relay(id) != now.relay(id),
         NodeId::Follower(id) => {
             let of = |file: &ClusterFile| Follower { archive_from: None, ..file.follower(id).clone() };
             of(before) != of(now)

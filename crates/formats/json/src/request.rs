@@ -193,6 +193,14 @@ pub enum Topic {
     Book {
         market: String,
     },
+    /// The best `levels` of each side, as a `book_snapshot` whenever they change, but at most once in `interval_ms`.
+    Depth {
+        market: String,
+        /// 1, 5, 10, 20, 50 or 100. By default 20.
+        levels: Option<u16>,
+        /// 0, 100, 250 or 1000. By default 100.
+        interval_ms: Option<u16>,
+    },
     Trades {
         market: String,
     },
@@ -410,6 +418,11 @@ impl Topic {
             Self::Blocks {} => T::Blocks,
             Self::Tickers { market } => T::FullTickers(resolve_any(market, catalog)?),
             Self::Book { market } => T::Book(catalog.id(market)?),
+            Self::Depth { market, levels, interval_ms } => {
+                let (levels, interval_ms) = (levels.unwrap_or(20), interval_ms.unwrap_or(100));
+                let depth = client::Depth { market: catalog.id(market)?, levels, interval_ms };
+                depth.is_offered().then_some(T::Depth(depth)).ok_or(Invalid::Shape(client::Depth::CHOICES))?
+            }
             Self::Trades { market } => T::Trades(catalog.id(market)?),
             Self::Account { account } => T::Account(AccountId(*account)),
         })
@@ -424,6 +437,11 @@ impl Topic {
                 Self::Tickers { market: describe_any(market, catalog)? }
             }
             T::Book(market) => Self::Book { market: catalog.symbol(market)? },
+            T::Depth(client::Depth { market, levels, interval_ms }) => Self::Depth {
+                market: catalog.symbol(market)?,
+                levels: Some(levels),
+                interval_ms: Some(interval_ms),
+            },
             T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },
             T::Account(account) => Self::Account { account: account.0 },
         })

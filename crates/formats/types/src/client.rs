@@ -219,15 +219,41 @@ pub enum Topic {
     Tickers(Option<MarketId>),
     /// As `Tickers`, and says which markets are delisted.
     FullTickers(Option<MarketId>),
+    /// A book's best levels, as an [`Update::BookSnapshot`] whenever they change. It has no past.
+    Depth(Depth),
+}
+
+/// The best `levels` of each side of a book, at most once in `interval_ms`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Depth {
+    pub market: MarketId,
+    pub levels: u16,
+    pub interval_ms: u16,
+}
+
+impl Depth {
+    /// There are few choices, so that many subscribers share each update.
+    pub const CHOICES: &str =
+        "`levels` must be 1, 5, 10, 20, 50 or 100, and `interval_ms` 0, 100, 250 or 1000";
+
+    pub fn is_offered(self) -> bool {
+        matches!((self.levels, self.interval_ms), (1 | 5 | 10 | 20 | 50 | 100, 0 | 100 | 250 | 1_000))
+    }
 }
 
 impl Topic {
+    /// The topic whose data it is made from.
+    pub fn basis(self) -> Self {
+        match self {
+            Self::FullTickers(market) => Self::Tickers(market),
+            Self::Depth(depth) => Self::Book(depth.market),
+            _ => self,
+        }
+    }
+
     /// Whether [`SenderId::PUBLIC`] may follow it.
     pub fn is_public(self) -> bool {
-        matches!(
-            self,
-            Self::Headers | Self::Book(_) | Self::Trades(_) | Self::Tickers(_) | Self::FullTickers(_)
-        )
+        matches!(self.basis(), Self::Headers | Self::Book(_) | Self::Trades(_) | Self::Tickers(_))
     }
 }
 

@@ -137,8 +137,8 @@ pub struct Lineage {
     pub begun: bool,
     /// See [`EpochTag`].
     pub tag: u32,
-    /// Only in a greeting: the node's replica is committing with a quorum just now. A machine that boots from a history
-    /// which was given up cannot say that, however high its epoch is.
+    /// Only in a greeting: the node's replica is committing with a quorum just now, or a relay is getting blocks. A machine
+    /// that boots from a history which was given up cannot say that, however high its epoch is.
     pub is_live: bool,
 }
 
@@ -196,8 +196,10 @@ impl Lineage {
 
     /// What `me` becomes on hearing of `theirs` from `peer`.
     pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
-        // A gateway's key may be stolen, and a follower knows only what it was told.
-        let Some(replica) = peer.replica() else { return self };
+        // A gateway's key may be stolen, and a follower knows only what it was told. Most relays hear only relays.
+        if peer.replica().is_none() && !matches!((me, peer), (NodeId::Relay(_), NodeId::Relay(_))) {
+            return self;
+        }
         if self.is_with(theirs) {
             // A primary's own commits will say whose its chain is.
             let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
@@ -207,14 +209,11 @@ impl Lineage {
         match (me, peer) {
             _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
-            (NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
-                if theirs.since <= self.epoch {
-                    Self { since: self.since, ..afresh }
-                } else {
-                    afresh
-                }
+            (NodeId::Worker(own, _), NodeId::Primary(replica)) if own == replica => {
+                if theirs.since <= self.epoch { Self { since: self.since, ..afresh } } else { afresh }
             }
-            (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _)
+            (NodeId::Primary(_), NodeId::Primary(_))
+            | (NodeId::Gateway(_) | NodeId::Follower(_) | NodeId::Relay(_), _)
                 if theirs.begun && (theirs.is_live || !self.is_born()) =>
             {
                 afresh

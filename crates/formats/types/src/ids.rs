@@ -57,6 +57,8 @@ number! {
     GatewayId(u16);
     /// A follower's number in the cluster file.
     FollowerId(u16);
+    /// A relay's number in the cluster file.
+    RelayId(u16);
     /// A random number that names one run of a process. 0 is none.
     Incarnation(u64);
 }
@@ -130,14 +132,15 @@ pub enum NodeId {
     Worker(ReplicaId, Shard),
     Gateway(GatewayId),
     Follower(FollowerId),
+    Relay(RelayId),
 }
 
 impl NodeId {
-    /// The replica that this node is part of. Gateways and followers are part of none.
+    /// The replica that this node is part of. Gateways, followers and relays are part of none.
     pub fn replica(self) -> Option<ReplicaId> {
         match self {
             Self::Primary(replica) | Self::Executor(replica) | Self::Worker(replica, _) => Some(replica),
-            Self::Gateway(_) | Self::Follower(_) => None,
+            Self::Gateway(_) | Self::Follower(_) | Self::Relay(_) => None,
         }
     }
 }
@@ -150,6 +153,7 @@ impl fmt::Display for NodeId {
             Self::Worker(replica, shard) => write!(f, "worker-{replica}-{shard}"),
             Self::Gateway(gateway) => write!(f, "gateway-{gateway}"),
             Self::Follower(follower) => write!(f, "follower-{follower}"),
+            Self::Relay(relay) => write!(f, "relay-{relay}"),
         }
     }
 }

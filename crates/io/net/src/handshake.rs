@@ -307,7 +307,9 @@ impl Handshake {
         if self.dialled.is_none() {
             // It is sent whatever the verdict, so that both ends can log a mismatch.
             let is_fed = refusal.is_none()
-                && theirs.as_ref().is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_)));
+                && theirs
+                    .as_ref()
+                    .is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_) | NodeId::Relay(_)));
             let members = is_fed.then(|| admission.newest_members());
             append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields));
             self.stream.flush()?;

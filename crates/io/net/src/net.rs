@@ -82,7 +82,7 @@ impl Net {
                 NodeId::Gateway(_) | NodeId::Worker(..) | NodeId::Follower(_) => {
                     cluster.pace_us / TURNS_PER_PACE
                 }
-                NodeId::Primary(_) | NodeId::Executor(_) => 0,
+                NodeId::Primary(_) | NodeId::Executor(_) | NodeId::Relay(_) => 0,
             },
         })
     }
@@ -154,11 +154,13 @@ impl Net {
         }
     }
 
-    /// The followers that this node feeds dial again at once, and are told the members in its greeting.
+    /// The followers and relays that this node feeds dial again at once, and are told the members in its greeting.
     fn pass_members_on(&mut self, now_us: Micros) {
         self.review_links(now_us);
-        let fed =
-            self.links.iter().filter(|(_, link)| !link.dialled && matches!(link.peer, NodeId::Follower(_)));
+        let fed = self
+            .links
+            .iter()
+            .filter(|(_, link)| !link.dialled && matches!(link.peer, NodeId::Follower(_) | NodeId::Relay(_)));
         for peer in fed.map(|(_, link)| link.peer).collect::<Vec<_>>() {
             self.close(peer, &io::Error::other("the venue's members have changed"), now_us);
         }

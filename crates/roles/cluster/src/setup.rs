@@ -6,10 +6,10 @@ use std::thread;
 use anyhow::{Result, ensure};
 use tidewater_config::tls::Authority;
 use tidewater_config::{
-    ClusterFile, Folder, FollowerHost, GatewayHost, HostList, ReplicaHosts, Topology, VERSION,
+    ClusterFile, Folder, FollowerHost, GatewayHost, HostList, RelayHost, ReplicaHosts, Topology, VERSION,
 };
 use tidewater_types::retention::Retention;
-use tidewater_types::{Micros, ReplicaId};
+use tidewater_types::{Micros, RelayId, ReplicaId};
 
 use crate::ports::Ports;
 
@@ -25,6 +25,8 @@ pub struct Options {
     /// The number of a gateway that is treated as if it faced the internet.
     pub public_gateway: Option<usize>,
     pub followers: u16,
+    /// The first four are in one region, so that six make a tree with a spare in another.
+    pub relays: u16,
     /// By default it suits the number of cores.
     pub pace_us: Option<Micros>,
     /// By default, what the folder's cluster file said before.
@@ -46,6 +48,7 @@ impl Default for Options {
             spare_gateway: false,
             public_gateway: None,
             followers: 0,
+            relays: 0,
             pace_us: None,
             history: None,
             certify_first: false,
@@ -73,6 +76,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         );
     }
 
+    ensure!(options.relays != 1, "one relay would have no spare: run none, or at least two");
     let host = || "127.0.0.1".to_owned();
     let homes = (0..options.gateways_per_replica).flat_map(|_| ReplicaId::all());
     let homes = homes.chain(ReplicaId::all().last().filter(|_| options.spare_gateway));
@@ -99,6 +103,9 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
                 let private = options.public_gateway != Some(number);
                 GatewayHost { number: None, home, host: host(), follower: None, private, names: Vec::new() }
             })
+            .collect(),
+        relays: (0..options.relays)
+            .map(|it| RelayHost { number: RelayId(it), region: (it / 4 % 3) as u8, host: host() })
             .collect(),
         followers: regions
             .map(|region| FollowerHost {

@@ -23,6 +23,13 @@ impl Clearance {
             this.judge_replicas(nodes, cluster, now);
         }
         this.judge_gateways(nodes, cluster, now);
+        let relays = Vec::from_iter(nodes.iter().copied().filter(|it| matches!(it, NodeId::Relay(_))));
+        let starves = |&it: &NodeId| {
+            !nodes.contains(&it) && is_fed(it, &[], cluster, now) && !is_fed(it, &relays, cluster, now)
+        };
+        if let Some(gateway) = cluster.gateway_ids().map(NodeId::Gateway).find(starves) {
+            this.causes.push(format!("No other relay could feed {gateway}."));
+        }
         for archive in cluster.follower_ids().filter(|&id| cluster.follower(id).archive).map(NodeId::Follower)
         {
             if nodes.contains(&archive) {
@@ -81,6 +88,13 @@ impl Clearance {
             list.push("No other private gateway is ready, so the oracle's prices go stale meanwhile.".into());
         }
     }
+}
+
+/// Whether relays that are ready, and not `stopped`, lead from an executor to `node`.
+fn is_fed(node: NodeId, stopped: &[NodeId], cluster: &ClusterFile, now: &Sample) -> bool {
+    let passes_on =
+        |it| !stopped.contains(&it) && not_ready(it, now).is_none() && is_fed(it, stopped, cluster, now);
+    cluster.feed_sources(node).into_iter().any(|source| source.replica().is_some() || passes_on(source))
 }
 
 /// Why a replica cannot be counted on.

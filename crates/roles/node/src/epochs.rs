@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_config::ClusterFile;
+use tidewater_feeds::Relay;
 use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
 use tidewater_types::NodeId;
@@ -22,7 +23,7 @@ use tidewater_types::seal::Rules;
 use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
-use crate::shutdown::Draining;
+use crate::shutdown::{Draining, Shutdown};
 use crate::stop::Stop;
 
 const MARK_EVERY: Duration = Duration::from_secs(1);
@@ -45,7 +46,7 @@ impl Epochs {
     /// Locks the folders of one process's `nodes`, and brings them into the newest epoch that it knows of.
     pub(crate) fn claim(cluster: &ClusterFile, nodes: &[NodeId]) -> Result<Vec<Self>> {
         let marks = Marks::of(&cluster.folder, nodes[0]);
-        let with_data = nodes.iter().filter(|node| !matches!(node, NodeId::Gateway(_)));
+        let with_data = nodes.iter().filter(|node| !matches!(node, NodeId::Gateway(_) | NodeId::Relay(_)));
         let data: Arc<[Data]> = with_data.map(|&node| Data::lock(cluster, node)).collect::<Result<_>>()?;
         let mut lineage = marks.lineage()?;
         data.iter().try_for_each(Data::check_rules).map_err(Stop::for_good)?;
@@ -187,6 +188,16 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
         }
         driver.wait(&mut primary, deadline_us)?;
     }
+}
+
+/// A relay's whole loop. It has nothing to pass on when it stops: its readers move as soon as their links close.
+pub(crate) fn run_relay(mut driver: Driver, mut relay: Relay, shutdown: &Shutdown) -> Result<()> {
+    while !shutdown.has_begun() {
+        let deadline_us = driver.settle(&mut relay)?;
+        driver.epochs.is_live.store(relay.is_live(tidewater_net::mono_us()), Ordering::Relaxed);
+        driver.wait(&mut relay, deadline_us)?;
+    }
+    Ok(())
 }
 
 fn keep_marking(marks: &Marks, mut marked: u64, stored: &AtomicU64) {

@@ -17,7 +17,7 @@ use tidewater_config::{ClusterFile, tls};
 use tidewater_gateway::Gateway;
 use tidewater_net::{listen, mono_us};
 use tidewater_types::client::CertificateHash;
-use tidewater_types::{GatewayId, Micros};
+use tidewater_types::{GatewayId, Micros, NodeId};
 
 use self::bridged::Bridged;
 use self::drain::Drain;
@@ -45,6 +45,7 @@ pub(crate) fn run(
     let (public, tls, _watch) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes)?;
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
+    gateway.use_relays(&cluster.feed_sources(NodeId::Gateway(id)), &cluster.layout());
     if !config.private {
         gateway.face_the_public();
     }

@@ -90,6 +90,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Recheck(_)
         | E::Query { .. }
         | E::StreamBlocks(_)
+        | E::Follow(_)
         | E::BlocksTaken(_) => true,
         E::Committed { .. }
         | E::NeedSnapshot { .. }

@@ -8,6 +8,7 @@ use tidewater_archivist::Archivist;
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role, WorkerSpace};
+use tidewater_feeds::Relay;
 use tidewater_log::note_failed_start;
 use tidewater_net::Wake;
 use tidewater_ordering::Primary;
@@ -83,6 +84,9 @@ pub(crate) fn run(
             driver.run(shutdown.watch(WorkerSpace::new(worker, replica, watched, cluster.history.reserve_mb)))
         }
         NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown),
+        NodeId::Relay(_) => {
+            epochs::run_relay(driver, Relay::new(&cluster.feed_sources(node), &layout), &shutdown)
+        }
         NodeId::Follower(id) => {
             let follower = cluster.follower(id);
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };

@@ -131,7 +131,7 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
             NodeId::Primary(replica) => fault.primaries.push(replica),
             NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
             NodeId::Gateway(gateway) => fault.gateways.push(gateway),
-            NodeId::Executor(_) | NodeId::Follower(_) => {}
+            NodeId::Executor(_) | NodeId::Follower(_) | NodeId::Relay(_) => {}
         }
     }
     fault

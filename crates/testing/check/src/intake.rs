@@ -9,6 +9,7 @@ use tidewater_types::query::Audit;
 use tidewater_types::{Action, Fate, Height, Micros};
 
 use crate::certificates::Certificates;
+use crate::chain::Feeds;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
 use crate::history::{ConnectionId, CopyId, Event, Reread, Sent, Stream, invalid};
@@ -23,6 +24,7 @@ use crate::spill::{Spill, SpillWriter};
 pub(crate) struct Summary {
     pub copies: u32,
     pub headers: Headers,
+    pub feeds: Feeds,
     pub audits: Vec<Audit>,
     /// When each copy of a cancel-all was sent.
     pub cancel_alls: Vec<(OrderRef, Micros)>,
@@ -92,6 +94,7 @@ impl Intake<'_> {
             Event::Header { at_us, source, header, .. } => {
                 self.summary.headers.add(at_us, source, header, &mut self.summary.findings)
             }
+            Event::Fed { at_us, fed } => self.summary.feeds.add(fed, [at_us]),
             Event::Audited(audit) => self.summary.audits.push(*audit),
             Event::Reread { height, block } => self.summary.rereads.push((height, block)),
             Event::Certified { height, certificates, sample } => {

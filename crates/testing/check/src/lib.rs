@@ -21,7 +21,8 @@
 //!   its own deadline.
 //! - `executed_twice`: a key that ran twice; an outcome given to other content; that error given to a true
 //!   retry.
-//! - `diverged`: two headers for one height; a body or a parent that does not match its hash.
+//! - `diverged`: two headers for one height; a body or a parent that does not match its hash; a subscriber's book,
+//!   trades or fills that differ from the chain's, or skip or repeat a block.
 //! - `block_order`: each that follows a fill, or an accepted order that is not post-only.
 //! - `cancel_missed`: such an order resting or filling; a cancel that succeeds, or calls its order gone,
 //!   while an order that it names and may cancel rests.
@@ -111,7 +112,9 @@ pub fn check(history: &History) -> io::Result<Report> {
     let (mut headers, mut audits, mut rereads) = (Headers::default(), Vec::new(), Vec::new());
     let compared_arrivals = streams.iter().any(|stream| stream.compared_arrivals);
     let mut cancel_alls = keys::FirstSent::default();
+    let mut feeds = chain::Feeds::default();
     for stream in streams {
+        feeds.merge(stream.feeds);
         findings.merge(stream.findings);
         stream.certificates.check_every_block(&chain, &mut findings);
         headers.merge(stream.headers, &mut findings);
@@ -123,6 +126,7 @@ pub fn check(history: &History) -> io::Result<Report> {
         }
     }
     headers.compare(&chain, &mut findings);
+    feeds.compare(blocks, &mut findings)?;
     headers.check_gaps(&run, &mut findings);
     chain::check_rereading(&chain, &rereads, &mut findings);
     chain::check_reopenings(&run, &chain, &headers, &mut findings);
@@ -145,5 +149,8 @@ pub fn check(history: &History) -> io::Result<Report> {
     let (tally, stale) = keys::check(&run, &chain, &headers, &shares, &cancel_alls, &by_key, &mut findings)?;
     let mut report = Report::new(&run, &chain, &headers, &tally, &stale, findings);
     report.stale_fills_by_arrival.take_if(|_| !compared_arrivals);
+    report.book_age_ms = feeds.book_age(&headers, |at_us| run.is_measured(at_us));
+    report.burst_book_age_ms =
+        feeds.book_age(&headers, |at_us| run.bursts.iter().any(|it| it.contains(&at_us)));
     Ok(report)
 }

@@ -17,9 +17,9 @@
 //!
 //! # A run
 //!
-//! 1. Start seven replicas, three or four gateways and sometimes a follower, and set up markets and accounts.
+//! 1. Start seven replicas, three or four gateways and sometimes a follower or relays, and set up markets and accounts.
 //! 2. Trade while the faults strike. Clients retry, fail over as the SDKs do, reuse keys, cancel orders that are
-//!    still on their way, revoke agents and get liquidated.
+//!    still on their way, revoke agents and get liquidated. Subscribers come and go, and relays fail.
 //! 3. Heal. Every node must catch up, and a new message must run through every gateway and shard. Some
 //!    ambushes are then followed by a second, on the cold start, and by this step again.
 //! 4. Move the clocks past every key's deadline, then look keys up and send them again.

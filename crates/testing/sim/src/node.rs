@@ -5,6 +5,7 @@ use std::io;
 
 use rand::Rng;
 use tidewater_executor::{Executor, OnOneThread, Role};
+use tidewater_feeds::Relay;
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
@@ -13,7 +14,8 @@ use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{
-    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard, release,
+    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, RelayId, ReplicaId, SenderId, Shard,
+    release,
 };
 use tidewater_worker::Worker;
 
@@ -33,6 +35,7 @@ pub enum Program {
     Worker(Box<Worker>),
     Executor(Box<OnOneThread>),
     Gateway(Box<Gateway>),
+    Relay(Box<Relay>),
 }
 
 impl Program {
@@ -41,6 +44,7 @@ impl Program {
             Self::Primary(machine) => &mut **machine,
             Self::Worker(machine) => &mut **machine,
             Self::Executor(machine) => &mut **machine,
+            Self::Relay(machine) => &mut **machine,
             Self::Gateway(machine) => &mut **machine,
         }
     }
@@ -87,6 +91,7 @@ pub fn all(scenario: &Scenario) -> Vec<Node> {
     });
     let gateways = scenario.homes.iter().zip(0..).map(|(&home, id)| (NodeId::Gateway(GatewayId(id)), home));
     let followers = (0..scenario.followers).map(|id| (NodeId::Follower(FollowerId(id)), scenario.homes[0]));
+    let relays = (0..scenario.relays).map(|id| (NodeId::Relay(RelayId(id)), ReplicaId((3 * id % 7) as u8)));
     let primaries = replicas.clone().map(|replica| (NodeId::Primary(replica), replica));
     let executors = replicas.map(|replica| (NodeId::Executor(replica), replica));
     let shards = scenario.first_shards.unwrap_or(scenario.layout.shards);
@@ -95,6 +100,7 @@ pub fn all(scenario: &Scenario) -> Vec<Node> {
         .chain(workers)
         .chain(gateways)
         .chain(followers)
+        .chain(relays)
         .map(|it| Node { has_next: scenario.upgrade == Some(Upgrade::Rolled), ..Node::new(it, shards) })
         .collect()
 }
@@ -107,6 +113,7 @@ pub fn index(scenario: &Scenario, id: NodeId) -> Index {
         NodeId::Worker(replica, shard) => (2 + usize::from(shard.0)) * REPLICAS + replica.index(),
         NodeId::Gateway(gateway) => gateways + usize::from(gateway.0),
         NodeId::Follower(follower) => gateways + scenario.homes.len() + usize::from(follower.0),
+        NodeId::Relay(relay) => gateways + scenario.homes.len() + usize::from(scenario.followers + relay.0),
     }
 }
 
@@ -174,6 +181,7 @@ impl Node {
             Executor::open(role, layout, &genesis, scenario.retention, disk)
                 .map(|both| Program::Executor(Box::new(both.into())))
         };
+        let relay = |number| NodeId::Relay(RelayId(number));
         self.program = Some(match self.id {
             NodeId::Primary(replica) => {
                 let mut primary = Primary::open(replica, layout, incarnation, disk)?;
@@ -199,11 +207,27 @@ impl Node {
                 let upstreams = layout.nearest(self.site).into_iter().take(4).map(NodeId::Executor).collect();
                 executor(Role::Follower { upstreams }, layout, disk)?
             }
+            NodeId::Relay(RelayId(0 | 1)) => {
+                let executors = Vec::from_iter(layout.nearest(self.site).into_iter().map(NodeId::Executor));
+                Program::Relay(Relay::new(&executors, &layout).into())
+            }
+            NodeId::Relay(id) => {
+                Program::Relay(Relay::new(&[id.0 % 2, 1 - id.0 % 2].map(relay), &layout).into())
+            }
             NodeId::Gateway(id) => {
                 let follower = (id.0 < scenario.followers).then_some(FollowerId(id.0));
-                Program::Gateway(
-                    Gateway::new(id, self.site, follower, layout, Default::default(), random.random()).into(),
-                )
+                let mut gateway = Gateway::new(
+                    id,
+                    self.site,
+                    follower,
+                    layout.clone(),
+                    Default::default(),
+                    random.random(),
+                );
+                if scenario.relays > 0 {
+                    gateway.use_relays(&[2 + id.0 % 2, 3 - id.0 % 2, id.0 % 2].map(relay), &layout);
+                }
+                Program::Gateway(gateway.into())
             }
         });
         Ok(())

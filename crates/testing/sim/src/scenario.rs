@@ -73,6 +73,9 @@ pub struct Scenario {
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
+    /// Two roots, and two below them that feed the gateways; or none.
+    pub relays: u16,
+    pub has_subscribers: bool,
     /// Cancels too are certified before they are proposed.
     pub is_strict: bool,
     /// Leaders strike lost replicas out this soon, so that short faults lead to strikes.
@@ -109,6 +112,8 @@ impl Scenario {
             retention,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
+            relays: 0,
+            has_subscribers: false,
             is_strict: seed % 7 == 6,
             strike_after_us: (matches!(profile, Profile::Storm | Profile::Siege) && seed % 3 == 2)
                 .then_some(seed % 4 * 20 * MS),
@@ -119,6 +124,11 @@ impl Scenario {
             },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }
+    }
+
+    /// Of every 11 seeds five have subscribers, and three of those have relays.
+    pub fn with_feeds(self) -> Self {
+        Self { relays: if self.seed % 11 < 3 { 4 } else { 0 }, has_subscribers: self.seed % 11 < 5, ..self }
     }
 
     /// Workers retire only at a snapshot.

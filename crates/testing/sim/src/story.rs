@@ -25,6 +25,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
 use tidewater_config::Topology;
+use tidewater_gateway::limits::CURSOR_EVERY_BLOCKS;
 use tidewater_policy::planted::refuse_at_random;
 use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
@@ -99,7 +100,7 @@ pub fn change_shards_in_an_overload_between_continents(seed: u64) -> Outcome {
 
 fn draw(seed: u64, profile: Profile) -> (Scenario, Random) {
     let mut random = Random::seed_from_u64(seed);
-    (Scenario::draw(seed, profile, &mut random), random)
+    (Scenario::draw(seed, profile, &mut random).with_feeds(), random)
 }
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
@@ -319,7 +320,12 @@ impl<'a> Story<'a> {
             (deadline_us.saturating_sub(self.world.now_us()), Probes::send(&mut self.world, &[]));
         self.world
             .run_until("a new message through each gateway", limit_us, |world| probes.are_answered(world))?;
-        probes.verdict(&mut self.world)
+        probes.verdict(&mut self.world)?;
+        // A feed with no news moves its cursor only now and then, but one that starts speaks at once.
+        let quiet = Height(new.0.saturating_sub(2 * CURSOR_EVERY_BLOCKS));
+        self.wait_for("every feed to catch up", |world, _| world.clients.are_fed(quiet))?;
+        self.world.clients.renew_subscribers();
+        self.wait_for("every feed to start afresh", |world, _| world.clients.are_fed(new))
     }
 
     /// Moves every clock past every key's deadline. Then keys are looked up, and some sent again.

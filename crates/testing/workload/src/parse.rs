@@ -83,6 +83,7 @@ fn venue(table: Table) -> Result<Venue> {
         "capacity_floor",
         "workers",
         "certify_first",
+        "relays",
         "gateways_each",
     ];
     table.allow_only(&keys)?;
@@ -96,6 +97,7 @@ fn venue(table: Table) -> Result<Venue> {
         capacity_floor: table.get_in("capacity_floor", 1..=capacity.unwrap_or(Policy::default().capacity))?,
         workers: table.get_in("workers", 1..=16)?.unwrap_or(2),
         gateways_each: table.get_in("gateways_each", 1..=16)?.unwrap_or(1),
+        relays: table.get("relays")?.unwrap_or(0),
         certify_first: table.get("certify_first")?.unwrap_or(false),
     })
 }

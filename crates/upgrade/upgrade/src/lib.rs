@@ -43,7 +43,7 @@ pub fn upgrade(node: NodeId, disk: &mut dyn Disk, wait: &mut dyn FnMut()) -> io:
         NodeId::Primary(_) => logs::rewrite_chain(folder),
         NodeId::Worker(..) => logs::raise_version(folder),
         NodeId::Executor(_) | NodeId::Follower(_) => history::archive(folder),
-        NodeId::Gateway(_) => Ok(()),
+        NodeId::Gateway(_) | NodeId::Relay(_) => Ok(()),
     }
 }
 

@@ -159,6 +159,13 @@ class Reader:
         """A snapshot and then changes, or the changes from block `start`."""
         return await self._watch({"type": "book", "market": market}, start)
 
+    async def watch_depth(
+        self, market: str, levels: int = 20, interval_ms: int = 100
+    ) -> Subscription[streams.BookSnapshot]:
+        """The best `levels` of each side whenever they change, but at most once in `interval_ms`."""
+        topic = {"type": "depth", "market": market, "levels": levels, "interval_ms": interval_ms}
+        return await self._watch(topic, None)
+
     async def watch_trades(self, market: str, start: int | None = None) -> Subscription[streams.Trades]:
         return await self._watch({"type": "trades", "market": market}, start)
 

@@ -44,7 +44,7 @@ class Subscription(Generic[U]):
         """The first block not delivered yet. `None` while a book waits for its snapshot."""
         self._link, self._sender = link, sender
         self._request = {"type": "subscribe", "sender": sender, "topic": topic}
-        self._is_book = topic["type"] == "book"
+        self._is_book = topic["type"] in ("book", "depth")
         self._stream: tuple[Connection, int, Feed] | None = None
         self._closed = False
         self._is_resuming = False

@@ -1,4 +1,4 @@
-//! Tells each linked gateway and follower how far this node is. A block is the only beat: they judge by progress.
+//! Tells each linked gateway, follower and relay how far this node is. A block is the only beat: they judge by progress.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -14,6 +14,7 @@ use super::Notices;
 pub struct Heartbeats {
     /// Each gateway, and whether it has been told anything on this link.
     gateways: BTreeMap<GatewayId, bool>,
+    /// With the relays.
     followers: BTreeSet<NodeId>,
     has_newcomers: bool,
     told: (bool, Height, ClockState, u8),
@@ -22,7 +23,8 @@ pub struct Heartbeats {
 impl Heartbeats {
     pub fn link(&mut self, peer: NodeId, up: bool) {
         self.followers.remove(&peer);
-        self.followers.extend(Some(peer).filter(|_| up && matches!(peer, NodeId::Follower(_))));
+        self.followers
+            .extend(Some(peer).filter(|_| up && matches!(peer, NodeId::Follower(_) | NodeId::Relay(_))));
         let NodeId::Gateway(gateway) = peer else { return };
         self.gateways.remove(&gateway);
         self.gateways.extend(up.then_some((gateway, false)));

@@ -1,27 +1,16 @@
 //! Sends a series to its readers in order and without gaps, each at the pace at which it takes them.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use tidewater_archivist::Item;
 use tidewater_policy::allowance::Allowance;
+use tidewater_policy::stream::Stream;
 use tidewater_types::machine::Context;
 use tidewater_types::peer::Message;
 use tidewater_types::query::QueryError;
 use tidewater_types::{Height, Micros, NodeId};
 
 use super::Recent;
-
-/// Nothing more is sent to a reader that has not acknowledged this much.
-const WINDOW_BYTES: usize = 8 << 20;
-
-#[derive(Default)]
-struct Stream {
-    /// `None` once it has ended.
-    next: Option<Height>,
-    /// The height and size of each item that is not acknowledged.
-    sent: VecDeque<(Height, usize)>,
-    sent_bytes: usize,
-}
 
 pub struct Streams<T> {
     streams: BTreeMap<NodeId, Stream>,
@@ -41,10 +30,9 @@ impl<T: Item> Streams<T> {
         self.loading.insert(height, Some(item));
     }
 
-    /// Starts, restarts or ends a reader's stream. What it was sent counts against its window until it is
-    /// acknowledged, since it may still be waiting in the link.
+    /// Starts, restarts or ends a reader's stream.
     pub fn set(&mut self, reader: NodeId, from: Option<Height>) {
-        self.streams.entry(reader).or_default().next = from.map(|from| from.max(Height(1)));
+        self.streams.entry(reader).or_default().restart(from);
     }
 
     /// Ends a reader's stream, and expects no acknowledgement of what it was sent.
@@ -54,11 +42,7 @@ impl<T: Item> Streams<T> {
 
     pub fn acknowledge(&mut self, reader: NodeId, height: Height) {
         if let Some(stream) = self.streams.get_mut(&reader) {
-            while let Some((sent, bytes)) = stream.sent.pop_front_if(|(sent, _)| *sent <= height) {
-                stream.sent_bytes -= bytes;
-                // A restart may have asked for it again while it was on its way.
-                stream.next = stream.next.map(|next| if next == sent { Height(sent.0 + 1) } else { next });
-            }
+            stream.acknowledge(height);
         }
     }
 
@@ -77,9 +61,7 @@ impl<T: Item> Streams<T> {
         mut load: impl FnMut(Height),
         message: impl Fn(Height, Result<T, QueryError>) -> Message,
     ) -> Micros {
-        let due = |stream: &Stream| {
-            stream.next.filter(|next| next.number() <= newest.number() && stream.sent_bytes < WINDOW_BYTES)
-        };
+        let due = |stream: &Stream| stream.due().filter(|next| next.number() <= newest.number());
         // Readers at the same height share one encoding.
         let mut groups: BTreeMap<Height, Vec<NodeId>> = BTreeMap::new();
         for (&reader, stream) in &self.streams {
@@ -114,9 +96,7 @@ impl<T: Item> Streams<T> {
                     self.set(*reader, None);
                     continue;
                 };
-                stream.sent.push_back((height, bytes));
-                stream.sent_bytes += bytes;
-                stream.next = Some(Height(height.0 + 1));
+                stream.note_sent(height, bytes);
                 if due(stream).is_some() {
                     again_us = context.now_us;
                 }

@@ -36,13 +36,14 @@ impl Feeds {
             let newcomer = || Some((has_room.then(|| self.history.queued.pop())??, now_us));
             let Some((id, since_us)) = earlier.pop_front().or_else(newcomer) else { return false };
             let Some(subscription) = self.subscriptions.get(&id) else { continue };
-            let (height, need) = (subscription.next, subscription.need());
-            if self.cache.get(height, need).is_some() || self.cache.is_too_old(height) {
+            let (height, topic, blocks) =
+                (subscription.next, subscription.interest.topic, &mut self.supply.blocks);
+            if blocks.get(height, topic).is_some() || blocks.is_too_old(height) {
                 self.ready.push_back((id, height));
             } else if now_us >= since_us + TURN_US {
                 self.history.queued.extend(subscription.interest.identity().party(), [id]);
             } else {
-                self.cache.want(height, need, cx);
+                blocks.want(now_us, height, topic);
                 self.history.served.push_back((id, since_us));
             }
         }

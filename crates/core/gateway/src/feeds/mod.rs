@@ -2,30 +2,31 @@
 //! slowly are all one thing, and nothing is queued for a reader but its position.
 //!
 //! A subscription is in one place at a time: waiting for the answer to its check, ready to read,
-//! waiting for a block, asleep until a block touches its topic, or paused by a full connection.
+//! waiting for a block, asleep until there is news of its topic, or paused by a full connection.
 //! An ended one stays in its place until its turn comes, and is dropped then.
 
-mod cache;
+mod books;
 mod history;
-mod index;
 mod subscription;
 mod tickers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
-use cache::{BlockCache, Need};
+use books::BookReaders;
 use history::History;
-pub use index::Index;
 pub use subscription::Interest;
 use subscription::{Step, Subscription};
-use tickers::Tickers;
-use tidewater_types::client::{Reply, Topic, Update};
+use tickers::TickerReaders;
+use tidewater_feeds::{Need, News, Supply, Want};
+use tidewater_types::client::{Reply, Topic};
+use tidewater_types::login::Generation;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Height, Micros, NodeId, SenderId};
+use tidewater_types::{Height, MarketId, Micros, NodeId, SenderId};
 
+use crate::jobs::Work;
 use crate::limits::{
     CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION,
     MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US,
@@ -58,13 +59,14 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct Feeds {
-    pub cache: BlockCache,
-    tickers: Tickers,
+    pub supply: Supply,
+    tickers: TickerReaders,
+    books: BookReaders,
+    /// The last market that is known to exist.
+    listed: Option<MarketId>,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
     places: Places<SubscriptionId>,
-    /// Subscriptions by their [`Need`].
-    needing: [usize; 3],
     following_accounts: usize,
     reading_whole: BTreeSet<SubscriptionId>,
     issued: u64,
@@ -92,15 +94,16 @@ impl Feeds {
         if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
         }
-        // At a gateway that is cut off or catching up, the next block is one of the past. A book and the tickers
-        // begin with a query, which makes its own check, and headers bear their times.
+        if matches!(interest.topic, Topic::Depth(depth) if !depth.is_offered()) {
+            return Err(QueryError::NotFound);
+        }
+        // At a gateway that is cut off or catching up, the next block is one of the past. The tickers come from
+        // a query, which makes its own check, and headers bear their times.
         let knows_now = match interest.topic {
-            Topic::Blocks | Topic::Trades(_) | Topic::Account(_) => {
+            Topic::Blocks | Topic::Book(_) | Topic::Depth(_) | Topic::Trades(_) | Topic::Account(_) => {
                 cx.venue.is_current(cx.now, cx.venue.committed_time())
             }
-            Topic::Headers | Topic::Book(_) | Topic::Tickers(_) | Topic::FullTickers(_) => {
-                cx.venue.published() > Height(0)
-            }
+            Topic::Headers | Topic::Tickers(_) | Topic::FullTickers(_) => cx.venue.published() > Height(0),
         };
         if interest.from.is_none() && !knows_now {
             return Err(QueryError::Unavailable);
@@ -118,15 +121,14 @@ impl Feeds {
         let id = SubscriptionId(self.issued);
         self.places.insert(interest.identity(), id);
         self.by_connection.insert((interest.connection, interest.id), id);
-        let mut subscription = Subscription::new(interest, cx.venue.published());
-        self.needing[subscription.need() as usize] += 1;
+        let seen = cx.sessions.get(interest.connection).map_or(Height(0), |it| it.seen.newest);
+        let mut subscription = Subscription::new(interest, cx.venue.published(), seen);
+        self.supply.follow(subscription.interest.topic);
         self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
-        self.tickers.followers +=
-            usize::from(matches!(subscription.interest.topic, Topic::Tickers(_) | Topic::FullTickers(_)));
         if subscription.interest.topic == Topic::Blocks {
             self.reading_whole.insert(id);
         }
-        if !check(id, &mut subscription, cx) {
+        if !check(id, &mut subscription, self.listed, cx) {
             self.ready.push_back((id, Height(0)));
         }
         self.subscriptions.insert(id, subscription);
@@ -155,10 +157,14 @@ impl Feeds {
     pub fn unsubscribe(&mut self, connection: ConnectionId, id: u32, queries: &mut Queries) {
         let Some(id) = self.by_connection.remove(&(connection, id)) else { return };
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
-        self.needing[subscription.need() as usize] -= 1;
+        if self.supply.leave(subscription.interest.topic) {
+            let basis = subscription.interest.topic.basis();
+            self.asleep.remove(&basis);
+            if let Topic::Book(market) = basis {
+                self.books.take(market);
+            }
+        }
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
-        self.tickers.followers -=
-            usize::from(matches!(subscription.interest.topic, Topic::Tickers(_) | Topic::FullTickers(_)));
         self.reading_whole.remove(&id);
         self.places.remove(subscription.interest.identity(), id);
         subscription.query.and_then(|query| queries.take(query));
@@ -173,21 +179,13 @@ impl Feeds {
 
     pub fn checked(&mut self, id: SubscriptionId, answer: Answer, cx: &mut Context) {
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return };
+        if let Answer::Book(view) = &answer {
+            self.listed = self.listed.max(Some(view.market));
+        }
         match subscription.checked(answer) {
-            Ok(snapshot) => {
-                if let Some((height, update)) = snapshot {
-                    let Interest { connection, id, .. } = subscription.interest;
-                    cx.sessions.reply(connection, Reply::Feed { id, height, update });
-                }
-                self.ready.push_back((id, Height(0)));
-            }
+            Ok(()) => self.ready.push_back((id, Height(0))),
             Err(reason) => self.end(id, reason, cx),
         }
-    }
-
-    pub fn tickers_answered(&mut self, answer: Answer) {
-        let woken = self.tickers.answered(answer);
-        self.wake(woken, Height(0));
     }
 
     /// The client has caught up with what it was sent.
@@ -216,10 +214,9 @@ impl Feeds {
             }
             self.paused.remove(&connection);
         }
-        let needs_bodies = self.needing[Need::Body as usize..].iter().any(|&count| count > 0);
-        self.cache.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
-        self.cache.follow(reader, needs_bodies, cx, out);
-        self.tickers.poll(cx);
+        self.supply.blocks.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
+        let is_behind = self.supply.poll(cx.now.mono_us, cx.venue.published(), reader, out);
+        self.supply.take_news().into_iter().for_each(|news| self.hear(news, cx));
         self.tidy(cx);
         self.sweep(cx);
         self.serve_waiting(cx);
@@ -235,7 +232,42 @@ impl Feeds {
             self.serve_waiting(cx);
             more = self.serve_history(cx);
         }
-        more || !self.ready.is_empty()
+        self.order_supplies(cx, out);
+        more || is_behind || !self.ready.is_empty()
+    }
+
+    fn hear(&mut self, news: News, cx: &mut Context) {
+        let woken = match news {
+            News::Tickers { before } => self.tickers.wake(self.supply.tickers(), before),
+            News::Book(market) => self.books.wake(cx.now.mono_us, market, &mut self.supply),
+            News::BookRefused(market, QueryError::Busy) => {
+                return self.books.take(market).into_iter().for_each(|id| self.end(id, QueryError::Busy, cx));
+            }
+            // The market is known to exist, so its readers ask again.
+            News::BookRefused(market, _) => self.books.take(market),
+        };
+        self.wake(woken, Height(0));
+    }
+
+    /// Headers must name an engine, and the distant past is read like any other query. The rest is for the relay, if any.
+    fn order_supplies(&mut self, cx: &mut Context, out: &mut Outbox) {
+        let is_the_relays = |supply: &Supply, want| match want {
+            Want::Header(_) => false,
+            Want::Block(height) => supply.is_relayed() && supply.blocks.is_recent(height),
+            Want::Book(_) | Want::Tickers => supply.is_relayed(),
+        };
+        for want in self.supply.ask(cx.now.mono_us, is_the_relays, out) {
+            let (Identity { sender: asker, holder }, query) = want.query();
+            let (waiter, generation) = (Waiter::Supply(want), Generation::ENDLESS);
+            cx.queries.ask(cx.now.mono_us, Question { waiter, asker, holder, generation, query });
+        }
+        cx.jobs.extend(self.supply.jobs().map(|body| Job(Work::Index(body))));
+    }
+
+    /// Whether blocks are being made, and can be had. A gateway whose relays are all lost does not turn to the executors:
+    /// hundreds would do so at once, and trading comes first.
+    fn is_live(&self, cx: &Context) -> bool {
+        cx.venue.is_live(cx.now) && self.supply.silence_us(cx.now.mono_us) < 2 * cx.venue.outage_us
     }
 
     /// Ends the subscriptions of slow readers, and during an outage gives all others a turn to end.
@@ -250,8 +282,8 @@ impl Feeds {
         for id in slow.into_iter().flat_map(|(_, (_, ids))| ids) {
             self.end(id, QueryError::Busy, cx);
         }
-        if !cx.venue.is_live(cx.now) {
-            let woken = [self.tickers.wake_all(), self.history.take_all()].concat();
+        if !self.is_live(cx) {
+            let woken = [self.tickers.wake_all(), self.books.wake_all(), self.history.take_all()].concat();
             self.wake(woken, Height(0));
             self.wake_all_sleepers();
             for (_, ids) in mem::take(&mut self.waiting) {
@@ -264,24 +296,22 @@ impl Feeds {
     fn sweep(&mut self, cx: &mut Context) {
         while self.swept < cx.venue.published() && !self.asleep.is_empty() {
             let height = Height(self.swept.0 + 1);
-            if height.0.is_multiple_of(CURSOR_EVERY_BLOCKS) || self.cache.is_too_old(height) {
+            if height.0.is_multiple_of(CURSOR_EVERY_BLOCKS) || self.supply.blocks.is_too_old(height) {
                 self.wake_all_sleepers();
                 break;
             }
-            let Some(index) = self.cache.get(height, Need::Index).and_then(|block| block.index.as_ref())
-            else {
-                return self.cache.want(height, Need::Index, cx);
+            let Some((index, unsaid)) = self.supply.blocks.index(height) else {
+                let topic = *self.asleep.keys().next().expect("some sleep");
+                return self.supply.blocks.want(cx.now.mono_us, height, topic);
             };
             // A burst's block names tens of thousands of accounts, so they are passed over if none is followed.
             let accounts = (self.following_accounts > 0).then(|| index.accounts().map(Topic::Account));
-            let topics = index.public_topics().chain(accounts.into_iter().flatten());
+            let topics = index.public_topics().chain(accounts.into_iter().flatten()).chain(unsaid);
             let woken = topics.filter_map(|topic| self.asleep.remove(&topic)).flatten();
             self.ready.extend(woken.map(|id| (id, height)));
             if index.has_sweeps() {
                 let is_swept = |id: &SubscriptionId| {
-                    self.subscriptions
-                        .get(id)
-                        .is_some_and(|it| index.sweeps_of(it.interest.asker).next().is_some())
+                    self.subscriptions.get(id).is_some_and(|it| index.has_sweep_of(it.interest.asker))
                 };
                 let woken =
                     self.asleep.extract_if(|_, ids| ids.iter().any(is_swept)).flat_map(|(_, ids)| ids);
@@ -294,7 +324,8 @@ impl Feeds {
 
     /// Whether a client waits for the header of the block at `height`, and it has yet to be fetched.
     pub fn owes_header(&self, height: Height) -> bool {
-        self.waiting.contains_key(&(height, Need::Header)) && self.cache.get(height, Need::Header).is_none()
+        self.waiting.contains_key(&(height, Need::Header))
+            && self.supply.blocks.get(height, Topic::Headers).is_none()
     }
 
     /// Those who follow the present, newest first. They come before the readers of history.
@@ -302,8 +333,15 @@ impl Feeds {
         let published = self.waiting.range(..=(cx.venue.published(), Need::Index));
         for (height, need) in published.rev().take(HEIGHTS_PER_TURN).map(|(&key, _)| key).collect::<Vec<_>>()
         {
-            if self.cache.get(height, need).is_none() && !self.cache.is_too_old(height) {
-                self.cache.want(height, need, cx);
+            // A block may have been cut for some of their topics only. The others then come back here.
+            let first = self.waiting[&(height, need)].iter().find_map(|id| self.subscriptions.get(id));
+            let topic =
+                if need == Need::Header { Some(Topic::Headers) } else { first.map(|it| it.interest.topic) };
+            if let Some(topic) = topic
+                && self.supply.blocks.get(height, topic).is_none()
+                && !self.supply.blocks.is_too_old(height)
+            {
+                self.supply.blocks.want(cx.now.mono_us, height, topic);
                 continue;
             }
             let ids = self.waiting.remove(&(height, need)).expect("just listed");
@@ -324,36 +362,37 @@ impl Feeds {
     /// Takes a ready subscription through at most one block, and puts it in its next place. Returns a
     /// measure of the work.
     fn step(&mut self, id: SubscriptionId, from: Height, cx: &mut Context) -> usize {
+        let is_live = self.is_live(cx);
         let Some(subscription) = self.subscriptions.get_mut(&id) else { return 0 };
         subscription.next = subscription.next.max(from);
         let (next, need, connection) =
             (subscription.next, subscription.need(), subscription.interest.connection);
-        let block = self.cache.get(next, need).filter(|_| next <= cx.venue.published());
+        let topic = subscription.interest.topic;
 
-        if subscription.interest.topic != Topic::Headers && !cx.venue.is_live(cx.now) {
+        if topic != Topic::Headers && !is_live {
             self.end(id, QueryError::Unavailable, cx);
         } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
             self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
-        } else if let Topic::Tickers(market) | Topic::FullTickers(market) = subscription.interest.topic {
-            let news = self.tickers.read(market, subscription.told, next);
-            let work = news.as_ref().map_or(0, |(_, tickers)| tickers.len());
-            if let Some((height, tickers)) = news {
-                let update = match subscription.interest.topic {
-                    Topic::FullTickers(_) => Update::FullTickers(tickers),
-                    _ => Update::Tickers(tickers.into_iter().map(|full| full.ticker).collect()),
-                };
-                (subscription.told, subscription.next) = (Some(height), Height(height.0 + 1));
-                cx.sessions.reply(connection, Reply::Feed { id: subscription.interest.id, height, update });
-            }
-            self.tickers.sleep(id, market, subscription.told);
+        } else if subscription.reads_state() {
+            let news = match topic.basis() {
+                Topic::Tickers(market) => self.tickers.read((id, subscription), market, &self.supply),
+                Topic::Book(market) => self.books.read((id, subscription), market, &mut self.supply),
+                _ => unreachable!("no other topic has a state"),
+            };
+            let Some((height, update, work)) = news else { return 0 };
+            (subscription.told, subscription.next) = (Some(height), Height(height.0 + 1));
+            cx.sessions.reply(connection, Reply::Feed { id: subscription.interest.id, height, update });
+            self.ready.extend((!subscription.reads_state()).then_some((id, Height(0))));
             return work;
         } else if next > self.swept && subscription.may_sleep() {
-            self.asleep.entry(subscription.interest.topic).or_default().push(id);
-        } else if let Some(block) = block {
+            self.asleep.entry(topic.basis()).or_default().push(id);
+        } else if let Some(block) =
+            self.supply.blocks.get(next, topic).filter(|_| next <= cx.venue.published())
+        {
             let (step, work) = subscription.read(block);
             match step {
                 Step::Recheck => {
-                    check(id, subscription, cx);
+                    check(id, subscription, self.listed, cx);
                     return work;
                 }
                 Step::Skip => {}
@@ -364,7 +403,7 @@ impl Feeds {
             }
             self.ready.push_back((id, Height(0)));
             return work;
-        } else if self.cache.is_too_old(next) {
+        } else if self.supply.blocks.is_too_old(next) {
             let has_ended = next.epoch() < cx.venue.published().epoch();
             self.end(id, if has_ended { QueryError::EpochEnded } else { QueryError::TooOld }, cx);
         } else if next.0 > cx.venue.published().0 + 1 {
@@ -380,8 +419,13 @@ impl Feeds {
 }
 
 /// Asks what `subscription` must know before it reads on, and says whether there was anything.
-fn check(id: SubscriptionId, subscription: &mut Subscription, cx: &mut Context) -> bool {
-    let Some(query) = subscription.check() else { return false };
+fn check(
+    id: SubscriptionId,
+    subscription: &mut Subscription,
+    listed: Option<MarketId>,
+    cx: &mut Context,
+) -> bool {
+    let Some(query) = subscription.check(listed) else { return false };
     let Interest { connection, asker, holder, generation, .. } = subscription.interest;
     // A refusal is final, so it must not come from a node that has yet to run what the client may have heard of.
     let seen =

@@ -1,13 +1,13 @@
 //! One subscription: its cursor, its right to read, and what it makes of each block.
 
-use tidewater_types::block::{Block, Record};
+use tidewater_feeds::{CachedBlock, Need};
+use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::login::Generation;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Action, Entry, Height, HolderId, SenderId, UnixMillis};
+use tidewater_types::{Action, Entry, Height, HolderId, MarketId, SenderId, UnixMillis};
 
-use super::cache::{CachedBlock, Need};
 use crate::ConnectionId;
 use crate::limits::CURSOR_EVERY_BLOCKS;
 
@@ -56,17 +56,18 @@ pub enum Step {
 }
 
 impl Subscription {
-    pub fn new(interest: Interest, published: Height) -> Self {
-        let first = interest.from.unwrap_or(Height(published.0 + 1)).max(Height(1));
+    /// `seen` is the newest block of which its connection has had an outcome.
+    pub fn new(interest: Interest, published: Height, seen: Height) -> Self {
+        let now = match interest.topic {
+            Topic::Book(_) | Topic::Depth(_) => published.max(seen),
+            _ => Height(published.0 + 1),
+        };
+        let first = interest.from.unwrap_or(now).max(Height(1));
         Self { interest, next: first, first, told: None, grant: None, query: None }
     }
 
     pub fn need(&self) -> Need {
-        match self.interest.topic {
-            Topic::Headers | Topic::Tickers(_) | Topic::FullTickers(_) => Need::Header,
-            Topic::Blocks => Need::Body,
-            Topic::Book(_) | Topic::Trades(_) | Topic::Account(_) => Need::Index,
-        }
+        Need::of(self.interest.topic)
     }
 
     /// Whether it can sleep until a block has something for its topic.
@@ -79,33 +80,32 @@ impl Subscription {
         if self.wants_snapshot() { Height(0) } else { self.next.max(self.first) }
     }
 
+    /// Whether its next update shows a book or tickers as they stand, and not a block.
+    pub fn reads_state(&self) -> bool {
+        matches!(self.interest.topic, Topic::Tickers(_) | Topic::FullTickers(_) | Topic::Depth(_))
+            || self.wants_snapshot()
+    }
+
     fn wants_snapshot(&self) -> bool {
         matches!(self.interest.topic, Topic::Book(_)) && self.interest.from.is_none() && self.told.is_none()
     }
 
-    /// The query whose answer says that the topic exists and that the asker may read it.
-    pub fn check(&self) -> Option<Query> {
-        match self.interest.topic {
-            Topic::Headers | Topic::Blocks | Topic::Tickers(None) | Topic::FullTickers(None) => None,
-            Topic::Book(market)
-            | Topic::Trades(market)
-            | Topic::Tickers(Some(market))
-            | Topic::FullTickers(Some(market)) => {
-                Some(Query::Book { market, depth: if self.wants_snapshot() { u16::MAX } else { 1 } })
+    /// The query whose answer says that the topic exists and that the asker may read it. Markets are numbered in
+    /// order, and `listed` is the last that is known to exist.
+    pub fn check(&self, listed: Option<MarketId>) -> Option<Query> {
+        match self.interest.topic.basis() {
+            Topic::Book(market) | Topic::Trades(market) | Topic::Tickers(Some(market)) => {
+                (Some(market) > listed).then_some(Query::Book { market, depth: 1 })
             }
             Topic::Account(account) => Some(Query::Account { account }),
+            _ => None,
         }
     }
 
-    /// Takes the answer to [`Self::check`], and returns the snapshot to send first, if any.
-    pub fn checked(&mut self, answer: Answer) -> Result<Option<(Height, Update)>, QueryError> {
+    /// Takes the answer to [`Self::check`].
+    pub fn checked(&mut self, answer: Answer) -> Result<(), QueryError> {
         let asker = self.interest.asker;
         match answer {
-            Answer::Book(view) if self.wants_snapshot() => {
-                (self.next, self.told) = (Height(view.height.0 + 1), Some(view.height));
-                self.first = self.next;
-                return Ok(Some((view.height, Update::BookSnapshot(view))));
-            }
             Answer::Book(_) => {}
             Answer::Account(view) if asker == view.owner || asker.reads_all() => {}
             Answer::Account(view) => {
@@ -120,7 +120,7 @@ impl Subscription {
             Answer::Error(error) => return Err(error),
             _ => return Err(QueryError::Unavailable),
         }
-        Ok(None)
+        Ok(())
     }
 
     /// Reads block `next`, which must have all that [`Self::need`] says. Also returns a measure of
@@ -128,17 +128,28 @@ impl Subscription {
     pub fn read(&mut self, block: &CachedBlock) -> (Step, usize) {
         let CachedBlock { source, header, .. } = *block;
         let (topic, height) = (self.interest.topic, header.height);
-        let (records, update) = match (topic, &block.body, &block.index) {
-            (Topic::Headers, ..) => (1, Update::Header { source, header }),
-            (Topic::Blocks, Some(body), _) => {
-                (1 + body.len() / 256, Update::Block { source, block: Block { header, body: body.clone() } })
+        let index = || block.index.as_ref().expect("the cache gave what was needed");
+        let (records, update) = match topic {
+            Topic::Blocks => {
+                let block = block.whole().expect("the cache gave what was needed");
+                (1 + block.body.len() / 256, Update::Block { source, block })
             }
-            (Topic::Book(market), _, Some(index)) => index.levels(market),
-            (Topic::Trades(market), _, Some(index)) => index.trades(market),
-            (Topic::Account(account), Some(body), Some(index)) => {
-                index.account(body, account, self.interest.asker)
+            Topic::Book(market) => {
+                let levels = index().levels(market);
+                (levels.len(), Update::Levels(levels))
             }
-            _ => unreachable!("the cache gave less than was needed"),
+            Topic::Trades(market) => {
+                let trades = index().trades(market);
+                (trades.len(), Update::Trades(trades))
+            }
+            Topic::Account(account) => {
+                let records = index().account(account, self.interest.asker);
+                (records.len(), Update::Account(records))
+            }
+            Topic::Headers => (1, Update::Header { source, header }),
+            Topic::Tickers(_) | Topic::FullTickers(_) | Topic::Depth(_) => {
+                unreachable!("these read no block")
+            }
         };
         if matches!(&update, Update::Account(records) if self.may_have_lost_grant(block, records)) {
             return (Step::Recheck, records);

@@ -1,6 +1,8 @@
 //! The side that faces the cluster: hands each node's message to the part that it concerns, and polls
 //! the parts in order.
 
+use tidewater_feeds::Supply;
+use tidewater_policy::timers::Timers;
 use tidewater_types::admin::AdminAnswer;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Reply;
@@ -8,6 +10,7 @@ use tidewater_types::detail::Detail;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::venue::Layout;
 use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use super::Gateway;
@@ -22,6 +25,11 @@ impl Gateway {
     /// Turns away the operator, the oracle and the reader, whose messages replicas would drop.
     pub fn face_the_public(&mut self) {
         self.logins.is_public = true;
+    }
+
+    /// Takes feeds from these, best first, if there are any. Call it before the first poll.
+    pub fn use_relays(&mut self, relays: &[NodeId], layout: &Layout) {
+        self.feeds.supply = Supply::new(relays, &Timers::of(layout));
     }
 
     fn answer(&mut self, now: Now, id: u64, answer: Answer) {
@@ -40,8 +48,7 @@ impl Gateway {
         match waiter {
             Waiter::Client { connection, id } => cx.sessions.answer(connection, source, id, answer),
             Waiter::Subscription { id, .. } => feeds.checked(id, answer, &mut cx),
-            Waiter::Tickers => feeds.tickers_answered(answer),
-            Waiter::BlockCache(height) => feeds.cache.fetched(now.mono_us, height, source, answer),
+            Waiter::Supply(want) => feeds.supply.answered(now.mono_us, want, source, answer),
         }
     }
 
@@ -138,6 +145,9 @@ impl Gateway {
 
 impl Machine for Gateway {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
+        if let NodeId::Relay(_) = from {
+            return self.feeds.supply.handle_message(now.mono_us, from, message, out);
+        }
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
@@ -184,7 +194,7 @@ impl Machine for Gateway {
                     self.ailments.served(now.mono_us);
                 }
                 if let Some(header) = sealed {
-                    self.feeds.cache.put(from, header, None);
+                    self.feeds.supply.blocks.put_header(from, header);
                     self.publish(now, header.height);
                 }
                 self.notices(now, Word { node: from, of_own_copy: true }, notices);
@@ -250,9 +260,8 @@ impl Machine for Gateway {
             ToGateway::Answer { id, ref answer }
                 if self.queries.seek_better(id, from, answer, &self.routes) => {}
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
-            ToGateway::Block(block) => self.feeds.cache.streamed(from, block, out),
-            ToGateway::BlocksEnded { next, reason } => {
-                self.feeds.cache.stream_ended(now.mono_us, from, next, reason)
+            ToGateway::Block(_) | ToGateway::Cut(..) | ToGateway::BlocksEnded { .. } => {
+                self.feeds.supply.handle_message(now.mono_us, from, message.into(), out)
             }
         }
     }
@@ -261,6 +270,7 @@ impl Machine for Gateway {
         if !up {
             self.routes.link_down(peer);
             self.ailments.link_down(peer);
+            self.feeds.supply.link_down(peer);
             self.queries.routes_changed(Some(peer), false);
             self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));
         }
@@ -271,6 +281,7 @@ impl Machine for Gateway {
         if let Some(gap_us) = self.pauses.poll(now_us) {
             self.venue.excuse(now_us, gap_us);
             self.routes.excuse(now_us, gap_us);
+            self.feeds.supply.excuse(gap_us);
             self.draining.iter_mut().for_each(|drain| drain.excuse(now_us, gap_us));
         }
         self.review_routes(now, out);
@@ -329,6 +340,7 @@ impl Machine for Gateway {
         status.add("gateway_moves_total", &[], self.moves_total as f64);
         status.add("gateway_hedged_total", &[], self.copies.hedged_total() as f64);
         status.add("gateway_patience_seconds", &[], self.venue.outage_us as f64 / 1e6);
+        self.feeds.supply.report(&mut status);
         self.copies.tally.report(&mut status);
         for node in workers.chain([self.routes.executor(), self.routes.follower.current()]).flatten() {
             status.add("gateway_using", &[("peer", &node.to_string())], 1.0);

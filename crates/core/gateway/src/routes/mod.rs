@@ -170,7 +170,7 @@ impl Routes {
         match node {
             NodeId::Executor(_) => Some(&mut self.executors),
             NodeId::Follower(_) => Some(&mut self.follower),
-            NodeId::Primary(_) | NodeId::Worker(..) | NodeId::Gateway(_) => None,
+            NodeId::Primary(_) | NodeId::Worker(..) | NodeId::Gateway(_) | NodeId::Relay(_) => None,
         }
     }
 }

@@ -180,7 +180,7 @@ fn a_gap_hides_no_block_before_it() {
 #[test]
 fn a_book_starts_with_a_snapshot_and_then_has_only_its_own_levels() {
     let mut rig = Rig::new();
-    let start = rig.height();
+    let start = Height(rig.height().0 + 1);
     subscribe(&mut rig, Topic::Book(MARKET), None);
     rig.run_ms(30);
     let level =

@@ -1,5 +1,6 @@
 //! Drives one gateway with scripted clients, workers and executors.
 
+mod books;
 mod clock;
 mod copies;
 mod failover;

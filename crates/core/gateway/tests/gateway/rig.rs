@@ -384,6 +384,7 @@ impl Rig {
                 );
             } else if let Some(Fault::BehindBy(blocks)) = fault {
                 let height = Height(self.height().0 - blocks);
+                self.stream(node, height);
                 self.hear(
                     node,
                     ToGateway::Heartbeat {
@@ -398,18 +399,7 @@ impl Rig {
                 if self.attached.contains(&node) {
                     self.hear(node, ToGateway::Executed { time, notices: Vec::new(), sealed });
                 }
-                while let Some(next) = self.streams.get_mut(&node)
-                    && let Some(block) = self.blocks.get(next.0 as usize - 1)
-                {
-                    if self.gap.contains(next) {
-                        let ended = ToGateway::BlocksEnded { next: *next, reason: self.gap_error };
-                        self.streams.remove(&node);
-                        self.hear(node, ended);
-                    } else {
-                        next.0 += 1;
-                        self.hear(node, ToGateway::Block(block.clone()));
-                    }
-                }
+                self.stream(node, self.height());
                 self.hear(
                     node,
                     ToGateway::Heartbeat {
@@ -420,6 +410,21 @@ impl Rig {
                         shards: 2,
                     },
                 );
+            }
+        }
+    }
+
+    fn stream(&mut self, node: NodeId, last: Height) {
+        while let Some(next) = self.streams.get_mut(&node).filter(|next| **next <= last)
+            && let Some(block) = self.blocks.get(next.0 as usize - 1)
+        {
+            if self.gap.contains(next) {
+                let ended = ToGateway::BlocksEnded { next: *next, reason: self.gap_error };
+                self.streams.remove(&node);
+                self.hear(node, ended);
+            } else {
+                next.0 += 1;
+                self.hear(node, ToGateway::Block(block.clone()));
             }
         }
     }

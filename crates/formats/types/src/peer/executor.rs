@@ -1,4 +1,4 @@
-//! What an executor or a follower is sent.
+//! What an executor, a follower or a relay is sent.
 
 use std::sync::Arc;
 
@@ -80,7 +80,8 @@ pub enum ToExecutor {
         replay: Arc<Replay>,
         newest: Option<Height>,
     },
-    /// To each linked follower, with each block: how far the sender is, so that upstreams can be compared.
+    /// To each linked follower and relay, and to a relay's gateways, with each block: how far the sender is, so that
+    /// upstreams can be compared.
     Reached(Height),
     /// To a follower: the sender no longer keeps the replay that comes next.
     ReplaysEnded,
@@ -110,6 +111,8 @@ pub enum ToExecutor {
     HeaderOffer(Height, HeaderOffer),
     /// From a worker of its replica, on each link and at each change: whether that one's disk is nearly full.
     DiskLow(bool),
+    /// From a gateway to a relay: cut blocks and tickers down to these topics.
+    Follow(super::Follow),
 }
 
 /// The answer to [`ToExecutor::NeedHeader`].

@@ -81,6 +81,8 @@ pub enum ToGateway {
     Details(Vec<(OrderRef, Detail)>),
     /// From a worker, a few times a second to the gateways that use it: a time that the venue's clock has reached.
     Clock(Reading),
+    /// From a relay, in place of `Block`: a block with only the records of the topics in that edition.
+    Cut(Block, super::Edition),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ mod executor;
 mod gateway;
 mod primary;
 mod refused;
+mod relay;
 mod worker;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -12,6 +13,7 @@ pub use self::executor::*;
 pub use self::gateway::*;
 pub use self::primary::*;
 pub use self::refused::Refused;
+pub use self::relay::*;
 pub use self::worker::*;
 use crate::batch::LaneKind;
 use crate::packed::PackedBatch;
@@ -54,9 +56,12 @@ impl Message {
                 | ToExecutor::StateChunk { .. }
                 | ToExecutor::Repair(_),
             )
-            | Self::Gateway(ToGateway::Block(_) | ToGateway::BlocksEnded { .. } | ToGateway::Answer { .. }) => {
-                true
-            }
+            | Self::Gateway(
+                ToGateway::Block(_)
+                | ToGateway::Cut(..)
+                | ToGateway::BlocksEnded { .. }
+                | ToGateway::Answer { .. },
+            ) => true,
             _ => false,
         }
     }

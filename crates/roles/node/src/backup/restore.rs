@@ -53,7 +53,7 @@ pub fn has_run_here(cluster: &ClusterFile) -> bool {
 pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: Epoch) -> Result<Restored> {
     let planned = plans_here(cluster);
     let mut nodes: Vec<NodeId> =
-        nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_))).collect();
+        nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_) | NodeId::Relay(_))).collect();
     let lock = |&node: &NodeId| Data::lock(cluster, node).context("stop every node here first");
     let folders: Vec<Data> = nodes.iter().map(lock).collect::<Result<_>>()?;
     let failure = || format!("cannot restore {}", backup.display());

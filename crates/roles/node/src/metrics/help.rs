@@ -47,6 +47,9 @@ engine_rows                  Rows in the engine's tables
 epoch                        The epoch, which a restore or a forced start raises
 executed                     Messages that the engine ran, rejections included
 execution_backlog_seconds    How far this replica's executor trails its commits
+feed_books                   Books that this gateway or relay keeps
+feed_moves                   Moves to another source of feeds
+feed_using                   1 for the relay, or at the root of a tree the executor, that feeds this node
 fees_collected               Fees that have not been paid out, in the quote currency
 gateway_connections          Open client connections
 gateway_copies               Copies received from clients
@@ -62,6 +65,7 @@ gateway_pending_queries      Queries that await an answer
 gateway_resent               Copies sent again because their worker was left
 gateway_shed                 Copies throttled here, without asking a worker
 gateway_slow                 1 while a worker in use finds this gateway slow, and does not wait for it
+relay_streams                Gateways and relays that this relay sends blocks to
 slow_gateway                 1 for each gateway that this worker finds slow
 gateway_subscriptions        Open feed subscriptions
 gateway_take_seconds         Time from a take's arrival to its outcome

@@ -54,6 +54,7 @@ pub fn run(run: Run) -> Result<Ending> {
         topology: venue.topology,
         shards: venue.workers,
         certify_first: venue.certify_first,
+        relays: venue.relays,
         gateways_per_replica,
         spare_gateway: true,
         ..Options::default()

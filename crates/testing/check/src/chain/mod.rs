@@ -2,6 +2,7 @@
 
 mod authority;
 mod bills;
+mod feeds;
 mod ledger;
 mod money;
 mod orders;
@@ -17,6 +18,7 @@ use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::{Action, Digest, Effect, Entry, Height, Outcome, Rejection, TimeInForce, UnixMillis};
 
 pub(crate) use bills::Bills;
+pub(crate) use feeds::Feeds;
 pub(crate) use money::replay_money;
 pub(crate) use orders::replay_orders;
 pub(crate) use reopening::check_reopenings;

@@ -92,4 +92,9 @@ pub enum Event {
     /// For every fill whose maker's cancel reached its gateway before the take did: that cancel, and its head
     /// start in milliseconds by the venue's stamps.
     Overtaken(Vec<(OrderRef, u64)>),
+    /// A subscriber got an update.
+    Fed {
+        at_us: Micros,
+        fed: super::Fed,
+    },
 }

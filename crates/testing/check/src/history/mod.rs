@@ -76,6 +76,7 @@
 mod catching_up;
 mod event;
 mod facts;
+mod fed;
 mod host;
 mod recorder;
 mod stream;
@@ -86,6 +87,7 @@ use std::{fs, io};
 pub use catching_up::CatchingUp;
 pub use event::{ConnectionId, CopyId, Event, Reread, Sent};
 pub use facts::{Burst, Expect, Facts, Fault, Gateway, Group, Resources, Sender};
+pub use fed::Fed;
 pub use host::Host;
 pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;

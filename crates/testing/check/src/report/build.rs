@@ -74,6 +74,8 @@ impl Report {
             duplicates_in_blocks: blocks.map(|block| block.duplicates).sum(),
             blocks: arrivals.len() as u64,
             block_gap_ms: (!gaps.is_empty()).then(|| Spread::of(&gap_lengths)),
+            book_age_ms: None,
+            burst_book_age_ms: None,
             header_sources: headers.sources.iter().map(ToString::to_string).collect(),
             takeovers: facts.takeovers_us.as_ref().map(|times| times.len() as u64),
             late_at_gateway: per_second.iter().map(|second| second.late).sum(),
@@ -108,7 +110,7 @@ impl Report {
 }
 
 impl Spread {
-    fn of(samples_us: &Histogram<u64>) -> Self {
+    pub(crate) fn of(samples_us: &Histogram<u64>) -> Self {
         let [p50, p99, p999, max] =
             [0.5, 0.99, 0.999, 1.0].map(|part| samples_us.value_at_quantile(part) as f64 / 1e3);
         Self { p50, p99, p999, max }

@@ -21,6 +21,7 @@
 //! | `copies_sent`, `executed`, `executed_per_s` | `executed` counts distinct keys that the engine ran, rejections included |
 //! | `entries_in_blocks`, `duplicates_in_blocks` | All entries, and those that repeat a key |
 //! | `blocks`, `block_gap_ms` | Their number, and the time between their first arrivals at any gateway |
+//! | `book_age_ms`, `burst_book_age_ms` | From a block's first arrival until a subscriber has its book: in all, and in bursts |
 //! | `takeovers` | Terms that began in the measured time |
 //! | `header_sources` | The nodes whose hashes were compared |
 //! | `late_at_gateway`, `late_at_client` | Keys that took over 3 blocks, counted from their arrival, and from the newest block that the client had seen |
@@ -91,6 +92,9 @@ pub struct Report {
     pub duplicates_in_blocks: u64,
     pub blocks: u64,
     pub block_gap_ms: Option<Spread>,
+    /// From a block's first arrival at any client until a subscriber has its book.
+    pub book_age_ms: Option<Spread>,
+    pub burst_book_age_ms: Option<Spread>,
     /// The nodes whose headers were compared.
     pub header_sources: Vec<String>,
     /// Terms that began, if the replicas could be asked.

@@ -86,6 +86,14 @@ impl Report {
         }
         writeln!(f)?;
         writeln!(f, "generator lag: {} ms, {:.1} at most", brief(lag), longest(lag))?;
+        if self.book_age_ms.is_some() {
+            writeln!(
+                f,
+                "age of books: {} ms, in bursts {}",
+                brief(self.book_age_ms),
+                brief(self.burst_book_age_ms)
+            )?;
+        }
         if self.replica_cpu_cores > 0.0 {
             writeln!(
                 f,

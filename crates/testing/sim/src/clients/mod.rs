@@ -1,6 +1,7 @@
 //! The clients: one connection to each gateway, which every sender shares. They retry with the same
 //! key, look keys up, and record all of it for the checker.
 
+mod audience;
 mod failover;
 mod traders;
 
@@ -19,6 +20,7 @@ use tidewater_types::{
 
 pub use traders::{Kind, Traders};
 
+use self::audience::Subscriber;
 use self::failover::Failover;
 use crate::node::EPOCH_MS;
 use crate::scenario::{Scenario, pick};
@@ -81,6 +83,7 @@ pub struct Clients {
     pub refused_at_random: u64,
     random: Random,
     desks: Vec<Desk>,
+    subscribers: Vec<Subscriber>,
     failovers: Vec<Failover>,
     pings: u32,
     registered: u32,
@@ -111,6 +114,7 @@ impl Clients {
             refused_at_random: 0,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
+            subscribers: Subscriber::all(scenario),
             failovers: Failover::all(scenario),
             pings: 0,
             registered: SenderId::ORACLE.0 + 1,
@@ -154,6 +158,7 @@ impl Clients {
     }
 
     pub fn disconnected(&mut self, at_us: Micros, gateway: GatewayId) {
+        self.lose_subscriptions(gateway);
         if let Some(connection) = std::mem::take(self.desk(gateway)).connection {
             self.history.record(&Event::Disconnected { connection: recorded(connection), at_us });
         }
@@ -262,6 +267,7 @@ impl Clients {
             self.traders = Some(traders);
         }
         self.tend_failovers(now_us);
+        self.tend_subscribers(now_us);
         now_us + TICK_US
     }
 
@@ -286,6 +292,8 @@ impl Clients {
             Reply::Pong { id: 0, time, .. } => self.told = Some(time),
             Reply::Pong { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: false }),
             Reply::Ailing { id, height, .. } => self.hear_pong(at_us, id, Pong { height, ails: true }),
+            Reply::Feed { id, height, update } => self.fed(at_us, id, height, &update),
+            Reply::FeedEnded { id: id @ 1.., reason, .. } => self.feed_ended(at_us, id, reason),
             Reply::FeedEnded { .. } => self.desk(gateway).following = false,
             Reply::Goodbye { .. } => self.reconnect(at_us, gateway),
             _ => {}

@@ -115,7 +115,7 @@ pub(super) fn describe(world: &World, target: &Target, span_us: Micros) -> Fault
             NodeId::Primary(replica) => fault.primaries.push(replica),
             NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
             NodeId::Gateway(gateway) => fault.gateways.push(gateway),
-            NodeId::Executor(_) | NodeId::Follower(_) => {}
+            NodeId::Executor(_) | NodeId::Follower(_) | NodeId::Relay(_) => {}
         }
     }
     fault

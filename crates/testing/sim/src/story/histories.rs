@@ -17,7 +17,7 @@ use crate::world::{Failure, Unheard};
 /// Runs one seed of these stories on this thread.
 pub fn run(seed: u64) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = Scenario::draw(seed, Profile::Ambush, &mut random);
+    let scenario = Scenario::draw(seed, Profile::Ambush, &mut random).with_feeds();
     let mut story = Story::new(&scenario, random);
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);

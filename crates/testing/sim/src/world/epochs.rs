@@ -33,7 +33,11 @@ impl World<'_> {
     fn greeting(&self, index: Index) -> Lineage {
         let process = &self.nodes[self.index(self.nodes[index].process())].program;
         Lineage {
-            is_live: matches!(process, Some(Program::Primary(it)) if it.is_live()),
+            is_live: match process {
+                Some(Program::Primary(it)) => it.is_live(),
+                Some(Program::Relay(it)) => it.is_live(self.nodes[index].now(self.now_us()).mono_us),
+                _ => false,
+            },
             ..self.nodes[index].lineage
         }
     }

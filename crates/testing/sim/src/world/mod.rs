@@ -4,6 +4,7 @@ mod duplicates;
 mod effort;
 mod epochs;
 mod links;
+mod relays;
 mod releases;
 
 use rand::Rng;
@@ -104,6 +105,7 @@ impl<'a> World<'a> {
             self.witness.time.tick(self.now_us());
             self.keep_finalizing();
             self.clients.is_easing = self.witness.time.state == ClockState::Easing;
+            self.strike_a_relay();
             let due_us = self.clients.act(self.now_us());
             self.place_calls();
             while let Some((order, (index, event))) = self.agenda.next(until_us.min(due_us)) {

@@ -1,7 +1,7 @@
 //! Writes one line's queued copies, or reads its replies, and records them.
 
 use anyhow::{Result, bail};
-use tidewater_check::history::{CopyId, Event, Sent};
+use tidewater_check::history::{CopyId, Event, Fed, Sent};
 use tidewater_policy::failover::{Pong, is_cancel};
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::query::{Answer, QueryError};
@@ -14,6 +14,9 @@ use crate::generator::ledger::Connection;
 
 /// Copies beyond this stay queued, so that time spent behind a full socket shows as generator lag.
 const UNSENT_BYTES: usize = 128 * 1024;
+
+/// Recording all would double the history, and slow the generator.
+const CHECK_ONE_FEED_IN: u32 = 8;
 
 impl Connections {
     pub(super) fn write_line(&mut self, index: u32) {
@@ -101,7 +104,13 @@ impl Connections {
                         self.recorder.record(&Event::LookedUp { sender, key, at_us, fate });
                     }
                 }
-                Reply::Feed { id, height, .. } if let Some(feed) = line.feeds.get_mut(id as usize) => {
+                Reply::Feed { id, height, update } if let Some(feed) = line.feeds.get_mut(id as usize) => {
+                    let after = feed.next.map(|next| Height(next.0 - 1));
+                    if (index + id / 2).is_multiple_of(CHECK_ONE_FEED_IN)
+                        && let Some(fed) = Fed::new(feed.topic, after, height, &update)
+                    {
+                        self.recorder.record(&Event::Fed { at_us, fed });
+                    }
                     feed.next = Some(Height(height.0 + 1));
                     newest = newest.max(height);
                     self.progress.feed_updates += 1;

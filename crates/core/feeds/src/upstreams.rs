@@ -1,0 +1,130 @@
+//! Which relay, or for the top of a tree which executor, a node takes its supply from, and what it has asked that one.
+//! Each reports every block, and they are judged as a gateway judges its executors.
+
+use std::collections::BTreeMap;
+
+use tidewater_policy::failover::{Executors, Peers};
+use tidewater_policy::timers::Timers;
+use tidewater_types::login::Generation;
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, Edition, ToExecutor};
+use tidewater_types::{Height, Micros, NodeId};
+
+use crate::Want;
+
+/// Links that are kept while all is well. The other upstreams are dialled when there is no good spare.
+const WARM: usize = 2;
+
+pub struct Upstreams {
+    group: Executors,
+    /// Of the one in use. Each has the edition that it will be cut for, and when it was asked.
+    asked: BTreeMap<u64, (Want, Edition, Micros)>,
+    next_id: u64,
+    /// The block that the stream brings next, while the one in use says that it has it, and since when.
+    owed: Option<(Height, Micros)>,
+    /// When the one in use last reported a block.
+    supplied_us: Option<Micros>,
+    timers: Timers,
+    pub moves_total: u64,
+}
+
+impl Upstreams {
+    pub fn new(nodes: &[NodeId], timers: &Timers) -> Self {
+        let peers = Peers::new(nodes.iter().enumerate().map(|(rank, &node)| (node, rank < WARM)), timers);
+        Self {
+            group: Executors::new(peers, timers.executor_lag_us),
+            asked: BTreeMap::new(),
+            next_id: 0,
+            owed: None,
+            supplied_us: None,
+            timers: *timers,
+            moves_total: 0,
+        }
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.group.peers.rank(node).is_some()
+    }
+
+    pub fn current(&self) -> Option<NodeId> {
+        self.group.current()
+    }
+
+    /// The newest block of the one in use.
+    pub fn reached(&self) -> Height {
+        self.current().map_or(Height(0), |node| self.group.height(node))
+    }
+
+    /// For how long no block has been reported.
+    pub fn silence_us(&self, now_us: Micros) -> Micros {
+        self.supplied_us.map_or(0, |at_us| now_us.saturating_sub(at_us))
+    }
+
+    pub fn link_down(&mut self, node: NodeId) {
+        self.group.link_down(node);
+    }
+
+    /// This process did not run for `gap_us`, so the silence was its own.
+    pub fn excuse(&mut self, gap_us: Micros) {
+        self.group.excuse(gap_us);
+        (self.owed, self.supplied_us) = (None, self.supplied_us.map(|at_us| at_us + gap_us));
+    }
+
+    pub fn heard(&mut self, now_us: Micros, node: NodeId, height: Height) {
+        self.group.heard(now_us, node, Some(height), 0);
+        self.group.peers.set_fit(node, true);
+        if self.current() == Some(node) {
+            self.supplied_us = Some(now_us);
+        }
+    }
+
+    /// The one in use does not deliver what it should have.
+    pub fn give_up(&mut self, now_us: Micros) {
+        let peers = &mut self.group.peers;
+        peers.current_rank().inspect(|&rank| peers.bar(now_us, rank));
+    }
+
+    /// Picks the one to use. Returns the questions that will get no answer.
+    pub fn review(
+        &mut self,
+        now_us: Micros,
+        published: Height,
+        stream: Option<Height>,
+        out: &mut Outbox,
+    ) -> Vec<Want> {
+        let owed = stream.filter(|&next| next <= self.reached());
+        self.owed = owed.map(|next| self.owed.filter(|it| it.0 == next).unwrap_or((next, now_us)));
+        if self.owed.take_if(|(_, since_us)| now_us >= *since_us + self.timers.unavailable_us).is_some() {
+            self.give_up(now_us);
+        }
+        let supplied_us = *self.supplied_us.get_or_insert(now_us);
+        let change =
+            self.group.review(now_us, published, now_us >= supplied_us + self.timers.starved_us, out);
+        self.moves_total += u64::from(change.left.is_some());
+        let mut lost = Vec::new();
+        while let Some(oldest) = self.asked.first_entry()
+            && (change.left.is_some() || now_us >= oldest.get().2 + ANSWER_TIMEOUT_US)
+        {
+            lost.push(oldest.remove().0);
+        }
+        self.owed.take_if(|_| change.left.is_some());
+        lost
+    }
+
+    /// Says whether there is one to ask.
+    pub fn ask(&mut self, now_us: Micros, want: Want, edition: Edition, out: &mut Outbox) -> bool {
+        let Some(node) = self.current() else { return false };
+        let (id, (asker, query)) = (self.next_id, want.query());
+        self.next_id += 1;
+        self.asked.insert(id, (want, edition, now_us));
+        out.send(
+            node,
+            ToExecutor::Query { id, asker, generation: Generation::ENDLESS, connection: 0, query },
+        );
+        true
+    }
+
+    pub fn take_question(&mut self, id: u64) -> Option<(Want, Edition)> {
+        self.asked.remove(&id).map(|(want, edition, _)| (want, edition))
+    }
+}
