@@ -165,6 +165,32 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
+    /// Set an account's leverage in a market, such as `leverage BTC-PERP 5 --isolated`
+    Leverage {
+        market: String,
+        /// [default: the market's greatest]
+        leverage: Option<u16>,
+        /// Give the position margin of its own, so that it can lose only that
+        #[arg(long)]
+        isolated: bool,
+        /// Let it share the account's margin
+        #[arg(long, conflicts_with = "isolated", required_unless_present = "isolated")]
+        cross: bool,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Add margin to an isolated position, or take some back with a negative amount
+    MoveMargin {
+        market: String,
+        #[arg(allow_negative_numbers = true)]
+        amount: String,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
 }
 
 #[derive(clap::Args)]
@@ -288,6 +314,8 @@ impl Command {
             | Self::MintAgent { sending, .. }
             | Self::RetireKey { sending, .. }
             | Self::AddAccount(sending)
+            | Self::Leverage { sending, .. }
+            | Self::MoveMargin { sending, .. }
             | Self::Transfer { sending, .. }
             | Self::Withdraw { sending, .. } => sending,
         }
@@ -364,6 +392,12 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             }
             (Err(error), _) => return Err(error),
         },
+        Command::Leverage { market, leverage, isolated, on, .. } => {
+            Action::SetLeverage { account: on.account, market, leverage, isolated }
+        }
+        Command::MoveMargin { market, amount, on, .. } => {
+            Action::MoveMargin { account: on.account, market, amount: Decimal(amount) }
+        }
         Command::AddAccount(_) => Action::AddAccount {},
         Command::Transfer { amount, to, on, .. } => {
             Action::Transfer { from: on.account, to, amount: Decimal(amount) }

@@ -4,6 +4,7 @@ mod actions;
 mod history;
 pub mod key_files;
 mod link;
+mod margin;
 mod market;
 mod message;
 mod operator;

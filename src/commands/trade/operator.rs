@@ -89,8 +89,19 @@ pub enum Command {
     },
     /// Make a market take cancels only
     Halt { market: String },
-    /// Let a halted market trade again
+    /// Make a market take only orders that close. Its mark and liquidation go on
+    ReduceOnly { market: String },
+    /// Let a halted or reduce-only market trade again
     Resume { market: String },
+    /// Lower the leverage of large positions, such as `tiers BTC-PERP 100:10 500:5`
+    Tiers {
+        market: String,
+        #[arg(value_name = "SIZE:LEVERAGE", value_parser = super::margin::tier, required_unless_present = "none")]
+        tiers: Vec<tidewater_json::Tier>,
+        /// Remove the market's tiers
+        #[arg(long, conflicts_with = "tiers")]
+        none: bool,
+    },
     /// Stop all orders, liquidations and withdrawals. Cancels still run
     StopTrading,
     /// Undo stop-trading
@@ -217,6 +228,8 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         }
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
+        Command::ReduceOnly { market } => Action::ReduceOnly { market },
+        Command::Tiers { market, tiers, .. } => Action::SetTiers { market, tiers },
         Command::StopTrading => Action::StopTrading {},
         Command::SetClock => return set_clock(&session, key).await,
         Command::StartTrading => Action::StartTrading {},

@@ -25,6 +25,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
             markets.into_iter().map(market_row),
         ),
         Answer::Book { book } => show_book(book),
+        Answer::Margin { margin } => super::margin::show(margin),
         Answer::Account { account } => show_account(account),
         Answer::OpenOrders { orders, .. } => table(
             ["key", "sender", "market", "side", "price", "remaining", "reduce only", "label"],
@@ -151,23 +152,17 @@ pub fn word(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().into()
 }
 
-fn market_row(Market { spec, mark, halted, delisted, stale, open_interest, .. }: Market) -> [String; 8] {
+fn market_row(market: Market) -> [String; 8] {
+    let leverages = super::margin::leverages(&market);
+    let Market { spec, mark, halted, delisted, reduce_only, stale, open_interest, .. } = market;
     let state = match (halted, stale) {
         _ if delisted == Some(true) => "delisted",
         (true, _) => "halted",
         (_, true) => "stale oracle",
+        _ if reduce_only == Some(true) => "reduce-only",
         _ => "open",
     };
-    [
-        spec.symbol,
-        mark.0,
-        spec.tick.0,
-        spec.lot.0,
-        spec.min_size.0,
-        spec.max_leverage.to_string(),
-        open_interest.0,
-        state.into(),
-    ]
+    [spec.symbol, mark.0, spec.tick.0, spec.lot.0, spec.min_size.0, leverages, open_interest.0, state.into()]
 }
 
 pub fn percent(ppb: i64) -> String {

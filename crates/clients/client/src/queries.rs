@@ -5,8 +5,9 @@ use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::detail::Detail;
 use tidewater_types::label::LabelledOrder;
+use tidewater_types::margin::MarginView;
 use tidewater_types::query::{
-    AccountSummary, AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError,
+    AccountSummary, AccountView, Answer, BookView, FullMarket, MarketView, OpenOrder, Query, QueryError,
 };
 use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::stops::WaitingStop;
@@ -64,12 +65,22 @@ impl Sender {
         ask!(self, Query::Markets, Answer::Markets(markets) => markets)
     }
 
+    /// With their tiers, and which are delisted or reduce-only.
+    pub async fn full_markets(&self) -> Result<Vec<FullMarket>, Error> {
+        ask!(self, Query::FullMarkets, Answer::FullMarkets(markets) => markets)
+    }
+
     pub async fn book(&self, market: MarketId, depth: u16) -> Result<BookView, Error> {
         ask!(self, Query::Book { market, depth }, Answer::Book(book) => book)
     }
 
     pub async fn account(&self, account: AccountId) -> Result<AccountView, Error> {
         ask!(self, Query::Account { account }, Answer::Account(view) => view)
+    }
+
+    /// An account's margin, and each position's leverage and liquidation price.
+    pub async fn margin(&self, account: AccountId) -> Result<MarginView, Error> {
+        ask!(self, Query::Margin { account }, Answer::Margin(view) => view)
     }
 
     /// Every open order of an account. Pages are read one after another, not at one instant.

@@ -23,6 +23,7 @@ pub enum Setting {
     Weight(HolderId),
     Capacity,
     Budgets,
+    Tiers(MarketId),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -11,9 +11,10 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_rules_v3::export::Export;
 use tidewater_types::codec::encode;
-use tidewater_types::{Price, SenderId, UnixMillis};
+use tidewater_types::{AccountId, MarketId, Price, SenderId, UnixMillis};
 
 use crate::Engine;
+use crate::accounts::{Pool, Position};
 use crate::markets::{Basis, Market, Prices, Vote};
 
 type Times = Vec<Range<UnixMillis>>;
@@ -47,14 +48,16 @@ impl Engine {
         );
         self.take_section("collection", &totals.collection);
         self.take_section("timer_turns", &(totals.next_to_fire, totals.next_to_expire));
-        self.take_section("liquidation_turns", &totals.turns);
+        let (market, ranks): (MarketId, [Option<(i32, AccountId)>; 2]) = same(&totals.turns);
+        let ranks = ranks.map(|rank| rank.map(|(ratio, account)| (ratio, Pool::from(account))));
+        self.take_section("liquidation_turns", &(market, ranks));
         self.take_section("ticks", &totals.ticks);
         self.take_section("protectors", &old.guards);
         self.take_section("sweeps", &(&old.sweeps, &old.passed));
         self.take_section("epoch_ends", &old.epoch_ends);
         self.take_section("policy", &old.policy);
         self.take_section("accounts", &old.accounts);
-        self.take_section("positions", &old.positions);
+        self.take_section("positions", &positions(old));
         self.take_section("senders", &old.senders);
         self.take_section("links", &old.links);
         self.take_section("grants", &old.grants);
@@ -83,6 +86,20 @@ impl Engine {
     }
 }
 
+fn positions(old: &Export) -> Vec<Position> {
+    let positions = old.positions.iter().map(|old| Position {
+        account: AccountId(old.account.0),
+        market: MarketId(old.market.0),
+        lots: old.lots,
+        cost: old.cost,
+        liquidation_price: old.trigger.try_into().expect("it is at most 2^12 times a lot's value"),
+        guard: same(&old.guard),
+        funding_round: old.funding_round,
+        ..Position::default()
+    });
+    positions.collect()
+}
+
 fn markets(old: &Export) -> Vec<Market> {
     let markets = old.markets.iter().map(|old| Market {
         id: same(&old.id),
@@ -93,6 +110,8 @@ fn markets(old: &Export) -> Vec<Market> {
         maintenance: old.maintenance,
         halted: old.halted,
         delisted: old.delisted,
+        reduce_only: false,
+        tiers: Vec::new(),
         max_open_interest: old.max_open_interest,
         old_leverages: same(&notices(&encode(&old.old_leverages))),
         was_closed: old.was_closed,

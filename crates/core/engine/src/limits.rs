@@ -42,6 +42,7 @@ pub const MAX_WEIGHT: u32 = 1_000_000;
 pub const MAX_SYMBOL_BYTES: usize = 32;
 pub const MAX_BAND_BPS: u16 = 10_000;
 pub const MAX_LEVERAGE: u16 = 200;
+pub const MAX_TIERS: usize = 16;
 pub const MAX_FEE_PPM: i32 = 50_000;
 /// What a new market's long positions may be worth together: a billion of the quote currency.
 pub const DEFAULT_MAX_OPEN_INTEREST: i128 = 1_000_000_000_000_000;

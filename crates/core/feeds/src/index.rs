@@ -97,6 +97,7 @@ impl Body {
                 ) => accounts.push((account, place)),
                 Ok(Record::Balance(change)) => accounts.push((change.account, place)),
                 Ok(Record::Fired(fired)) => accounts.push((fired.0.order.account, place)),
+                Ok(Record::IsolatedMargin(change)) => accounts.push((change.0.account, place)),
                 Ok(Record::Quoted(quoted)) => accounts.push((quoted.order.account, place)),
                 Ok(Record::Sweep(Sweep { sender: Some(sender), .. })) => swept.push((sender, place)),
                 Ok(_) => {}

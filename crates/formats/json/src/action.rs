@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
+use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::risk::Control;
 use tidewater_types::units::{Catalog, format_micros, parse_micros};
@@ -12,7 +13,7 @@ use tidewater_types::{self as wire, AccountId, HolderId, PublicKey, SenderId, ve
 use utoipa::ToSchema;
 
 use crate::{
-    Admin, Decimal, Hex, Key, Label, Ladder, Limits, Order, OrderName, Protection, Result, Terms, each,
+    Admin, Decimal, Hex, Key, Label, Ladder, Limits, Order, OrderName, Protection, Result, Terms, Tier, each,
 };
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
@@ -109,6 +110,20 @@ pub enum Action {
         to: u32,
         amount: Decimal,
     },
+    /// Sets how an account trades a market. No `leverage` is the market's greatest. An `isolated` position has margin of its
+    /// own, and can lose only that.
+    SetLeverage {
+        account: u32,
+        market: String,
+        leverage: Option<u16>,
+        isolated: bool,
+    },
+    /// Adds margin to an isolated position from the rest of its account, or takes it back if `amount` is negative.
+    MoveMargin {
+        account: u32,
+        market: String,
+        amount: Decimal,
+    },
     /// Ends a minted key for good: it loses its orders and its logins. For its minter and the operator.
     RetireKey {
         agent: u32,
@@ -141,6 +156,15 @@ pub enum Action {
     },
     Resume {
         market: String,
+    },
+    /// Until `resume` or `halt`, the market takes only orders that close. It ends a halt.
+    ReduceOnly {
+        market: String,
+    },
+    /// Sizes must rise, and leverages fall from below the market's.
+    SetTiers {
+        market: String,
+        tiers: Vec<Tier>,
     },
     SetWeight {
         holder: u32,
@@ -220,6 +244,29 @@ impl Action {
                 A::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
             }
             Self::CancelLabel { label } => A::CancelLabelled(Box::new(label.0)),
+            &Self::SetLeverage { account, ref market, leverage, isolated } => LeverageChoice {
+                account: AccountId(account),
+                market: catalog.id(market)?,
+                leverage,
+                isolated,
+            }
+            .into(),
+            Self::MoveMargin { account, market, amount } => MarginMove {
+                account: AccountId(*account),
+                market: catalog.id(market)?,
+                amount: amount.money()?,
+            }
+            .into(),
+            Self::ReduceOnly { market } => {
+                operate(Operation::ReduceOnly(wire::later::Delimited(catalog.id(market)?)))
+            }
+            Self::SetTiers { market, tiers } => {
+                let market = catalog.id(market)?;
+                operate(
+                    MarketTiers { market, tiers: each(tiers, |it| it.resolve(catalog.spec(market)?))? }
+                        .into(),
+                )
+            }
             Self::AddAccount {} => A::AddAccount,
             &Self::SetSigner { signer } => A::SetSigner(Box::new(signer.into())),
             &Self::Transfer { from, to, ref amount } => A::Transfer(Box::new(Transfer {
@@ -327,6 +374,15 @@ impl Action {
             A::PlaceLabelled(it) => Order::describe_placement(&it.placement, Some(Label(it.label)), catalog)?,
             A::PlaceStop(stop) => Self::describe_stop(&stop.0, catalog)?,
             A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
+            A::SetLeverage(it) => {
+                let LeverageChoice { account, market, leverage, isolated } = it.0;
+                Self::SetLeverage { account: account.0, market: catalog.symbol(market)?, leverage, isolated }
+            }
+            A::MoveMargin(it) => Self::MoveMargin {
+                account: it.0.account.0,
+                market: catalog.symbol(it.0.market)?,
+                amount: it.0.amount.into(),
+            },
             A::AddAccount => Self::AddAccount {},
             A::SetSigner(signer) => Self::SetSigner { signer: (**signer).into() },
             A::Transfer(it) => Self::Transfer { from: it.from.0, to: it.to.0, amount: it.amount.into() },
@@ -370,6 +426,11 @@ impl Action {
             Operation::ListMarket(ref spec) => Self::ListMarket { spec: MarketSpec::describe(spec) },
             Operation::Halt { market } => Self::Halt { market: catalog.symbol(market)? },
             Operation::Resume { market } => Self::Resume { market: catalog.symbol(market)? },
+            Operation::ReduceOnly(market) => Self::ReduceOnly { market: catalog.symbol(market.0)? },
+            Operation::SetTiers(ref it) => {
+                let spec = catalog.spec(it.0.market)?;
+                Self::SetTiers { market: spec.symbol.clone(), tiers: Tier::describe(&it.0.tiers, spec) }
+            }
             Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
             Operation::Admin(ref admin) => Self::Admin(admin.clone().into()),
             Operation::Control(Control::StopTrading) => Self::StopTrading {},

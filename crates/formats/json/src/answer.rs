@@ -29,6 +29,9 @@ pub enum Answer {
     Account {
         account: Account,
     },
+    Margin {
+        margin: crate::Margin,
+    },
     /// One page, in order of name. Ask again after the last while `more`.
     OpenOrders {
         orders: Vec<OpenOrder>,
@@ -129,6 +132,11 @@ pub struct Market {
     /// The market is closed for good. An audit leaves this out.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub delisted: Option<bool>,
+    /// It takes only orders that close. An audit leaves this out, and the tiers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reduce_only: Option<bool>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tiers: Option<Vec<crate::Tier>>,
     /// The oracle's price is too old, so the market takes cancels only.
     pub stale: bool,
     pub open_interest: Decimal,
@@ -306,8 +314,8 @@ impl Answer {
                 let page = page.clone().map(|it| (it.order, it.label, it.trigger));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
-            A::MarkedAccount { .. }
-            | A::Past(
+            A::Margin(view) => Self::Margin { margin: crate::Margin::describe(view, catalog)? },
+            A::Past(
                 PastAnswer::OrderStates(_)
                 | PastAnswer::OrderNames(_)
                 | PastAnswer::LabelledFills(_)
@@ -346,8 +354,9 @@ impl Answer {
 }
 
 impl From<&FullMarket> for Market {
-    fn from(FullMarket { view, delisted }: &FullMarket) -> Self {
-        Self { delisted: Some(*delisted), ..view.into() }
+    fn from(FullMarket { view, delisted, reduce_only, tiers }: &FullMarket) -> Self {
+        let tiers = Some(crate::Tier::describe(tiers, &view.spec));
+        Self { delisted: Some(*delisted), reduce_only: Some(*reduce_only), tiers, ..view.into() }
     }
 }
 
@@ -359,6 +368,8 @@ impl From<&MarketView> for Market {
             mark: Decimal(view.spec.format_price(view.mark)),
             halted: view.halted,
             delisted: None,
+            reduce_only: None,
+            tiers: None,
             stale: view.stale,
             open_interest: Decimal(view.spec.format_lots(view.open_interest)),
         }

@@ -98,6 +98,7 @@ twins! {
         Frozen, ReferenceUsed, UnknownReference,
         Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
         TriggerReached, TooManyStops, NotLinkable,
+        BadLeverage, BadTiers, MarginModeLocked, NotIsolated,
         #[serde(skip_deserializing)]
         Unknown,
     }

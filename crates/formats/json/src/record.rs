@@ -85,6 +85,14 @@ pub enum Record {
         account: u32,
         amount: Decimal,
     },
+    /// An isolated position's margin is now `margin`. `moved` came from the rest of its account, or went there if negative.
+    /// Any other part of the change is that account's last `balance`.
+    IsolatedMargin {
+        account: u32,
+        market: String,
+        moved: Decimal,
+        margin: Decimal,
+    },
     /// An account's balance changed by `amount`, to `balance`. Every change has one of these.
     Balance {
         account: u32,
@@ -355,6 +363,12 @@ impl Record {
                 waits_again: it.waits_again,
             },
             R::Capacity { per_s } => Self::Capacity { per_s },
+            R::IsolatedMargin(it) => Self::IsolatedMargin {
+                account: it.0.account.0,
+                market: catalog.symbol(it.0.market)?,
+                moved: it.0.moved.into(),
+                margin: it.0.margin.into(),
+            },
             R::Insurance { account, amount } => Self::Insurance { account: account.0, amount: amount.into() },
         })
     }

@@ -78,6 +78,10 @@ pub enum Query {
     Account {
         account: u32,
     },
+    /// An account's margin, and each position's leverage and liquidation price.
+    Margin {
+        account: u32,
+    },
     OpenOrders {
         account: u32,
         after: Option<OrderName>,
@@ -287,6 +291,7 @@ impl Query {
                 Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
             }
             Self::Account { account } => Q::Account { account: AccountId(account) },
+            Self::Margin { account } => Q::Margin { account: AccountId(account) },
             Self::OpenOrders { account, after } => {
                 Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
             }
@@ -355,9 +360,7 @@ impl Query {
             Q::Markets | Q::FullMarkets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
-            Q::MarkedAccount { .. } => {
-                return Err(crate::Invalid::Shape("only the binary protocol has this query"));
-            }
+            Q::Margin { account } => Self::Margin { account: account.0 },
             Q::OpenOrders { account, after }
             | Q::LabelledOrders { account, after }
             | Q::WorkingOrders { account, after } => {

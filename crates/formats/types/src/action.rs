@@ -7,6 +7,8 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::balance::Transfer;
 use crate::block::OrderRef;
 use crate::label::{Label, Labelled};
+use crate::later::Delimited;
+use crate::margin::{LeverageChoice, MarginMove, MarketTiers};
 use crate::orders::{Ladder, LimitedGrant, Placement, Protection};
 use crate::quick::{Cursor, MOST_BYTES};
 use crate::venue::{Budgets, MarketSpec};
@@ -136,7 +138,10 @@ pub enum Action {
     /// For a [link](crate::link) only.
     SetSigner(Box<crate::link::Signer>),
     /// An order that waits until the mark reaches its trigger.
-    PlaceStop(crate::later::Delimited<Box<crate::stops::Stop>>),
+    PlaceStop(Delimited<Box<crate::stops::Stop>>),
+    /// For whoever may trade the account in that market, as is the next.
+    SetLeverage(Box<Delimited<LeverageChoice>>),
+    MoveMargin(Box<Delimited<MarginMove>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -174,6 +179,9 @@ pub enum Operation {
     SetBudgets(Budgets),
     Control(crate::risk::Control),
     Admin(crate::admin::Admin),
+    SetTiers(Delimited<MarketTiers>),
+    /// Until `Resume` or `Halt`, the market takes only orders that close. It ends a halt.
+    ReduceOnly(Delimited<MarketId>),
 }
 
 /// A traffic type with a guaranteed part of capacity.
@@ -229,6 +237,7 @@ impl Action {
             }
             Self::Quote(_) => Some(Class::Make),
             Self::PlaceLabelled(it) => Some(it.placement.order.class()),
+            Self::SetLeverage(_) | Self::MoveMargin(_) => Some(Class::Take),
             Self::AddAccount | Self::Transfer(_) | Self::PlaceStop(_) => Some(Class::Take),
             Self::PlaceWith(placement) => Some(placement.order.class()),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),

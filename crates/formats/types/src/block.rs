@@ -128,6 +128,8 @@ pub enum Record {
         per_s: Option<u32>,
     },
     Fired(Delimited<Box<crate::stops::Fired>>),
+    /// Every change of an isolated position's margin has one. Those of a fill follow both of its `Balance`s.
+    IsolatedMargin(crate::later::Delimited<crate::margin::MarginChange>),
 }
 
 /// An order's name.

@@ -25,6 +25,7 @@ pub mod later;
 pub mod link;
 pub mod login;
 pub mod machine;
+pub mod margin;
 pub mod orders;
 pub mod outcome;
 pub mod packed;

@@ -82,7 +82,7 @@ pub enum Rejection {
     WouldTake,
     #[error("a fill-or-kill order could not fill in full")]
     CannotFill,
-    #[error("a reduce-only order would not reduce the position")]
+    #[error("the order or its market is reduce-only, and it would not reduce the position")]
     WouldNotReduce,
     #[error("the account has too little margin")]
     Margin,
@@ -148,6 +148,18 @@ pub enum Rejection {
     TooManyStops,
     #[error("the stop's entry or pair has ended, is of another account or market, or has a pair already")]
     NotLinkable,
+    #[error("the leverage must be from 1 to the market's greatest")]
+    BadLeverage,
+    #[error(
+        "a market has up to 16 tiers, whose sizes must rise and whose leverages must fall from below its own"
+    )]
+    BadTiers,
+    #[error(
+        "margin changes between cross and isolated only while the account has no position or order in the market"
+    )]
+    MarginModeLocked,
+    #[error("the account has no isolated position in that market")]
+    NotIsolated,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

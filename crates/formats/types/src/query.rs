@@ -85,11 +85,11 @@ pub enum Query {
         account: AccountId,
         after: Option<OrderRef>,
     },
-    /// As `Account`, with the prices that its positions stand at.
-    MarkedAccount {
+    /// An account's margin, and each position's leverage and liquidation price.
+    Margin {
         account: AccountId,
     },
-    /// As `Markets`, and says which are delisted.
+    /// As `Markets`, with their tiers, and says which are delisted or reduce-only.
     FullMarkets,
     /// The account's stops that have yet to fire.
     Stops {
@@ -162,11 +162,7 @@ pub enum Answer {
         more: bool,
         queued: Vec<LabelledOrder>,
     },
-    /// There is one of `marks` for each of the view's positions.
-    MarkedAccount {
-        view: AccountView,
-        marks: Vec<PositionMark>,
-    },
+    Margin(crate::margin::MarginView),
     FullMarkets(Vec<FullMarket>),
     /// One page, in order of name. It holds all of block `height`, and may hold stops and cancels of the next.
     Stops {
@@ -216,6 +212,8 @@ pub struct MarketView {
 pub struct FullMarket {
     pub view: MarketView,
     pub delisted: bool,
+    pub reduce_only: bool,
+    pub tiers: Vec<crate::margin::Tier>,
 }
 
 /// Levels from the best price outwards. It holds all of block `height`, and may hold cancels of the next.
@@ -259,13 +257,6 @@ pub struct PositionView {
     pub size: i64,
     /// What the open position cost; negative is short.
     pub cost: Money,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct PositionMark {
-    pub mark: Price,
-    /// The last mark at which the account has its maintenance margin, if its other marks stand still.
-    pub liquidation_price: Option<Price>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

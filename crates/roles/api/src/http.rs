@@ -30,6 +30,7 @@ pub fn router(api: Arc<Api>, guest: Router) -> Router {
         .routes(routes!(fate))
         .routes(routes!(account))
         .routes(routes!(accounts))
+        .routes(routes!(margin))
         .routes(routes!(details))
         .routes(routes!(open_orders))
         .routes(routes!(stops))
@@ -234,6 +235,12 @@ async fn accounts(caller: Caller, Params((), AfterAccount { after }): Params<(),
 #[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = u32, Path)), responses(Answers))]
 async fn account(caller: Caller, Params(account, _): Params<u32>) -> Answered {
     ask(caller, Query::Account { account }).await
+}
+
+/// An account's margin, and each position's leverage and liquidation price
+#[utoipa::path(get, path = "/v1/accounts/{account}/margin", params(("account" = u32, Path)), responses(Answers))]
+async fn margin(caller: Caller, Params(account, _): Params<u32>) -> Answered {
+    ask(caller, Query::Margin { account }).await
 }
 
 /// The last order of the page before.

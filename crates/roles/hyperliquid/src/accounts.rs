@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use serde_json::{Value, json};
 use tidewater_types::label::Label;
+use tidewater_types::margin::PositionMargin;
 use tidewater_types::query::past::OrderStatus;
-use tidewater_types::query::{AccountView, Answer, PositionMark, PositionView, Query};
-use tidewater_types::units::{format_fixed, format_micros};
-use tidewater_types::{AccountId, MarketId, Price, SenderId, UnixMillis};
+use tidewater_types::query::{AccountView, Answer, PositionView, Query};
+use tidewater_types::units::format_micros;
+use tidewater_types::{AccountId, MarketId, SenderId, UnixMillis};
 use tokio::time::Instant;
 
 use crate::channel::unpack;
@@ -26,34 +27,32 @@ pub struct Account {
     pub link: Arc<Link>,
 }
 
-/// A position's value at `mark`, and its open profit.
-fn valued(coin: &Coin, PositionView { size, cost, .. }: PositionView, mark: Price) -> (i128, i128) {
-    let value = coin.spec.value_of(u128::from(size.unsigned_abs()) * u128::from(mark.0)).0;
-    (value, i128::from(size.signum()) * value - cost.0)
+/// What a part of an account adds to a summary: its equity, the value of its positions, its cash, and its margin.
+fn figures(coin: &Coin, held: &PositionMargin) -> [i128; 4] {
+    let equity = held.isolated_margin.map_or(0, |margin| (margin.0 + held.open_profit(&coin.spec).0).max(0));
+    [equity, held.value(&coin.spec).0, held.isolated_margin.unwrap_or_default().0 - held.cost.0, equity]
 }
 
-fn position(
-    coin: &Coin,
-    held: PositionView,
-    PositionMark { mark, liquidation_price }: PositionMark,
-) -> Value {
-    let (PositionView { size, cost, .. }, (value, profit)) = (held, valued(coin, held, mark));
-    let (spec, lots, leverage) = (&coin.spec, size.unsigned_abs(), coin.spec.max_leverage);
-    let margin = value.unsigned_abs().div_ceil(leverage.into());
-    // The cost is no whole number of ticks once a part of the position has been closed.
-    let units = i128::from(lots) * i128::from(spec.lot_micros);
-    let entry = cost.0.abs().checked_mul(10i128.pow(12)).and_then(|cost| cost.checked_div(units));
+fn summary(parts: &[[i128; 4]]) -> Value {
+    let [equity, value, cash, margin] =
+        std::array::from_fn(|at| format_micros(parts.iter().map(|it| it[at]).sum::<i128>()));
+    json!({ "accountValue": equity, "totalNtlPos": value, "totalRawUsd": cash, "totalMarginUsed": margin })
+}
+
+fn position(coin: &Coin, held: &PositionMargin) -> Value {
+    let (spec, profit) = (&coin.spec, held.open_profit(&coin.spec).0);
+    let margin = if held.isolated_margin.is_some() { figures(coin, held)[0] } else { held.initial_margin.0 };
     let position = json!({
         "coin": coin.name,
-        "szi": spec.format_lots(size),
-        "entryPx": entry.map(|entry| format_fixed(entry, 12)),
-        "positionValue": format_micros(value),
+        "szi": spec.format_lots(held.size),
+        "entryPx": held.entry_price(spec),
+        "positionValue": held.value(spec).to_decimal(),
         "unrealizedPnl": format_micros(profit),
-        "returnOnEquity": (profit * 1_000_000 * i128::from(leverage)).checked_div(cost.0.abs()).map(format_micros),
-        "marginUsed": format_micros(margin as i128),
-        "leverage": { "type": "cross", "value": leverage },
-        "maxLeverage": leverage,
-        "liquidationPx": liquidation_price.map(|price| spec.format_price(price)),
+        "returnOnEquity": (profit * 1_000_000 * i128::from(held.leverage)).checked_div(held.cost.0.abs()).map(format_micros),
+        "marginUsed": format_micros(margin),
+        "leverage": crate::leverage::show(held),
+        "maxLeverage": spec.max_leverage,
+        "liquidationPx": held.liquidation_price.map(|price| spec.format_price(price)),
     });
     json!({ "type": "oneWay", "position": position })
 }
@@ -82,38 +81,39 @@ impl Account {
     }
 
     pub async fn state(&self) -> Result<Value> {
-        let channel = &self.link.channel;
-        let answer = channel.query(Query::MarkedAccount { account: self.id() }).await?;
-        let (view, marks) = unpack!(answer, Answer::MarkedAccount { view, marks } => (view, marks));
-        let (mut positions, mut total) = (Vec::new(), 0);
+        let (channel, mut view) = (&self.link.channel, self.margin().await?);
+        view.positions.retain(|it| it.size != 0);
+        let set_aside: i128 = view.positions.iter().filter_map(|it| it.isolated_margin).map(|it| it.0).sum();
+        let mut cross = vec![[view.equity.0, 0, view.balance.0 - set_aside, view.initial_margin.0]];
+        let (mut positions, mut isolated) = (Vec::new(), Vec::new());
         if !view.positions.is_empty() {
             // Their leverage may have changed, so a recent list is needed too.
             self.coins(view.positions.iter().map(|it| it.market)).await?;
             let coins = self.markets().coins(channel).await?;
+            let held = view.positions.iter().map(|&PositionMargin { market, size, cost, .. }| PositionView {
+                market,
+                size,
+                cost,
+            });
             // A client needs its positions also while the history cannot be read.
-            let funding = self.funding(&view).await.ok();
-            for (&held, &mark) in view.positions.iter().zip(&marks) {
+            let funding = self.funding(view.height, held.collect()).await.ok();
+            for held in &view.positions {
                 let coin = coins.of(held.market)?;
-                let mut shown = position(coin, held, mark);
+                let mut shown = position(coin, held);
                 if let Some(funding) = &funding {
                     shown["position"]["cumFunding"] = funding.show(held.market);
                 }
                 positions.push(shown);
-                total += valued(coin, held, mark.mark).0;
+                if held.isolated_margin.is_some() { &mut isolated } else { &mut cross }
+                    .push(figures(coin, held));
             }
         }
-        let summary = json!({
-            "accountValue": view.equity.to_decimal(),
-            "totalNtlPos": format_micros(total),
-            "totalRawUsd": format_micros(view.balance.0 - view.positions.iter().map(|it| it.cost.0).sum::<i128>()),
-            "totalMarginUsed": view.initial_margin.to_decimal(),
-        });
         Ok(json!({
             "assetPositions": positions,
-            "marginSummary": summary,
-            "crossMarginSummary": summary,
+            "crossMarginSummary": summary(&cross),
+            "marginSummary": summary(&[cross, isolated].concat()),
             "crossMaintenanceMarginUsed": view.maintenance_margin.to_decimal(),
-            "withdrawable": format_micros(view.balance.0.min(view.equity.0 - view.initial_margin.0).max(0)),
+            "withdrawable": view.withdrawable.to_decimal(),
             "time": channel.now(),
         }))
     }

@@ -5,7 +5,8 @@
 
 use std::collections::HashMap;
 
-use tidewater_types::query::MarketView;
+use tidewater_types::margin::Tier;
+use tidewater_types::query::{FullMarket, MarketView};
 use tidewater_types::units::{UnitError, format_fixed};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Side, TimeInForce};
@@ -33,6 +34,9 @@ pub struct Coin {
     /// In the coin's unit. A tick and a lot are the same in any.
     pub spec: MarketSpec,
     pub takes_orders: bool,
+    pub tiers: Vec<Tier>,
+    /// When the list was read.
+    pub mark: Price,
 }
 
 fn decimals(number: &str) -> usize {
@@ -103,9 +107,9 @@ pub struct Coins {
 
 impl Coins {
     /// `BTC-PERP` is `BTC`. An earlier market keeps its name, so none ever changes.
-    pub fn new(markets: Vec<MarketView>, units: Units) -> Self {
+    pub fn new(markets: Vec<FullMarket>, units: Units) -> Self {
         let mut coins = Self { units, list: Vec::new(), by_name: HashMap::new() };
-        for MarketView { id, spec, .. } in markets {
+        for FullMarket { view: MarketView { id, spec, mark, .. }, tiers, .. } in markets {
             // The SDK takes what comes before a colon for another exchange, and ccxt the others for marks of a spot pair.
             let base =
                 spec.symbol.strip_suffix("-PERP").unwrap_or(&spec.symbol).replace([':', '/', '@'], "-");
@@ -115,7 +119,7 @@ impl Coins {
                 name = format!("{name}-{id}");
             }
             coins.by_name.insert(name.to_lowercase(), coins.list.len());
-            coins.list.push(Coin { id, name, takes_orders: fits(&spec), spec });
+            coins.list.push(Coin { id, name, takes_orders: fits(&spec), spec, tiers, mark });
         }
         coins
     }
@@ -144,7 +148,13 @@ mod tests {
             let (id, spec) = (MarketId(id), crate::tests::spec(symbol, tick, lot));
             MarketView { id, spec, mark: Price(1_000), halted: false, stale: false, open_interest: 0 }
         });
-        Coins::new(views.collect(), units).list
+        Coins::new(
+            views
+                .map(|view| FullMarket { view, delisted: false, reduce_only: false, tiers: Vec::new() })
+                .collect(),
+            units,
+        )
+        .list
     }
 
     fn shown(coin: &Coin) -> [String; 3] {

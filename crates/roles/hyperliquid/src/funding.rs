@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_types::balance::Cause;
-use tidewater_types::query::AccountView;
+use tidewater_types::query::PositionView;
 use tidewater_types::query::past::{Cursor, Lines, Page, PastFill, Row, Span};
 use tidewater_types::units::format_micros;
 use tidewater_types::{Height, MarketId};
@@ -74,27 +74,33 @@ async fn read_back<T, F: Future<Output = Result<Page<T>>>>(
 }
 
 impl Account {
-    /// As of `view`.
-    pub async fn funding(&self, view: &AccountView) -> Result<Arc<Funding>> {
+    /// Of the positions that were `held` after block `height`.
+    pub async fn funding(&self, height: Height, held: Vec<PositionView>) -> Result<Arc<Funding>> {
         // A later epoch may have undone blocks.
         let is_usable = |kept: &Arc<Funding>| {
-            kept.height <= view.height
-                && kept.height.epoch() == view.height.epoch()
+            kept.height <= height
+                && kept.height.epoch() == height.epoch()
                 && kept.incomplete.is_none_or(|since| since.elapsed() < INCOMPLETE_FOR)
         };
         let kept =
             lock(&self.link.funding).iter().filter(|it| is_usable(it)).max_by_key(|it| it.height).cloned();
-        let funding = Arc::new(self.add_funding(kept.as_deref().cloned().unwrap_or_default(), view).await?);
+        let funding =
+            Arc::new(self.add_funding(kept.as_deref().cloned().unwrap_or_default(), height, held).await?);
         // The older one serves a call that read its view a moment before this one.
         *lock(&self.link.funding) = kept.into_iter().chain([funding.clone()]).collect();
         Ok(funding)
     }
 
-    async fn add_funding(&self, mut sums: Funding, view: &AccountView) -> Result<Funding> {
-        self.link.channel.catch_up(view.height).await?;
+    async fn add_funding(
+        &self,
+        mut sums: Funding,
+        height: Height,
+        mut held: Vec<PositionView>,
+    ) -> Result<Funding> {
+        self.link.channel.catch_up(height).await?;
         let (floor, mut lines) = (end_of(sums.height), Vec::new());
         let read = |span| self.ledger(Lines::Funding, span);
-        let mut is_whole = read_back((view.height, floor), read, |row| {
+        let mut is_whole = read_back((height, floor), read, |row| {
             if let Cause::Funding { market, .. } = row.item.cause {
                 lines.push((row.cursor, market, -row.item.amount.0));
             }
@@ -106,7 +112,6 @@ impl Account {
         }
         // The fills that last changed and opened each position that has ever paid.
         let (mut changed, mut opened) = (HashMap::new(), HashMap::new());
-        let mut held = view.positions.clone();
         held.retain(|it| sums.paid.contains_key(&it.market));
         if !held.is_empty() {
             // No fill from before the first payment matters.
@@ -122,7 +127,7 @@ impl Account {
                 }
                 opened.len() == held.len()
             };
-            is_whole &= read_back((view.height, floor), |span| self.fills(span), visit).await?;
+            is_whole &= read_back((height, floor), |span| self.fills(span), visit).await?;
         }
         for (market, paid) in &mut sums.paid {
             if opened.contains_key(market) {
@@ -139,6 +144,6 @@ impl Account {
             paid.since_change += if_after(changed.get(&market));
         }
         let incomplete = sums.incomplete.or((!is_whole).then(Instant::now));
-        Ok(Funding { height: view.height, incomplete, ..sums })
+        Ok(Funding { height, incomplete, ..sums })
     }
 }

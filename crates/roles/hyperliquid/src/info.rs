@@ -28,6 +28,8 @@ enum Question {
     UserAbstraction {},
     SpotClearinghouseState {},
     ClearinghouseState { user: Address },
+    ActiveAssetData { user: Address, coin: String },
+    MarginTable { id: u16 },
     OpenOrders { user: Address },
     FrontendOpenOrders { user: Address },
     OrderStatus { user: Address, oid: OrderName },
@@ -106,6 +108,13 @@ impl Caller {
             Question::UserAbstraction {} => text(&"disabled"),
             Question::SpotClearinghouseState {} => text(&json!({ "balances": [] })),
             Question::ClearinghouseState { user } => text(&self.account(user).await?.state().await?),
+            Question::ActiveAssetData { user, coin } => {
+                text(&self.account(user).await?.asset_data(user, &coin).await?)
+            }
+            Question::MarginTable { id } => {
+                let coins = self.markets().coins(&channel).await?;
+                text(&coins.list.iter().find(|it| it.margin_table_id() == id).map(|it| it.margin_table()))
+            }
             Question::OpenOrders { user } | Question::FrontendOpenOrders { user } => {
                 self.account(user).await?.open_orders().await?
             }

@@ -20,6 +20,7 @@ mod funding_history;
 mod history;
 mod http;
 mod info;
+mod leverage;
 mod links;
 mod market_data;
 mod market_feeds;

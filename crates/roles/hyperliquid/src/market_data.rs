@@ -1,6 +1,6 @@
 //! Answers about the markets, which anybody may have.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use serde_json::{Map, Value, json};
@@ -35,14 +35,13 @@ pub fn minutes(interval: &str) -> Result<u32> {
     })
 }
 
-/// A margin table has one tier, and its leverage for an id.
 fn meta(coins: &[Coin], risks: &[MarketRisk]) -> Value {
     let listing = |coin: &Coin| {
         let mut listing = json!({
             "name": coin.name,
             "szDecimals": coin.size_decimals(),
             "maxLeverage": coin.spec.max_leverage,
-            "marginTableId": coin.spec.max_leverage,
+            "marginTableId": coin.margin_table_id(),
             "tickSize": coin.spec.format_price(Price(1)),
             "lotSize": coin.spec.format_lots(1),
         });
@@ -52,11 +51,10 @@ fn meta(coins: &[Coin], risks: &[MarketRisk]) -> Value {
         }
         listing
     };
-    let table = |leverage| json!([leverage, { "description": "", "marginTiers": [{ "lowerBound": "0", "maxLeverage": leverage }] }]);
-    let leverages: BTreeSet<_> = coins.iter().map(|coin| coin.spec.max_leverage).collect();
+    let tables = BTreeMap::from_iter(coins.iter().map(|coin| (coin.margin_table_id(), coin)));
     json!({
         "universe": Vec::from_iter(coins.iter().map(listing)),
-        "marginTables": Vec::from_iter(leverages.into_iter().map(table)),
+        "marginTables": Vec::from_iter(tables.into_iter().map(|(id, coin)| json!([id, coin.margin_table()]))),
         "collateralToken": 0,
     })
 }

@@ -65,7 +65,7 @@ impl Markets {
     async fn coins_within(&self, age: Duration, channel: &Channel) -> Result<Arc<Coins>> {
         let fetch = async {
             Ok(Coins::new(
-                unpack!(channel.query(Query::Markets).await?, Answer::Markets(it) => it),
+                unpack!(channel.query(Query::FullMarkets).await?, Answer::FullMarkets(it) => it),
                 self.units,
             ))
         };

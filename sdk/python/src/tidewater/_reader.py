@@ -82,6 +82,10 @@ class Reader:
     async def account(self, account: int) -> views.Account:
         return _present((await self._ask("account", account=account)).account)
 
+    async def margin(self, account: int) -> views.Margin:
+        """An account's margin, and each position's leverage and liquidation price."""
+        return _present((await self._ask("margin", account=account)).margin)
+
     async def open_orders(self, account: int) -> list[views.OpenOrder]:
         """Every open order of an account. Pages are read one after another, not at one instant."""
         orders: list[views.OpenOrder] = []

@@ -34,6 +34,7 @@ class AnswerBody(Plain):
     markets: list[views.Market] | None = None
     book: views.Book | None = None
     account: views.Account | None = None
+    margin: views.Margin | None = None
     orders: list[views.OpenOrder] | None = None
     more: bool = False
     fills: list[views.FillAt] | None = None

@@ -228,6 +228,26 @@ class Withdraw(_Payment):
     account: int
 
 
+class SetLeverage(Tagged):
+    """No `leverage` is the market's greatest. An `isolated` position can lose only its own margin."""
+
+    account: int
+    market: str
+    leverage: int | None
+    isolated: bool
+
+
+class MoveMargin(Tagged):
+    """Adds margin to an isolated position, or takes it back if `amount` is negative."""
+
+    account: int
+    market: str
+    amount: Decimal
+
+    def __post_init__(self) -> None:
+        self.amount = _plain(self.amount)
+
+
 class Prices(Tagged):
     """Oracle only."""
 
@@ -288,6 +308,27 @@ class Halt(Tagged):
 
 class Resume(Tagged):
     market: str
+
+
+class ReduceOnly(Tagged):
+    """Until `Resume` or `Halt`, the market takes only orders that close."""
+
+    market: str
+
+
+class Tier(Plain):
+    """A position of a size over `above` has at most this leverage, on all of it."""
+
+    above: Decimal
+    max_leverage: int
+
+    def __post_init__(self) -> None:
+        self.above = _plain(self.above)
+
+
+class SetTiers(Tagged):
+    market: str
+    tiers: list[Tier]
 
 
 class SetWeight(Tagged):
@@ -405,6 +446,7 @@ Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
+    | SetLeverage | MoveMargin | ReduceOnly | SetTiers
     | SetClock | SetSigner
     | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
@@ -422,6 +464,8 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if spelling in ("post_only", "alo") else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
+        case SetLeverage() | MoveMargin():
+            return "take"
         case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner():
             return "take"
     return None

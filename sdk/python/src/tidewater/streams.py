@@ -70,6 +70,15 @@ class Insurance(Tagged):
     amount: Decimal
 
 
+class IsolatedMargin(Tagged):
+    """An isolated position's margin has changed. `moved` came from the rest of its account."""
+
+    account: int
+    market: str
+    moved: Decimal
+    margin: Decimal
+
+
 class BalanceCause(Plain):
     type: str
     """A word such as "deposit", "trade", "funding" or "penalty". It decides which fields are set."""
@@ -149,7 +158,7 @@ class Detail(Tagged):
 
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity
+    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin
 )  # fmt: skip
 
 

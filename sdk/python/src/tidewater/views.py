@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from ._tagged import Plain
-from .actions import MarketSpec, PerClass, Side
+from .actions import MarketSpec, PerClass, Side, Tier
 from .actions import OrderName as OrderName
 
 
@@ -18,6 +18,8 @@ class Market(Plain):
     open_interest: Decimal
     delisted: bool | None = None
     """The market is closed for good. An audit does not say."""
+    reduce_only: bool | None = None
+    tiers: list[Tier] | None = None
 
 
 class Level(Plain):
@@ -61,6 +63,33 @@ class Account(Plain):
     open_orders: int
     positions: list[Position]
     grants: list[Authority]
+
+
+class PositionMargin(Position):
+    entry_price: Decimal | None
+    mark: Decimal
+    open_profit: Decimal
+    liquidation_price: Decimal | None
+    """The last mark at which it has its maintenance margin, if other marks stand still."""
+    leverage: int
+    initial_margin: Decimal
+    maintenance_margin: Decimal
+    isolated_margin: Decimal | None
+    """If it is isolated, the part of the balance that is its own."""
+
+
+class Margin(Plain):
+    """The equity and margins leave out the isolated positions, but not their orders."""
+
+    account: int
+    height: int
+    balance: Decimal
+    equity: Decimal
+    initial_margin: Decimal
+    maintenance_margin: Decimal
+    withdrawable: Decimal
+    positions: list[PositionMargin]
+    """Each market with a position, a chosen leverage or isolation."""
 
 
 class OpenOrder(Plain):

@@ -5,31 +5,17 @@ use std::ops::{AddAssign, SubAssign};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
-use crate::markets::{MILLION, Market};
+use crate::markets::{Leverage, MILLION, Market};
 use crate::store::{Extended, Keyed, Numbered, Row, Sum, pair};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Account {
     pub id: AccountId,
     pub owner: SenderId,
+    /// With the margin of its isolated positions.
     pub balance: i128,
-    /// Its [`Standing::ratio_ppm`], if it was below maintenance margin when last reviewed.
+    /// Its cross pool's [`Standing::ratio_ppm`], if that was below maintenance margin when last reviewed.
     pub distress: Option<i32>,
-}
-
-impl Account {
-    /// Whether it had negative equity when last reviewed.
-    pub fn is_bankrupt(&self) -> bool {
-        self.guard() == Guard::Nothing
-    }
-
-    pub fn guard(&self) -> Guard {
-        match self.distress {
-            None => Guard::Maintenance,
-            Some(0..) => Guard::Solvency,
-            Some(_) => Guard::Nothing,
-        }
-    }
 }
 
 impl Numbered for Account {}
@@ -51,7 +37,7 @@ impl Row for Account {
     }
 }
 
-/// What an account is sure to keep while no market has passed one of its liquidation prices.
+/// What a pool is sure to keep while no market has passed one of its liquidation prices.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Guard {
     /// Equity of zero or more. This is for an account that is already below maintenance margin.
@@ -62,11 +48,19 @@ pub enum Guard {
 }
 
 impl Guard {
+    pub(super) fn of(distress: Option<i32>) -> Self {
+        match distress {
+            None => Self::Maintenance,
+            Some(0..) => Self::Solvency,
+            Some(_) => Self::Nothing,
+        }
+    }
+
     /// What one lot held on `side` adds to the amount that is guarded, apart from its cost. A gain in a frozen market counts
     /// for nothing. Nor does a loss there call up a distressed account, since those are reviewed in turn anyway.
-    pub fn health(self, market: &Market, side: Side) -> i128 {
+    pub fn health(self, market: &Market, side: Side, tier: Leverage) -> i128 {
         let withheld = match (self, market.frozen_gain(side)) {
-            (Self::Maintenance, gain) => gain.max(0) + i128::from(market.maintenance),
+            (Self::Maintenance, gain) => gain.max(0) + market.maintenance_at(tier),
             (_, gain) => gain,
         };
         i128::from(side.sign()) * market.worth() - withheld
@@ -82,12 +76,19 @@ pub struct Position {
     pub lots: i64,
     /// What the open lots cost. Negative is short.
     pub cost: i128,
-    /// The account is reviewed once the health of a lot falls below this. If it guards nothing, this is a lot's
-    /// share of the account's deficit.
-    pub liquidation_price: i128,
+    /// Its pool is reviewed once the health of a lot falls below this. If it guards nothing, this is a lot's
+    /// share of its pool's deficit.
+    pub liquidation_price: i64,
     pub guard: Guard,
     /// The last round of its market's funding that it has paid.
     pub funding_round: bool,
+    /// The limit that sets its maintenance margin. Only its own trades change it.
+    pub tier: Leverage,
+    /// These two are copies of its account's [`Setting`](super::settings::Setting).
+    #[borsh(skip)]
+    pub leverage: Leverage,
+    #[borsh(skip)]
+    pub is_isolated: bool,
     /// Lots in resting orders that are not dead, by side.
     #[borsh(skip)]
     pub open_lots: [i64; 2],
@@ -110,8 +111,19 @@ impl Row for Position {
 
     #[inline]
     fn sum(&self) -> Sum {
-        let Self { account, market, lots, cost, liquidation_price, guard, funding_round, open_lots: _ } =
-            *self;
+        let Self {
+            account,
+            market,
+            lots,
+            cost,
+            liquidation_price,
+            guard,
+            funding_round,
+            tier,
+            leverage: _,
+            is_isolated: _,
+            open_lots: _,
+        } = *self;
         if self.is_blank() {
             return Sum::default();
         }
@@ -121,7 +133,7 @@ impl Row for Position {
             cost as u64,
             (cost >> 64) as u64,
             liquidation_price as u64,
-            (liquidation_price >> 64) as u64,
+            tier.into(),
         ])
     }
 }
@@ -153,18 +165,9 @@ impl Position {
         (self.lots + bids).max(asks - self.lots)
     }
 
-    #[inline]
-    pub fn standing(&self, market: &Market) -> Standing {
-        Standing {
-            equity: i128::from(self.lots) * market.worth() - self.cost,
-            initial: i128::from(self.worst_lots()) * i128::from(market.initial),
-            maintenance: i128::from(self.lots.abs()) * i128::from(market.maintenance),
-        }
-    }
-
     /// What it would add to the amount that is guarded if its market stood at the liquidation price.
     pub fn slack_at_liquidation_price(&self) -> i128 {
-        i128::from(self.lots.abs()) * self.liquidation_price - self.cost
+        i128::from(self.lots.abs()) * i128::from(self.liquidation_price) - self.cost
     }
 
     /// Trades `lots` on `side`, and returns the profit realised. Whatever the rounding, the profit less
@@ -174,7 +177,8 @@ impl Position {
         let closed = i128::from(closable(self.lots, side).min(lots.into()));
         let released = if closed == 0 { 0 } else { self.cost * closed / i128::from(self.lots.abs()) };
         self.cost += sign * (i128::from(lots) - closed) * lot_value - released;
-        self.lots += side.sign() * i64::from(lots);
+        let lots = self.lots + side.sign() * i64::from(lots);
+        (self.tier, self.lots) = (self.tier_with(market, lots), lots);
         -sign * closed * lot_value - released
     }
 }
@@ -185,7 +189,7 @@ pub fn closable(lots: i64, side: Side) -> u64 {
     (-side.sign() * lots).max(0) as u64
 }
 
-/// An account's worth and margins at the marks, or one position's part of them.
+/// A pool's worth and margins at the marks, or one position's part of them.
 #[derive(Clone, Copy, Default)]
 pub struct Standing {
     pub equity: i128,
@@ -215,21 +219,37 @@ impl Standing {
         maintenance * i128::from(self.ratio_ppm()).min(2 * MILLION) / MILLION
     }
 
-    /// Whether a trade that only closes, and so releases maintenance margin, may lose this much.
-    pub fn may_lose(&self, loss: i128, released: i128) -> bool {
-        self.equity >= 0 && loss <= self.share_of_equity(released)
+    /// Whether closing `lots` of a position may lose so much against the mark: the first of `losses` as judged at the marks, and
+    /// the second at the pending prices, by which the pool would `gain` so much.
+    pub fn may_close(
+        &self,
+        market: &Market,
+        position: &Position,
+        lots: i64,
+        losses: [i128; 2],
+        gain: i128,
+    ) -> bool {
+        self.equity >= 0
+            && losses[0] <= self.share_of_equity(i128::from(lots) * position.lot_maintenance(market))
+            && losses[1] <= self.most_to_lose_while_pending(gain, market, position, lots)
     }
 
-    /// The most that closing a position by buying `bought` lots may lose against the mark, if the account would `gain` so much by
+    /// The most that closing `lots` of a position may lose against the mark, if its pool would `gain` so much by
     /// pending prices. At those prices the trade must lose nothing, or no more than its lots' share of equity, or leave
     /// maintenance margin. Or else a hedger could give away the leg that is about to win.
-    pub fn most_to_lose_while_pending(&self, gain: i128, market: &Market, bought: i64) -> i128 {
+    pub fn most_to_lose_while_pending(
+        &self,
+        gain: i128,
+        market: &Market,
+        position: &Position,
+        lots: i64,
+    ) -> i128 {
         let (then, released) = (
             Self { equity: self.equity + gain, ..*self },
-            i128::from(bought.abs()) * i128::from(market.maintenance),
+            i128::from(lots) * position.lot_maintenance(market),
         );
         then.share_of_equity(released).max(then.slack() + released).max(0)
-            + i128::from(bought) * market.pending_move()
+            - i128::from(position.lots.signum() * lots) * market.pending_move()
     }
 }
 

@@ -1,9 +1,10 @@
-//! An account's profit that is in doubt, or in a frozen market. `risk::doubt` and `risk::frozen` have the rules.
+//! A pool's profit that is in doubt, or in a frozen market. `risk::doubt` and `risk::frozen` have the rules.
 
-use tidewater_types::{AccountId, MarketId};
+use tidewater_types::MarketId;
 
 use super::Accounts;
 use super::account::{Position, Standing};
+use super::pool::Pool;
 use crate::markets::{Market, Markets};
 
 impl Position {
@@ -13,7 +14,7 @@ impl Position {
     }
 }
 
-/// What an account has gained and lost by the marks of frozen markets. Neither is negative.
+/// What a pool has gained and lost by the marks of frozen markets. Neither is negative.
 #[derive(Clone, Copy, Default)]
 pub struct Swing {
     pub gains: i128,
@@ -21,7 +22,7 @@ pub struct Swing {
 }
 
 impl Swing {
-    /// The `standing` by which its account is liquidated. Its equity is the lesser of two: that at the marks, and that with
+    /// The `standing` by which its pool is liquidated. Its equity is the lesser of two: that at the marks, and that with
     /// frozen markets at their settled values.
     pub fn at_worst(self, standing: Standing) -> Standing {
         Standing { equity: standing.equity - (self.gains - self.losses).max(0), ..standing }
@@ -29,15 +30,15 @@ impl Swing {
 }
 
 impl Accounts {
-    /// `standing` without the account's profit that is in doubt, in the markets that `counts` picks.
+    /// `standing` without the pool's profit that is in doubt, in the markets that `counts` picks.
     pub fn without_doubt(
         &self,
         markets: &Markets,
-        account: AccountId,
+        pool: Pool,
         standing: Standing,
         counts: impl Fn(MarketId) -> bool,
     ) -> Standing {
-        let positions = self.open_positions(account).map(|(_, position)| position);
+        let positions = self.positions_in(pool).map(|(_, position)| position);
         let in_doubt: i128 = positions
             .filter(|position| counts(position.market))
             .map(|it| markets[it.market].doubt(it.lots))
@@ -45,10 +46,10 @@ impl Accounts {
         Standing { equity: standing.equity - in_doubt, ..standing }
     }
 
-    pub fn swing(&self, markets: &Markets, account: AccountId) -> Swing {
+    pub fn swing(&self, markets: &Markets, pool: Pool) -> Swing {
         let mut swing = Swing::default();
         if markets.any_frozen() {
-            for (_, position) in self.open_positions(account) {
+            for (_, position) in self.positions_in(pool) {
                 let side = position.closing_side().opposite();
                 let gain = i128::from(position.lots.abs()) * markets[position.market].frozen_gain(side);
                 (swing.gains, swing.losses) = (swing.gains + gain.max(0), swing.losses - gain.min(0));

@@ -9,6 +9,7 @@ use tidewater_types::{AccountId, Side};
 use super::Accounts;
 use super::account::Position;
 use super::ledger::Ledger;
+use super::pool::Pool;
 use crate::markets::{BILLION, Market, Markets, div_up};
 use crate::store::Slot;
 
@@ -41,13 +42,13 @@ impl Debtors {
         self.0.is_some_and(|first| account >= first)
     }
 
-    /// What the account's equity leaves out. Every check of margin must take it off.
+    /// What the pool's equity leaves out. Every check of margin must take it off.
     #[inline]
-    pub fn owed_by(self, account: AccountId, accounts: &Accounts, markets: &Markets) -> i128 {
-        if !self.include(account) {
+    pub fn owed_by(self, pool: Pool, accounts: &Accounts, markets: &Markets) -> i128 {
+        if !self.include(pool.account) {
             return 0;
         }
-        accounts.open_positions(account).filter_map(|(_, it)| it.unpaid_funding(&markets[it.market])).sum()
+        accounts.positions_in(pool).filter_map(|(_, it)| it.unpaid_funding(&markets[it.market])).sum()
     }
 
     /// The most that a lot held on `side` may owe.
@@ -97,7 +98,9 @@ impl Ledger<'_> {
         let mut steps = 0;
         while let Some(account) = self.accounts.collection.next.filter(|_| steps < budget) {
             if self.accounts.owner(account).is_ok() {
-                steps += self.pay_all_funding(account).max(1);
+                let open = Vec::from_iter(self.accounts.open_positions(account).map(|(slot, _)| slot));
+                open.iter().for_each(|&slot| self.pay_funding(slot));
+                steps += open.len().max(1);
                 self.accounts.collection.next = Some(AccountId(account.0 + 1));
             } else {
                 self.accounts.treasury.add_to_fees(mem::take(&mut self.accounts.collection.in_passing));
@@ -106,14 +109,11 @@ impl Ledger<'_> {
         }
     }
 
-    /// Returns how many positions it looked at.
-    pub fn pay_all_funding(&mut self, account: AccountId) -> usize {
-        if self.accounts.collection.next.is_none() {
-            return 0;
+    pub fn pay_all_funding(&mut self, pool: Pool) {
+        if self.accounts.collection.next.is_some() {
+            let open = Vec::from_iter(self.accounts.positions_in(pool).map(|(slot, _)| slot));
+            open.into_iter().for_each(|slot| self.pay_funding(slot));
         }
-        let open: Vec<Slot> = self.accounts.open_positions(account).map(|(slot, _)| slot).collect();
-        open.iter().for_each(|&slot| self.pay_funding(slot));
-        open.len()
     }
 
     /// Call before a position changes.
@@ -126,7 +126,7 @@ impl Ledger<'_> {
             self.accounts.positions.update(slot, |position| position.funding_round ^= true);
             self.accounts.collection.in_passing += owed;
             let cause = Cause::Funding { market: position.market, size: position.lots, rate_ppb };
-            self.credit(position.account, -owed, cause);
+            self.credit(position.pool(), -owed, cause);
         }
     }
 }

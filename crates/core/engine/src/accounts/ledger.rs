@@ -5,6 +5,7 @@ use tidewater_types::block::{Fill, Party};
 use tidewater_types::{AccountId, Money};
 
 use super::Accounts;
+use super::pool::Pool;
 use crate::block::OpenBlock;
 use crate::markets::Markets;
 use crate::store::Slot;
@@ -17,11 +18,13 @@ pub struct Ledger<'a> {
 }
 
 impl Ledger<'_> {
-    /// Pays `amount` to the account, or takes it if negative.
-    pub(super) fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
+    /// Pays `amount` to the pool, or takes it if negative.
+    pub(super) fn credit(&mut self, pool: impl Into<Pool>, amount: i128, cause: Cause) {
+        let pool = pool.into();
         if amount != 0 {
-            self.accounts.credit(self.markets, account, amount);
-            self.record_balance(account, amount, cause);
+            self.accounts.credit(self.markets, pool, amount);
+            self.record_balance(pool.account, amount, cause);
+            pool.isolated.inspect(|&market| self.record_margin(pool.account, market, 0));
         }
     }
 
@@ -45,11 +48,12 @@ impl Ledger<'_> {
         };
         let sides =
             [(maker, taker_side.opposite(), fill.maker, maker_kind), (taker, taker_side, fill.taker, kind)];
-        for (slot, side, Party { account, fee, .. }, kind) in sides {
-            let profit = self.accounts.trade(self.markets, slot, side, size.0, price, fee.0);
-
+        let moves = sides.map(|(slot, side, Party { account, fee, .. }, kind)| {
+            let (profit, moved) = self.accounts.trade(self.markets, slot, (side, size.0, price), fee.0, kind);
             self.record_balance(account, profit - fee.0, Cause::Fill { market, kind, profit: Money(profit) });
-        }
+            moved.map(|moved| (account, moved))
+        });
+        moves.into_iter().flatten().for_each(|(account, moved)| self.record_margin(account, market, moved));
         self.accounts.treasury.earn_fees(market, fill.maker.fee.0 + fill.taker.fee.0);
     }
 }

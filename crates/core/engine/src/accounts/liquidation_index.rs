@@ -1,12 +1,12 @@
 //! Open positions in the orders that liquidation needs them in, so that it never scans accounts.
 
 use std::cmp::Reverse;
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::account::{Guard, Position, closable};
-use crate::markets::Market;
+use crate::markets::{Leverage, Market};
 use crate::store::{Heap, Places, Slot, Tally, prefetch};
 
 /// Changes between one step of loading a change's memory and the next.
@@ -14,14 +14,34 @@ const AHEAD: usize = 3;
 /// As deep as the sizes of 300,000 positions.
 const STEPS: usize = 4;
 
+type ByPrice = Heap<Reverse<(i64, AccountId)>>;
+
 /// The positions held on one side of one market.
 #[derive(Default)]
 struct Holders {
     /// By what the liquidation prices guard.
-    by_price: [Heap<Reverse<(i128, AccountId)>>; 3],
+    by_price: [ByPrice; 3],
+    /// Those that guard the maintenance margin of a tier, since a lot's health depends on that.
+    by_tier: BTreeMap<Leverage, ByPrice>,
     /// By account.
     sizes: Tally,
     lots: u64,
+}
+
+impl Holders {
+    #[inline]
+    fn heap(&mut self, (guard, tier): (Guard, Leverage)) -> &mut ByPrice {
+        match guard {
+            Guard::Maintenance if tier != Leverage::ANY => self.by_tier.entry(tier).or_default(),
+            _ => &mut self.by_price[guard as usize],
+        }
+    }
+
+    #[inline]
+    fn heaps(&self, guard: Guard) -> impl Iterator<Item = (Leverage, &ByPrice)> {
+        let tiers = self.by_tier.iter().filter(move |_| guard == Guard::Maintenance);
+        [(Leverage::ANY, &self.by_price[guard as usize])].into_iter().chain(tiers.map(|it| (*it.0, it.1)))
+    }
 }
 
 /// What the heaps need to follow a change in one position.
@@ -32,9 +52,9 @@ struct Change {
     before: Option<Side>,
     after: Option<Side>,
     /// Before and after.
-    guards: [Guard; 2],
+    guards: [(Guard, Leverage); 2],
     /// `None` for a rank that stays as it is.
-    liquidation_price: Option<i128>,
+    liquidation_price: Option<i64>,
     lots: u64,
 }
 
@@ -60,8 +80,9 @@ impl LiquidationIndex {
             sides[side as usize].lots = sides[side as usize].lots - before + after;
         }
         let has_turned = before.side() != after.side();
+        let guards = [before, after].map(|it| (it.guard, it.tier));
         let is_repriced =
-            has_turned || (before.guard, before.liquidation_price) != (after.guard, after.liquidation_price);
+            has_turned || guards[0] != guards[1] || before.liquidation_price != after.liquidation_price;
         let liquidation_price = is_repriced.then_some(after.liquidation_price);
         if liquidation_price.is_none() && before.lots == after.lots {
             return;
@@ -72,7 +93,7 @@ impl LiquidationIndex {
             market: market.id,
             before: before.side(),
             after: after.side(),
-            guards: [before.guard, after.guard],
+            guards,
             liquidation_price,
             lots: after.lots.unsigned_abs(),
         });
@@ -93,7 +114,7 @@ impl LiquidationIndex {
         let sides = &mut self.markets[usize::from(change.market.0)];
         if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
             if (before, old) != (after, new) {
-                holders.by_price[old as usize].remove(&mut self.price_places, position);
+                holders.heap(old).remove(&mut self.price_places, position);
             }
             if before != after {
                 holders.sizes.set(account.0, 0);
@@ -102,7 +123,7 @@ impl LiquidationIndex {
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
             if let Some(liquidation_price) = liquidation_price {
                 let rank = Reverse((liquidation_price, account));
-                holders.by_price[new as usize].set(&mut self.price_places, position, rank);
+                holders.heap(new).set(&mut self.price_places, position, rank);
             }
             holders.sizes.set(account.0, change.lots);
         }
@@ -138,8 +159,8 @@ impl LiquidationIndex {
     /// An account whose liquidation price on `side` the market has passed: a distressed one, or else the one whose
     /// liquidation price it has passed furthest.
     pub fn most_exposed(&mut self, market: &Market, side: Side) -> Option<AccountId> {
-        self.passed(market, side, Guard::Solvency, 0)
-            .or_else(|| self.passed(market, side, Guard::Maintenance, 0))
+        self.passed(market, side, Guard::Solvency, |_| 0)
+            .or_else(|| self.passed(market, side, Guard::Maintenance, |_| 0))
     }
 
     /// Up to `most` of the holders on `side` that are known to be bankrupt, the worst first.
@@ -151,9 +172,9 @@ impl LiquidationIndex {
 
     /// Whether a holder on `side` is bankrupt, or the market has moved far enough that one not yet reviewed could be.
     pub fn may_hold_bankrupt_on(&mut self, market: &Market, side: Side) -> bool {
-        self.passed(market, side, Guard::Solvency, 0).is_some()
+        self.passed(market, side, Guard::Solvency, |_| 0).is_some()
             || self.holders(market.id, side).by_price[Guard::Nothing as usize].least().is_some()
-            || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
+            || self.passed(market, side, Guard::Maintenance, |tier| market.maintenance_at(tier)).is_some()
     }
 
     /// The holders on `side` whose liquidation prices do not vouch for them if a lot adds only so much to what is guarded: of the
@@ -164,24 +185,30 @@ impl LiquidationIndex {
         side: Side,
         healths: [i128; 2],
     ) -> impl Iterator<Item = AccountId> {
-        let heaps = &self.holders(market, side).by_price;
-        let each =
-            [Guard::Solvency, Guard::Maintenance].map(|it| (&heaps[it as usize], healths[it as usize]));
-        let is_passed = |health| {
-            move |&Reverse((liquidation_price, _)): &Reverse<(i128, AccountId)>| health < liquidation_price
-        };
-        each.into_iter()
+        let holders = self.holders(market, side);
+        let each = [Guard::Solvency, Guard::Maintenance].into_iter();
+        let is_passed =
+            |health| move |&Reverse((price, _)): &Reverse<(i64, AccountId)>| health < i128::from(price);
+        each.flat_map(move |guard| holders.heaps(guard).map(move |it| (it.1, healths[guard as usize])))
             .filter(move |&(heap, health)| heap.least().as_ref().is_some_and(is_passed(health)))
             .flat_map(move |(heap, health)| heap.ascending().take_while(is_passed(health)))
             .map(|Reverse((_, account))| account)
     }
 
     #[inline]
-    fn passed(&mut self, market: &Market, side: Side, guard: Guard, by: i128) -> Option<AccountId> {
+    fn passed(
+        &mut self,
+        market: &Market,
+        side: Side,
+        guard: Guard,
+        by: impl Fn(Leverage) -> i128,
+    ) -> Option<AccountId> {
         self.catch_up(usize::MAX);
-        let Reverse((liquidation_price, account)) =
-            self.holders(market.id, side).by_price[guard as usize].least()?;
-        (guard.health(market, side) + by < liquidation_price).then_some(account)
+        let passed = self.holders(market.id, side).heaps(guard).filter_map(|(tier, heap)| {
+            let Reverse((price, account)) = heap.least()?;
+            (guard.health(market, side, tier) + by(tier) < price.into()).then_some((price, account))
+        });
+        passed.max().map(|(_, account)| account)
     }
 
     /// The lowest account that holds `side`.

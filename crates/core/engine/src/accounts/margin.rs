@@ -1,120 +1,45 @@
-//! Which trades an account can afford: as an order is placed, and again as a resting order is matched.
+//! Which orders an account can afford. [`Maker`](super::Maker) asks again as a resting one is matched.
 //!
-//! A trade must leave the initial margin of the account's positions. One that only closes may instead take
-//! the closed lots' own share of equity, both at the marks and at any pending prices. Either way no run of trades adds up to more leverage than one could.
+//! A trade must leave the initial margin of its pool's positions. One that only closes may instead take the closed lots' own
+//! share of equity, both at the marks and at any pending prices. Either way no run of trades adds up to more leverage than
+//! one could.
 
-use tidewater_types::block::Removal;
-use tidewater_types::{AccountId, MarketId, Order, Price, Side, Size, TimeInForce};
+use tidewater_types::{Order, Price, Size, TimeInForce};
 
 use super::Accounts;
-use super::account::{Standing, closable};
+use super::account::{Position, closable};
+use crate::incoming::may_rest;
 use crate::limits::MAX_MATCHES;
-use crate::markets::Markets;
+use crate::markets::{Market, Markets};
 use crate::store::Slot;
 
-/// A resting order, as far as margin goes.
-#[derive(Clone, Copy)]
-pub struct Offer {
-    pub account: AccountId,
-    pub market: MarketId,
-    pub side: Side,
-    pub price: Price,
-    pub remaining: Size,
-    pub reduce_only: bool,
+#[inline]
+fn ticks_lost(market: &Market, order: &Order, price: Price) -> i64 {
+    order.side.sign() * (i64::from(price.0) - i64::from(market.mark.0))
 }
 
-/// A maker's account as it will be after the steps of a plan so far.
-pub struct Maker {
-    /// Its position, and what that was before the plan.
-    pub lots: i64,
-    pub first_lots: i64,
-    /// What those steps lose, with the funding that it owes, and no more than its free margin before either.
-    lost: i128,
-    least_free: i128,
-    /// Before the plan, once a step has needed it.
-    first: Option<Appraisal>,
+/// What so many lots of the order would lose at once if they traded at its limit. The band bounds it.
+#[inline]
+fn loss_at(market: &Market, order: &Order, price: Price, lots: i64) -> i128 {
+    let loss = market.lot_value(Price(ticks_lost(market, order, price).max(0) as u32)) * i128::from(lots);
+    match order.time_in_force {
+        TimeInForce::PostOnly => loss,
+        _ => loss + market.fee(price, lots as u64, market.spec.taker_fee_ppm),
+    }
 }
 
-/// All that a plan needs of a maker's positions, so that it reads them once however many orders it meets.
-#[derive(Clone, Copy)]
-struct Appraisal {
-    standing: Standing,
-    position_margin: i128,
-    /// In the other markets.
-    in_doubt: i128,
-    pending_gain: i128,
+/// Each fill's fee is rounded up. An isolated position gives back a share of any allowance with each, so it needs one for
+/// every lot.
+fn rounding(market: &Market, order: &Order, position: &Position, lots: i64) -> i128 {
+    match order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0 {
+        true if position.is_isolated => lots.into(),
+        true => (lots.min(MAX_MATCHES as i64) - 1).into(),
+        false => 0,
+    }
 }
 
-impl Maker {
-    pub fn new(lots: i64, least_free: i128, owed: i128) -> Self {
-        Self { lots, first_lots: lots, lost: owed, least_free, first: None }
-    }
-
-    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
-    pub fn fill(
-        &mut self,
-        (accounts, markets): (&Accounts, &Markets),
-        is_liquidation: bool,
-        order: &Offer,
-        wanted: u64,
-    ) -> Result<Size, Removal> {
-        let most = if order.reduce_only { closable(self.lots, order.side) } else { u64::MAX };
-        let lots = wanted.min(order.remaining.0.into()).min(most);
-        if lots == 0 {
-            return Err(Removal::ReduceOnly);
-        }
-        let (market, bought) = (&markets[order.market], order.side.sign() * lots as i64);
-        let fee = market.maker_fee(order.price, lots, is_liquidation);
-        let loss = i128::from(bought) * (market.lot_value(order.price) - market.worth()) + fee;
-        // Initial margin counts the resting orders, so no fill of them needs more.
-        if self.lost + loss > self.least_free && !self.affords((accounts, markets), order, lots, loss, fee) {
-            return Err(Removal::Margin);
-        }
-        (self.lots, self.lost) = (self.lots + bought, self.lost + loss);
-        Ok(Size(lots as u32))
-    }
-
-    #[cold]
-    fn affords(
-        &mut self,
-        (accounts, markets): (&Accounts, &Markets),
-        order: &Offer,
-        lots: u64,
-        loss: i128,
-        fee: i128,
-    ) -> bool {
-        let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
-        let Appraisal { standing: first, position_margin, in_doubt, pending_gain } =
-            *self.first.get_or_insert_with(|| {
-                let standing = accounts.appraise(markets, order.account);
-                let firm = accounts.without_doubt(markets, order.account, standing, |it| it != order.market);
-                let position_margin = accounts.position_margin(markets, order.account);
-                let pending_gain = accounts.pending_gain(markets, order.account);
-                Appraisal { standing, position_margin, in_doubt: standing.equity - firm.equity, pending_gain }
-            });
-        let grown =
-            |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
-        let [before, after] =
-            [(self.lots, self.lost), (lots_after, self.lost + loss)].map(|(lots, lost)| Standing {
-                equity: first.equity - lost,
-                initial: first.initial,
-                maintenance: first.maintenance + grown(lots, market.maintenance),
-            });
-
-        let firm = |standing: Standing| Standing { equity: standing.equity - in_doubt, ..standing };
-        // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
-        let can_pay = || firm(after).equity >= market.doubt(lots_after);
-        let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
-        let may_close = || {
-            let firm = accounts.without_debts(order.account, firm(before));
-            let gain = pending_gain + market.pending_gain(self.lots) - market.pending_gain(self.first_lots);
-            firm.may_lose(loss, before.maintenance - after.maintenance)
-                && loss <= firm.most_to_lose_while_pending(gain, market, lots_after - self.lots)
-        };
-        covers(first.initial)
-            || lots <= closable(self.lots, order.side) && may_close()
-            || covers(position_margin + grown(lots_after, market.initial))
-    }
+fn unless_lacking(margin: i128) -> Result<(), i128> {
+    if margin > 0 { Err(margin) } else { Ok(()) }
 }
 
 impl Accounts {
@@ -130,45 +55,105 @@ impl Accounts {
     ) -> Result<(), i128> {
         let (market, before) = (&markets[order.market], self.positions[position]);
         let (side, lots) = (order.side, i64::from(size.0));
-
-        // What the order would lose at once if all of it traded at its limit. The band bounds it.
-        let ticks_lost = side.sign() * (i64::from(price.0) - i64::from(market.mark.0));
-        let mut loss = market.lot_value(Price(ticks_lost.max(0) as u32)) * i128::from(lots);
-        if order.time_in_force != TimeInForce::PostOnly {
-            loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
-        }
-
         let mut after = before;
         after.open_lots[side as usize] += lots;
-        let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
-        let owed = self.debtors().owed_by(order.account, self, markets);
-        let needed = added + loss + owed;
-        if self.least_free(markets, order.account, needed) >= needed {
-            return Ok(());
-        }
-        let mut standing = self.standing(markets, order.account);
-        standing.equity -= owed;
         let only_closes =
             order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
-        let margin_left =
-            || self.position_margin(markets, order.account) - i128::from(lots) * i128::from(market.initial);
-        let released = i128::from(lots) * i128::from(market.maintenance);
-        let firm = self.without_doubt(markets, order.account, standing, |it| it != order.market);
-        let firm = self.without_debts(order.account, firm);
-        // Each fill's fee is rounded up, and here no margin may be left to pay for that.
-        let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
-        let fills = if pays_fee { lots.min(MAX_MATCHES as i64) } else { 1 };
-        let most_lost = loss + i128::from(fills - 1);
-        let may_close = || {
-            let gain = self.pending_gain(markets, order.account);
-            let won = market.lot_value(Price((-ticks_lost).max(0) as u32)) * i128::from(lots);
-            firm.may_lose(most_lost, released)
-                && most_lost - won <= firm.most_to_lose_while_pending(gain, market, side.sign() * lots)
+
+        let loss = match before.is_isolated {
+            true if only_closes => return self.check_closing(markets, order, &before, price, lots),
+            true => self.check_isolated(markets, order, &before, price, lots)?,
+            false => loss_at(market, order, price, lots),
         };
-        if only_closes && (may_close() || standing.equity - most_lost >= margin_left()) {
-            Ok(())
+        let added = after.cross_initial(market) - before.cross_initial(market);
+        let needed = added + loss + self.debtors().owed_by(order.account.into(), self, markets);
+        unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {
+            let may_close = only_closes && self.check_closing(markets, order, &before, price, lots).is_ok();
+            if may_close { Ok(()) } else { Err(lacking) }
+        })
+    }
+
+    /// Checks an isolated position's own part in an order that may open lots, and returns the cross pool's loss. That includes a
+    /// maker's fee, which no margin is left there to pay.
+    #[cold]
+    fn check_isolated(
+        &self,
+        markets: &Markets,
+        order: &Order,
+        position: &Position,
+        price: Price,
+        lots: i64,
+    ) -> Result<i128, i128> {
+        let (market, closed) = (&markets[order.market], lots.min(closable(position.lots, order.side) as i64));
+        if closed > 0 {
+            self.check_closing(markets, order, position, price, closed)?;
         } else {
-            Err(added + loss - standing.free())
+            let reached = position.lots + order.side.sign() * lots;
+            unless_lacking(self.isolated(markets, *position).lacks_to_grow(market, reached))?;
         }
+        let (opened, is_post_only) = (lots - closed, order.time_in_force == TimeInForce::PostOnly);
+        let fee = if is_post_only { market.maker_fee(price, opened as u64, false).max(0) } else { 0 };
+        Ok(loss_at(market, order, price, opened) + rounding(market, order, position, opened) + fee)
+    }
+
+    /// Whether the position's pool can bear closing `lots` of it at `price`.
+    #[cold]
+    fn check_closing(
+        &self,
+        markets: &Markets,
+        order: &Order,
+        position: &Position,
+        price: Price,
+        lots: i64,
+    ) -> Result<(), i128> {
+        let (market, pool) = (&markets[order.market], position.pool());
+        let mut standing = self.appraise(markets, pool);
+        standing.equity -= self.debtors().owed_by(pool, self, markets);
+        let most_lost = loss_at(market, order, price, lots) + rounding(market, order, position, lots);
+        let won =
+            market.lot_value(Price((-ticks_lost(market, order, price)).max(0) as u32)) * i128::from(lots);
+        let firm =
+            self.without_debts(pool, self.without_doubt(markets, pool, standing, |it| it != order.market));
+        if firm.may_close(
+            market,
+            position,
+            lots,
+            [most_lost, most_lost - won],
+            self.pending_gain(markets, pool),
+        ) {
+            return Ok(());
+        }
+        let margin_left =
+            self.position_margin(markets, pool) - i128::from(lots) * position.lot_initial(market);
+        unless_lacking(margin_left + most_lost - standing.equity)
+    }
+
+    /// A market order's limit is usually further off than an isolated position's margin reaches. So if it would close one, and
+    /// cannot rest, its limit moves in to the worst price that the margin pays for.
+    #[inline]
+    pub fn affordable_limit(&self, markets: &Markets, order: &Order, slot: Slot, limit: Price) -> Price {
+        let (market, position) = (&markets[order.market], &self.positions[slot]);
+        if !position.is_isolated || may_rest(order) {
+            return limit;
+        }
+        let lots = closable(position.lots, order.side).min(order.size.0.into()) as i64;
+        let (mut safe, mut most) = (0, ticks_lost(market, order, limit));
+        if lots == 0 || most <= 0 {
+            return limit;
+        }
+        while safe < most {
+            let ticks = (safe + most + 1) / 2;
+            match self.check_closing(
+                markets,
+                order,
+                position,
+                market.worse_by(order.side, ticks.into()),
+                lots,
+            ) {
+                Ok(()) => safe = ticks,
+                Err(_) => most = ticks - 1,
+            }
+        }
+        market.worse_by(order.side, safe.into())
     }
 }

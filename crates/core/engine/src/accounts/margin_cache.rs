@@ -1,20 +1,25 @@
-//! Each account's margin, kept so that an order need not read all of the account's positions.
+//! The margin of each account's cross pool, kept so that an order need not read all of the account's positions.
 //!
 //! Any change of a price outdates the exact [`Standing`]. So beside it is the least free margin that the account
-//! could have while every market stays within its [`Bounds`], which lasts until one leaves them. A check that
+//! could have while every market stays within its bounds, which lasts until one leaves them. A check that
 //! passes with that figure passes with the exact one, and one that fails is made again, so it decides nothing.
 
 use super::account::{Position, Standing};
-use crate::markets::{Bounds, Markets};
+use crate::markets::Markets;
 
 impl Position {
-    /// The least that it adds to its account's free margin.
+    /// The least that it adds to the free margin of its account's cross pool.
     #[inline]
-    pub fn least_free(&self, bounds: &Bounds) -> i128 {
-        let worth = if self.lots > 0 { bounds.least_worth } else { bounds.most_worth };
-        i128::from(self.lots) * i128::from(worth)
-            - self.cost
-            - i128::from(self.worst_lots()) * i128::from(bounds.most_margin)
+    pub fn least_free(&self, markets: &Markets) -> i128 {
+        let (market, lots) = (&markets[self.market], self.worst_lots());
+        let each = markets.most_initial_at(market, self.limit_for(market, lots));
+        if self.is_isolated {
+            let opening = self.opening_lots();
+            let is_tiered = self.limit_for(market, lots) < self.limit_for(market, 0);
+            return -i128::from(opening + if is_tiered { self.lots.abs() } else { 0 }) * each;
+        }
+        let worth = markets.bounds(self.market).worst_worth(self.lots);
+        i128::from(self.lots) * i128::from(worth) - self.cost - i128::from(lots) * each
     }
 }
 
@@ -67,7 +72,7 @@ impl MarginCache {
         self.add_free(-amount);
     }
 
-    /// Follows a change in [`Position::worst_lots`] alone.
+    /// Follows a change in [`Position::worst_lots`] alone, of a plain position that reaches no tier.
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, position: &Position, lots: i64) {
         let terms = markets.terms(position.market);
@@ -80,15 +85,21 @@ impl MarginCache {
         }
     }
 
-    /// Follows a fill.
+    /// Follows any change in a position.
     #[inline]
-    pub fn trade(&mut self, markets: &Markets, before: &Position, after: &Position) {
-        let (market, bounds) = (&markets[after.market], markets.bounds(after.market));
+    pub fn follow(&mut self, markets: &Markets, before: &Position, after: &Position) {
         if self.version == markets.version() {
-            self.standing -= before.standing(market);
-            self.standing += after.standing(market);
+            self.standing -= before.cross_standing(&markets[after.market]);
+            self.standing += after.cross_standing(&markets[after.market]);
         }
-        self.add_free(after.least_free(bounds) - before.least_free(bounds));
+        self.add_free(after.least_free(markets) - before.least_free(markets));
+    }
+
+    /// Follows a change in the orders behind any position, which were `open_lots`.
+    #[cold]
+    #[inline(never)]
+    pub fn follow_orders(&mut self, markets: &Markets, open_lots: [i64; 2], after: &Position) {
+        self.follow(markets, &Position { open_lots, ..*after }, after);
     }
 
     #[inline(always)]

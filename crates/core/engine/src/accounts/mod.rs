@@ -5,43 +5,54 @@
 //! attention until one of them passes its liquidation price, or a trade or payment breaks that rule. An account
 //! below maintenance margin has liquidation prices too, which guard against negative equity in the same way.
 //!
-//! An account shares margin with no other, so an isolated position is an account that trades one market.
+//! An isolated position has margin of its own, so all of this goes by [`Pool`].
 
 mod account;
 mod doubt;
 mod funding;
+mod isolated;
 mod ledger;
+mod leverage;
 mod liquidation_index;
+mod maker;
 mod margin;
 mod margin_cache;
+mod pool;
+mod settings;
 mod treasury;
 
 use std::collections::BTreeSet;
 use std::mem;
 use std::ops::Index;
 
+use tidewater_types::balance::FillKind;
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use self::account::Guard;
 pub use self::account::{Account, Position, Standing, closable};
 use self::funding::Collection;
+use self::isolated::Isolated;
 pub use self::ledger::Ledger;
 use self::liquidation_index::LiquidationIndex;
-pub use self::margin::{Maker, Offer};
+pub use self::maker::{Maker, Offer};
 use self::margin_cache::MarginCache;
+pub use self::pool::Pool;
+use self::settings::Setting;
 use self::treasury::Treasury;
 use crate::markets::{MILLION, Market, Markets};
 use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, prefetch};
 
-/// An account's equity in millionths of its maintenance margin, and the account. The worst sort first.
-pub type Rank = (i32, AccountId);
+/// A pool's equity in millionths of its maintenance margin, and the pool. The worst sort first.
+pub type Rank = (i32, Pool);
 
 #[derive(Clone, Default)]
 struct Holdings {
-    /// The amount that is guarded, with every market at its liquidation price. Unused while bankrupt.
+    /// The amount that is guarded in the cross pool, with every market at its liquidation price. Unused while bankrupt.
     slack_at_prices: i128,
     /// The pledges that it has to give back. It can spend none of that, so it is initial margin.
     owed: i128,
+    /// The margin of its isolated positions.
+    set_aside: i128,
     /// In order of market. Some may be blank.
     positions: Vec<(MarketId, Slot)>,
 }
@@ -51,6 +62,7 @@ pub struct Accounts {
     // State, by account.
     accounts: Table<Account>,
     positions: Table<Position>,
+    settings: Table<Setting>,
 
     // State, of the whole venue.
     treasury: Treasury,
@@ -61,6 +73,9 @@ pub struct Accounts {
     holdings: Pages<Holdings>,
     owned: BTreeSet<(SenderId, AccountId)>,
     owners: Bits,
+    /// The ids of `settings`, and the accounts that have one or have had a position in a tier.
+    set_markets: BTreeSet<(AccountId, MarketId)>,
+    unusual: Bits,
 
     // Derived, by market and of the whole venue.
     index: LiquidationIndex,
@@ -85,22 +100,25 @@ impl Accounts {
         visit("collection", &mut Whole(&mut self.collection));
         visit("accounts", &mut self.accounts);
         visit("positions", &mut self.positions);
+        visit("margin_settings", &mut self.settings);
     }
 
     pub fn derive(&mut self, markets: &Markets) {
         markets.ids().for_each(|_| self.index.add_market());
-        for account in self.accounts.iter() {
+        for id in (0..self.accounts.len() as u32).map(AccountId) {
+            let Account { owner, balance, distress, .. } = self[id];
             self.margins.push(MarginCache::default());
-            self.holdings.push(Holdings { slack_at_prices: account.balance, ..Holdings::default() });
-            self.owners.insert(account.owner.0);
-            self.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
-            self.bankrupt += u32::from(account.is_bankrupt());
-            self.equity += account.balance;
+            self.holdings.push(Holdings { slack_at_prices: balance, ..Holdings::default() });
+            self.owners.insert(owner.0);
+            self.list_distress(id.into(), distress);
+            self.equity += balance;
         }
         self.owned = self.accounts.iter().map(|it| (it.owner, it.id)).collect();
+        self.derive_settings();
         for saved in mem::take(&mut self.positions).sorted() {
             let slot = self.position(saved.account, saved.market);
-            self.store(&markets[saved.market], slot, *saved);
+            let Position { leverage, is_isolated, .. } = self.positions[slot];
+            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, ..*saved });
             self.index.catch_up(usize::MAX);
         }
     }
@@ -163,7 +181,7 @@ impl Accounts {
         &self.distressed
     }
 
-    /// How many have negative equity [at worst](doubt::Swing::at_worst), but for those that only wait to be closed at the
+    /// How many pools have negative equity [at worst](doubt::Swing::at_worst), but for those that only wait to be closed at the
     /// marks.
     pub fn bankrupt(&self) -> u32 {
         self.bankrupt
@@ -193,8 +211,8 @@ impl Accounts {
     }
 
     /// Long and short, in all markets.
-    pub fn lots_held(&self, account: AccountId) -> u128 {
-        self.open_positions(account).map(|(_, position)| u128::from(position.lots.unsigned_abs())).sum()
+    pub fn lots_held(&self, pool: Pool) -> u128 {
+        self.positions_in(pool).map(|(_, position)| u128::from(position.lots.unsigned_abs())).sum()
     }
 
     pub fn owner(&self, account: AccountId) -> Result<SenderId, Rejection> {
@@ -204,7 +222,7 @@ impl Accounts {
     /// The account's position in the market, which is made blank if it has none.
     pub fn position(&mut self, account: AccountId, market: MarketId) -> Slot {
         self.positions.find((account, market)).unwrap_or_else(|| {
-            let slot = self.positions.insert(Position { account, market, ..Position::default() });
+            let slot = self.positions.insert(self.blank(account, market));
             let held = &mut self.holdings[account.0].positions;
             held.insert(held.partition_point(|&(other, _)| other < market), (market, slot));
             slot
@@ -226,7 +244,7 @@ impl Accounts {
         }
     }
 
-    /// In order of market.
+    /// Of all its pools, in order of market.
     pub fn open_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
         let held = self.holdings[account.0].positions.iter();
         held.map(|&(_, slot)| (slot, &self.positions[slot])).filter(|(_, position)| position.lots != 0)
@@ -237,29 +255,33 @@ impl Accounts {
         self.accounts[account.0].balance
     }
 
-    /// `standing` without what the account has to give back, which no closing may lose. That makes no equity negative.
-    pub fn without_debts(&self, account: AccountId, standing: Standing) -> Standing {
-        Standing {
-            equity: standing.equity - standing.equity.clamp(0, self.holdings[account.0].owed),
-            ..standing
-        }
+    /// What the pool has to give back. Only a cross pool is ever given a pledge.
+    fn owed(&self, pool: Pool) -> i128 {
+        if pool.is_cross() { self.holdings[pool.account.0].owed } else { 0 }
     }
 
-    /// What the account would gain if all pending prices were the marks. A gain in a frozen market counts for nothing.
-    pub fn pending_gain(&self, markets: &Markets, account: AccountId) -> i128 {
-        self.open_positions(account).map(|(_, it)| markets[it.market].pending_gain(it.lots)).sum()
+    /// `standing` without what the pool has to give back, which no closing may lose. That makes no equity negative.
+    pub fn without_debts(&self, pool: Pool, standing: Standing) -> Standing {
+        Standing { equity: standing.equity - standing.equity.clamp(0, self.owed(pool)), ..standing }
     }
 
-    /// The initial margin of the account's positions, without its orders.
-    pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
-        let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
-        self.open_positions(account).map(|(_, position)| margin(position)).sum::<i128>()
-            + self.holdings[account.0].owed
+    /// What the pool would gain if all pending prices were the marks. A gain in a frozen market counts for nothing.
+    pub fn pending_gain(&self, markets: &Markets, pool: Pool) -> i128 {
+        self.positions_in(pool).map(|(_, it)| markets[it.market].pending_gain(it.lots)).sum()
     }
 
-    /// Costs a pass over the account's positions only on the first call after a price has changed.
+    /// The initial margin of the pool's positions, without its orders, and whatever leverage its account has chosen.
+    fn position_margin(&self, markets: &Markets, pool: Pool) -> i128 {
+        self.positions_in(pool).map(|(_, it)| it.least_initial(&markets[it.market])).sum::<i128>()
+            + self.owed(pool)
+    }
+
+    /// Costs a pass over the pool's positions only on the first call after a price has changed.
     #[inline]
-    pub fn standing(&mut self, markets: &Markets, account: AccountId) -> Standing {
+    pub fn standing(&mut self, markets: &Markets, pool @ Pool { account, .. }: Pool) -> Standing {
+        if !pool.is_cross() {
+            return self.appraise(markets, pool);
+        }
         self.margins[account.0].standing(markets).unwrap_or_else(|| {
             let (standing, least_free) = self.add_up(markets, account);
             self.margins[account.0] = MarginCache::new(markets, standing, least_free);
@@ -267,31 +289,38 @@ impl Accounts {
         })
     }
 
-    /// No more than the account's free margin, and exactly that if it is below `wanted`. It seldom reads a position.
+    /// No more than its cross pool's free margin, and exactly that if it is below `wanted`. It seldom reads a position.
     #[inline(always)]
     pub fn least_free(&mut self, markets: &Markets, account: AccountId, wanted: i128) -> i128 {
         let known = self.margins[account.0].least_free(markets).filter(|&free| free >= wanted);
-        known.unwrap_or_else(|| self.standing(markets, account).free())
+        known.unwrap_or_else(|| self.standing(markets, account.into()).free())
     }
 
-    /// The account's standing, for a caller that cannot keep it.
-    pub fn appraise(&self, markets: &Markets, account: AccountId) -> Standing {
-        self.margins[account.0].standing(markets).unwrap_or_else(|| self.add_up(markets, account).0)
+    /// The pool's standing, for a caller that cannot keep it.
+    pub fn appraise(&self, markets: &Markets, pool @ Pool { account, .. }: Pool) -> Standing {
+        if pool.is_cross() {
+            return self.margins[account.0]
+                .standing(markets)
+                .unwrap_or_else(|| self.add_up(markets, account).0);
+        }
+        let mut standing = Standing { equity: self.funds(pool), ..Standing::default() };
+        self.positions_in(pool).for_each(|(_, it)| standing += it.standing(&markets[it.market]));
+        standing
     }
 
-    /// The account's standing, and its least free margin within the markets' bounds.
+    /// The standing of the account's cross pool, and its least free margin within the markets' bounds.
     fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
         let mut standing = Standing {
-            equity: self.balance(account),
+            equity: self.funds(account.into()),
             initial: self.holdings[account.0].owed,
             maintenance: 0,
         };
         let mut least_free = standing.free();
         for &(market, slot) in held {
-            standing += self.positions[slot].standing(&markets[market]);
-            least_free += self.positions[slot].least_free(markets.bounds(market));
+            standing += self.positions[slot].cross_standing(&markets[market]);
+            least_free += self.positions[slot].least_free(markets);
         }
         (standing, least_free)
     }
@@ -303,19 +332,30 @@ impl Accounts {
         let bought = lots * i64::from(side == Side::Buy);
         let [bids, asks] = position.open_lots;
         let before = Position { open_lots: [bids - bought, asks - (lots - bought)], ..*position };
-        self.margins[position.account.0].expose(
-            markets,
-            position,
-            position.worst_lots() - before.worst_lots(),
-        );
+        let (cache, was, is) =
+            (&mut self.margins[position.account.0], before.worst_lots(), position.worst_lots());
+        if position.is_plain() && was.max(is) <= markets.terms(position.market).plain_lots {
+            cache.expose(markets, position, is - was);
+        } else {
+            cache.follow_orders(markets, before.open_lots, position);
+        }
     }
 
-    /// Pays `amount` to the account, or takes it if negative.
-    fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
+    /// Pays `amount` to the pool, or takes it if negative.
+    #[inline]
+    fn credit(&mut self, markets: &Markets, Pool { account, isolated }: Pool, amount: i128) {
+        match isolated {
+            Some(market) => self.credit_isolated(markets, account, market, amount, amount),
+            None => self.add_to_balance(markets, account, amount, amount),
+        }
+    }
+
+    /// `cross` is the part of `amount` that the cross pool gets.
+    fn add_to_balance(&mut self, markets: &Markets, account: AccountId, amount: i128, cross: i128) {
         self.accounts.update(account.0, |account| account.balance += amount);
         self.equity += amount;
-        self.margins[account.0].credit(markets, amount);
-        self.holdings[account.0].slack_at_prices += amount;
+        self.margins[account.0].credit(markets, cross);
+        self.holdings[account.0].slack_at_prices += cross;
         self.keep_guarded(markets, account);
     }
 
@@ -325,58 +365,69 @@ impl Accounts {
         self.margins[account.0].hold_back(markets, more);
     }
 
-    /// Reviews the account if its liquidation prices no longer vouch for it, or it is no longer bankrupt.
+    /// Reviews the cross pool if its liquidation prices no longer vouch for it, or it is no longer bankrupt.
     #[inline(always)]
     fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
         let is_unguarded = self.holdings[account.0].slack_at_prices < 0;
-        let needs_review = match self.accounts[account.0].is_bankrupt() {
-            true => self.standing(markets, account).equity >= 0,
-            false => is_unguarded,
+        let needs_review = match self.guard(account.into()) {
+            Guard::Nothing => self.standing(markets, account.into()).equity >= 0,
+            _ => is_unguarded,
         };
         if needs_review {
-            self.review(markets, account);
+            self.review(markets, account.into());
         }
     }
 
-    /// Books one side of a fill, and returns the profit realised. The position must owe no funding.
+    /// Books one side of a fill, and returns the profit realised, and for an isolated position the margin moved to it. The
+    /// position must owe no funding.
     fn trade(
         &mut self,
         markets: &Markets,
         slot: Slot,
-        side: Side,
-        lots: u32,
-        price: Price,
+        (side, lots, price): (Side, u32, Price),
         fee: i128,
-    ) -> i128 {
+        kind: FillKind,
+    ) -> (i128, Option<i128>) {
         let before = self.positions[slot];
         let (account, market) = (before.account, &markets[before.market]);
         let mut after = before;
         let profit = after.trade(market, side, lots, price);
         if after.side() != before.side() {
-            set_liquidation_price(&mut after, market, self.accounts[account.0].guard(), i128::MAX);
+            set_liquidation_price(&mut after, market, self.guard(before.pool()), i128::MAX);
             after.funding_round = market.funding.round;
         }
         self.store(market, slot, after);
-        self.margins[account.0].trade(markets, &before, &after);
-        self.credit(markets, account, profit - fee);
-        profit
+        self.margins[account.0].follow(markets, &before, &after);
+        let net = profit - fee;
+        if !before.is_isolated {
+            self.add_to_balance(markets, account, net, net);
+            return (profit, None);
+        }
+        let held = Isolated { position: before, margin: self.funds(before.pool()) };
+        let own = match kind {
+            // It goes by what its fills do to the pool, and gives back what is left once it is done.
+            FillKind::Liquidation => net,
+            _ => held.margin_after(market, &after, price, profit, fee) - held.margin,
+        };
+        self.credit_isolated(markets, account, market.id, net, own);
+        (profit, Some(own - net))
     }
 
-    /// Notes whether the account is distressed, and gives it new liquidation prices. Returns the work done, in positions.
-    pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
-        let standing = self.standing(markets, account);
+    /// Notes whether the pool is distressed, and gives it new liquidation prices. Returns the work done, in positions.
+    pub fn review(&mut self, markets: &Markets, pool: Pool) -> usize {
+        let standing = self.standing(markets, pool);
         // Liquidation prices can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
         // distressed. Its turn will find it sound.
-        let swing = self.swing(markets, account);
+        let swing = self.swing(markets, pool);
         let worst = swing.at_worst(standing);
         let firm = Standing { equity: standing.equity - swing.gains, ..standing };
         // A bankrupt account keeps its markets unsettled, which one that can pay all its losses there must not.
         let can_pay = standing.equity - swing.gains + swing.losses >= 0;
-        let is_open = || self.open_positions(account).any(|(_, it)| !markets[it.market].is_frozen());
+        let is_open = || self.positions_in(pool).any(|(_, it)| !markets[it.market].is_frozen());
         let worst =
             if worst.equity < 0 && can_pay && is_open() { Standing { equity: 0, ..worst } } else { worst };
-        self.set_distress(account, (firm.slack() < 0).then(|| worst.ratio_ppm()));
-        let guard = self.accounts[account.0].guard();
+        self.set_distress(pool, (firm.slack() < 0).then(|| worst.ratio_ppm()));
+        let guard = self.guard(pool);
         // Some slack is kept back, so that the next trades rarely force another review. It is at most half the
         // maintenance margin, so that a bankrupt account's liquidation price is passed further than a sound one's.
         let spare = match guard {
@@ -384,16 +435,12 @@ impl Accounts {
             Guard::Solvency | Guard::Nothing => worst.equity,
         };
         let ratio_ppm = i128::from(Standing { equity: spare, ..standing }.ratio_ppm());
-        let open: Vec<Slot> = self.open_positions(account).map(|(slot, _)| slot).collect();
+        let open: Vec<Slot> = self.positions_in(pool).map(|(slot, _)| slot).collect();
         for &slot in &open {
             let mut position = self.positions[slot];
             let (market, before) = (&markets[position.market], (position.guard, position.liquidation_price));
-            set_liquidation_price(
-                &mut position,
-                market,
-                guard,
-                i128::from(market.maintenance) * ratio_ppm / MILLION,
-            );
+            let room = position.lot_maintenance(market) * ratio_ppm / MILLION;
+            set_liquidation_price(&mut position, market, guard, room);
             if before != (position.guard, position.liquidation_price) {
                 self.store(market, slot, position);
             }
@@ -401,23 +448,17 @@ impl Accounts {
         open.len().max(1)
     }
 
-    fn set_distress(&mut self, id: AccountId, distress: Option<i32>) {
-        let account = &self.accounts[id.0];
-        if account.distress != distress {
-            account.distress.inspect(|&ratio| _ = self.distressed.remove(&(ratio, id)));
-            self.distressed.extend(distress.map(|ratio| (ratio, id)));
-            self.bankrupt -= u32::from(self.accounts[id.0].is_bankrupt());
-            self.accounts.update(id.0, |account| account.distress = distress);
-            self.bankrupt += u32::from(self.accounts[id.0].is_bankrupt());
-        }
-    }
-
     fn store(&mut self, market: &Market, slot: Slot, after: Position) {
         let before = self.positions.update(slot, |position| std::mem::replace(position, after));
         self.equity -= after.cost - before.cost;
         self.index.update(market, slot, &before, &after);
-        self.holdings[after.account.0].slack_at_prices +=
-            after.slack_at_liquidation_price() - before.slack_at_liquidation_price();
+        if !after.is_isolated {
+            self.holdings[after.account.0].slack_at_prices +=
+                after.slack_at_liquidation_price() - before.slack_at_liquidation_price();
+        }
+        if !after.is_plain() {
+            self.unusual.insert(after.account.0);
+        }
     }
 
     /// Whether a check of the account's margin will most likely have to read its positions.
@@ -454,9 +495,11 @@ impl Accounts {
 /// Lets a lot lose up to `room`, and at most half of its value, before the liquidation price.
 fn set_liquidation_price(position: &mut Position, market: &Market, guard: Guard, room: i128) {
     let room = room.min(market.worth() / 2);
-    (position.guard, position.liquidation_price) = match (position.side(), guard) {
+    let (guard, price) = match (position.side(), guard) {
         (None, _) => (Guard::Nothing, 0),
         (Some(_), Guard::Nothing) => (guard, -room),
-        (Some(side), _) => (guard, guard.health(market, side) - room),
+        (Some(side), _) => (guard, guard.health(market, side, position.tier) - room),
     };
+    (position.guard, position.liquidation_price) =
+        (guard, price.try_into().expect("a ratio fits in 32 bits"));
 }

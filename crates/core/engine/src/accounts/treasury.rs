@@ -12,6 +12,7 @@ use tidewater_types::block::Record;
 use tidewater_types::{AccountId, MarketId, Money, Rejection};
 
 use super::ledger::Ledger;
+use super::pool::Pool;
 use crate::limits::{FUND_PARTS, MAX_DEPOSITS, in_range};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -143,20 +144,20 @@ impl Ledger<'_> {
         self.credit(to, amount.0, Cause::Transfer { other: from });
     }
 
-    pub fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
+    pub fn charge_penalty(&mut self, pool: Pool, market: MarketId, amount: i128) {
         self.accounts.treasury.add_to_fund(amount);
         self.accounts.treasury.cover[market] += amount;
-        self.book_insurance(account, -amount, Cause::Penalty);
+        self.book_insurance(pool, -amount, Cause::Penalty);
     }
 
     /// Pays what the market's cover allows of `deficit`, and returns that.
-    pub fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
+    pub fn draw_cover(&mut self, pool: Pool, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.min(self.accounts.treasury.cover(market));
         if paid > 0 {
             // Cut to what was available, or else each payment would find a new part of the fund.
             self.accounts.treasury.cover[market] = self.accounts.treasury.cover(market) - paid;
             self.accounts.treasury.insurance -= paid;
-            self.book_insurance(account, paid, Cause::Insurance);
+            self.book_insurance(pool, paid, Cause::Insurance);
         }
         paid
     }
@@ -164,26 +165,26 @@ impl Ledger<'_> {
     pub fn refund_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
         self.accounts.treasury.cover[market] += amount;
         self.accounts.treasury.insurance += amount;
-        self.book_insurance(account, -amount, Cause::Insurance);
+        self.book_insurance(account.into(), -amount, Cause::Insurance);
     }
 
     /// One account gives a pledge back to another, which leaves the fund as it was.
     pub fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
-        self.book_insurance(from, -amount, Cause::Insurance);
-        self.book_insurance(to, amount, Cause::Insurance);
+        self.book_insurance(from.into(), -amount, Cause::Insurance);
+        self.book_insurance(to.into(), amount, Cause::Insurance);
     }
 
-    pub fn draw_reserve(&mut self, account: AccountId, deficit: i128) {
+    pub fn draw_reserve(&mut self, pool: Pool, deficit: i128) {
         let paid = deficit.min(self.accounts.treasury.cover.reserve).min(self.accounts.treasury.insurance);
         self.accounts.treasury.cover.reserve -= paid;
         self.accounts.treasury.insurance -= paid;
-        self.book_insurance(account, paid, Cause::Insurance);
+        self.book_insurance(pool, paid, Cause::Insurance);
     }
 
-    fn book_insurance(&mut self, account: AccountId, amount: i128, cause: Cause) {
+    fn book_insurance(&mut self, pool: Pool, amount: i128, cause: Cause) {
         if amount != 0 {
-            self.block.record(&Record::Insurance { account, amount: Money(amount) });
-            self.credit(account, amount, cause);
+            self.block.record(&Record::Insurance { account: pool.account, amount: Money(amount) });
+            self.credit(pool, amount, cause);
         }
     }
 }

@@ -63,7 +63,6 @@ impl Trading<'_> {
         self.accounts.prefetch_account(taker.account);
         let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
-        let debtors = self.accounts.debtors();
         'levels: while let Some((next, level)) =
             self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
         {
@@ -96,11 +95,9 @@ impl Trading<'_> {
                     }
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
                 } else {
-                    let maker = makers.entry(order.account).or_insert_with(|| {
-                        let lots = self.accounts.positions()[order.position()].lots;
-                        let owed = debtors.owed_by(order.account, self.accounts, self.markets);
-                        Maker::new(lots, self.accounts.least_free(self.markets, order.account, 1), owed)
-                    });
+                    let maker = makers
+                        .entry(order.account)
+                        .or_insert_with(|| Maker::new(self.accounts, self.markets, order.position()));
                     match maker.fill(
                         (self.accounts, self.markets),
                         taker.order.is_none(),

@@ -36,6 +36,7 @@ impl Trading<'_> {
         let position = self.books.stakes.slab[stake].position;
         self.controls.check_open()?;
         let price = self.markets[market].check_price(order, self.now)?;
+        let price = self.accounts.affordable_limit(self.markets, order, position, price);
         let size = loop {
             match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
                 Err(rejection) if self.make_room(sender, account, rejection) => {}
@@ -208,7 +209,11 @@ impl Trading<'_> {
                 lots => Ok(Size(lots as u32)),
             };
         }
-        let total = position.lots.unsigned_abs() + position.open_lots[order.side as usize] as u64 + lots;
+        let open = position.open_lots[order.side as usize] as u64 + lots;
+        if self.markets[order.market].reduce_only && open > closable(position.lots, order.side) {
+            return Err(Rejection::WouldNotReduce);
+        }
+        let total = position.lots.unsigned_abs() + open;
         if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(unfilled) }
     }
 }

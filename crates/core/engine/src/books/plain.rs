@@ -6,7 +6,7 @@ use tidewater_types::{Order, Price};
 
 use super::order::{Location, OrderId, Resting};
 use super::{Books, Trading};
-use crate::limits::{MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
+use crate::limits::{MAX_OPEN_ORDERS, has_room_for_order};
 use crate::markets::reaches;
 use crate::store::{Keyed, Slot};
 
@@ -38,7 +38,8 @@ impl Trading<'_> {
             && size >= terms.min_size
             && open.max(stakes.orders_of(stake.sender)) < MAX_OPEN_ORDERS
             && has_room_for_order(open, orders.len(), self.accounts.len())
-            && lots <= MAX_POSITION_LOTS as i64
+            && self.accounts.is_plain(account)
+            && lots <= terms.plain_lots
             && !levels.best(market, side.opposite()).is_some_and(|best| reaches(side, price, best))
             && !self.accounts.debtors().include(account);
         // As if no lot of it closed the position.

@@ -68,7 +68,7 @@ impl Books {
                 .into_iter()
                 .for_each(|it| position.open_lots[it as usize] -= stake.lots(it));
         }
-        let initial = |position: &Position| position.standing(&markets[position.market]).initial;
+        let initial = |position: &Position| position.cross_initial(&markets[position.market]);
         exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
     }
 

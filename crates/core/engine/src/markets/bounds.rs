@@ -8,8 +8,8 @@ const LEEWAY: i64 = 32;
 /// What a lot may be worth, and the most margin that it may need.
 #[derive(Clone, Copy)]
 pub struct Bounds {
-    pub least_worth: i64,
-    pub most_worth: i64,
+    /// The middle of its range.
+    worth: i64,
     pub most_margin: i64,
 }
 
@@ -26,14 +26,19 @@ impl Bounds {
     pub fn around(market: &Market) -> Self {
         let (worth, margin) = (worth(market), margin(market));
         Self {
-            least_worth: worth - worth / LEEWAY,
-            most_worth: worth + worth / LEEWAY,
+            worth,
             // A price that waits to be confirmed adds to the margin.
             most_margin: margin + margin / 4,
         }
     }
 
+    /// For a position of `lots`.
+    #[inline]
+    pub fn worst_worth(&self, lots: i64) -> i64 {
+        self.worth - lots.signum() * (self.worth / LEEWAY)
+    }
+
     pub fn hold(&self, market: &Market) -> bool {
-        (self.least_worth..=self.most_worth).contains(&worth(market)) && margin(market) <= self.most_margin
+        (worth(market) - self.worth).abs() <= self.worth / LEEWAY && margin(market) <= self.most_margin
     }
 }

@@ -1,6 +1,7 @@
 //! One market: its terms, and what one lot is worth and needs as margin.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::margin::Tier;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Order, Price, Rejection, Side, TimeInForce, UnixMillis};
@@ -47,6 +48,9 @@ pub struct Market {
     pub maintenance: i64,
     pub halted: bool,
     pub delisted: bool,
+    /// It takes only orders that close.
+    pub reduce_only: bool,
+    pub tiers: Vec<Tier>,
     pub max_open_interest: i128,
     pub old_leverages: OldLeverages,
     /// It has been halted or stale since the last seal that found it open.
@@ -83,6 +87,8 @@ impl Market {
             maintenance: 0,
             halted: false,
             delisted: false,
+            reduce_only: false,
+            tiers: Vec::new(),
             max_open_interest: DEFAULT_MAX_OPEN_INTEREST,
             old_leverages: OldLeverages::default(),
             was_closed: false,
@@ -170,14 +176,18 @@ impl Market {
         self.old_leverages.highest().unwrap_or(self.spec.max_leverage)
     }
 
+    /// What a lot's margins are a part of. No price frees margin in a frozen market.
+    pub(super) fn margined_value(&self) -> u64 {
+        self.lot_value(self.mark.max(self.firm_price())) as u64
+    }
+
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
     /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
-    /// No price frees margin in a frozen market.
     pub(super) fn set_margins(&mut self) {
         if self.is_frozen() {
             self.is_unsettled = self.unsettled_move() != 0;
         }
-        let value = self.lot_value(self.mark.max(self.firm_price())) as u64;
+        let value = self.margined_value();
         let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
         let unsettled =
             if self.is_unsettled { div_up(self.unsettled_move().abs(), BILLION) as u64 } else { 0 };

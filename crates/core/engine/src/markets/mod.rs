@@ -3,6 +3,7 @@
 mod basis;
 mod bounds;
 mod funding;
+mod leverage;
 mod market;
 mod old_leverages;
 mod oracles;
@@ -18,6 +19,7 @@ use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 pub use self::basis::Basis;
 pub use self::bounds::Bounds;
 pub use self::funding::Funding;
+pub use self::leverage::Leverage;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 use self::oracles::Oracle;
 pub use self::oracles::Vote;
@@ -157,15 +159,20 @@ impl Markets {
     /// The only way to change a market. Its margins follow.
     pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
         self.table.update(u32::from(market.0), |market| {
-            let before = (market.mark, market.initial, market.maintenance);
+            let margins = |it: &Market| {
+                (it.spec.max_leverage, it.mark, it.margined_value(), it.initial, it.maintenance)
+            };
+            let before = margins(market);
             self.frozen -= usize::from(market.is_frozen());
             let result = change(market);
             self.frozen += usize::from(market.is_frozen());
             market.set_margins();
-            self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
+            self.version += u64::from(before != margins(market));
             let terms = &mut self.terms[usize::from(market.id.0)];
             match mem::replace(terms, OrderTerms::of(market)).bounds {
-                bounds if bounds.hold(market) => terms.bounds = bounds,
+                bounds if bounds.hold(market) && before.0 == market.spec.max_leverage => {
+                    terms.bounds = bounds
+                }
                 _ => self.bounded_since = self.version,
             }
             result

@@ -18,8 +18,8 @@ pub enum Phase {
     /// Post-only orders that failed at their commit, for a reason that [`may_be_mended`].
     Makes,
     Takes,
-    /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block. Transfers wait here too,
-    /// but run before liquidation if they can.
+    /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block. Transfers and moves
+    /// of margin wait here too, but run before liquidation if they can.
     Last,
 }
 
@@ -42,8 +42,8 @@ impl Phase {
             | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
-            Action::GrantWithin(_) | Action::Transfer(_) => Some(Self::Last),
-            Action::AddAccount => Some(Self::Deposits),
+            Action::GrantWithin(_) | Action::Transfer(_) | Action::MoveMargin(_) => Some(Self::Last),
+            Action::AddAccount | Action::SetLeverage(_) => Some(Self::Deposits),
 
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
             Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,

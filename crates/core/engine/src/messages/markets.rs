@@ -1,6 +1,7 @@
 //! The messages about a market: the operator lists it, halts it, gives it new terms and delists it, and the oracles price it.
 
 use tidewater_types::detail::Detail;
+use tidewater_types::margin::MarketTiers;
 use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, Side};
@@ -23,9 +24,27 @@ impl Engine {
         self.markets.listed(market)?;
         self.controls.decide(Setting::Halt(market), key, &self.clock)?;
         self.markets.change(market, |market| {
-            market.halted = halted;
+            (market.halted, market.reduce_only) = (halted, false);
             market.was_closed |= halted;
         });
+        Ok(())
+    }
+
+    /// The orders that rest may still open lots, but only against one that closes. So open interest cannot grow.
+    pub(super) fn set_reduce_only(&mut self, market: MarketId, key: Key) -> Result<(), Rejection> {
+        self.set_halted(market, false, key)?;
+        self.markets.change(market, |market| market.reduce_only = true);
+        Ok(())
+    }
+
+    pub(super) fn set_tiers(
+        &mut self,
+        MarketTiers { market, tiers }: &MarketTiers,
+        key: Key,
+    ) -> Result<(), Rejection> {
+        self.markets.listed(*market)?.check_tiers(tiers)?;
+        self.controls.decide(Setting::Tiers(*market), key, &self.clock)?;
+        self.markets.set_tiers(*market, tiers);
         Ok(())
     }
 

@@ -10,6 +10,7 @@ mod cost;
 mod grants;
 mod intake;
 mod lean;
+mod leverage;
 mod markets;
 mod money;
 mod operator;
@@ -167,6 +168,8 @@ impl Engine {
                 let opened = self.add_account(sender);
                 (opened.ok(), opened.map(|account| Effect::Opened { account }))
             }
+            Action::SetLeverage(ref it) => (Some(it.0.account), done(self.set_leverage(sender, key, it.0))),
+            Action::MoveMargin(ref it) => (Some(it.0.account), done(self.move_margin(sender, it.0))),
             Action::Transfer(ref it) => (Some(it.from), done(self.transfer(sender, **it))),
             Action::Quote(ref ladder) => {
                 let account = Some(ladder.account).filter(|&account| self.may_read(sender, account));

@@ -4,6 +4,7 @@ use tidewater_types::balance::Transfer;
 use tidewater_types::{AccountId, HolderId, Money, Rejection, SenderId};
 
 use crate::Engine;
+use crate::accounts::Pool;
 use crate::limits::{MAX_ACCOUNTS, MAX_OWN_ACCOUNTS, in_range};
 use crate::scope::Scope;
 
@@ -66,22 +67,23 @@ impl Engine {
         self.ledger().deposit(account, deposit).map(|()| account)
     }
 
-    /// Whether the account can spare this much, once it has paid its funding.
+    /// Whether the pool can spare this much, once it has paid its funding.
     ///
     /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
-    pub(super) fn check_free(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
+    pub(super) fn check_free(&mut self, pool: impl Into<Pool>, amount: Money) -> Result<(), Rejection> {
+        let pool @ Pool { account, .. } = pool.into();
         in_range(amount.0 > 0)?;
         if self
             .accounts
-            .open_positions(account)
+            .positions_in(pool)
             .any(|(_, position)| self.markets[position.market].is_stale(self.clock.now()))
         {
             return Err(Rejection::StaleOracle);
         }
-        self.ledger().pay_all_funding(account);
+        self.ledger().pay_all_funding(pool);
         let most = loop {
-            let free = self.accounts.standing(&self.markets, account).free();
-            let held = self.accounts.balance(account).min(self.accounts.treasury().deposits());
+            let free = self.accounts.standing(&self.markets, pool).free();
+            let held = self.accounts.spendable(pool).min(self.accounts.treasury().deposits());
             // Overdue timers are fired only if their orders' margin is in the way.
             if free >= amount.0.min(held) || !self.trading().fire_overdue_in(Scope::of_account(account)) {
                 break free.min(held);

@@ -38,6 +38,8 @@ impl Engine {
             }
             Operation::Halt { market } => self.set_halted(market, true, key)?,
             Operation::Resume { market } => self.set_halted(market, false, key)?,
+            Operation::ReduceOnly(market) => self.set_reduce_only(market.0, key)?,
+            Operation::SetTiers(ref tiers) => self.set_tiers(&tiers.0, key)?,
             Operation::SetWeight { holder, weight } => {
                 if !self.access.senders().is_holder(holder) {
                     return Err(Rejection::UnknownSender);

@@ -3,7 +3,7 @@
 mod admin;
 mod audit;
 mod logins;
-mod marks;
+mod margin;
 mod status;
 
 use tidewater_types::block::OrderRef;
@@ -34,11 +34,8 @@ impl Engine {
             Query::Account { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
-            Query::MarkedAccount { account } => {
-                self.check_reader(asker, account).map(|()| Answer::MarkedAccount {
-                    view: self.account_view(asker, account),
-                    marks: self.position_marks(account),
-                })
+            Query::Margin { account } => {
+                self.check_reader(asker, account).map(|()| Answer::Margin(self.margin_view(account)))
             }
             Query::OpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
                 let (orders, more) = self.books.open_orders(&self.access, account, after);
@@ -109,7 +106,14 @@ impl Engine {
 
     fn full_markets(&self) -> Vec<FullMarket> {
         let markets = self.market_views().into_iter().zip(self.markets.iter());
-        markets.map(|(view, market)| FullMarket { view, delisted: market.delisted }).collect()
+        markets
+            .map(|(view, market)| FullMarket {
+                view,
+                delisted: market.delisted,
+                reduce_only: market.reduce_only,
+                tiers: market.tiers.clone(),
+            })
+            .collect()
     }
 
     pub(super) fn market_views(&self) -> Vec<MarketView> {
@@ -163,19 +167,15 @@ impl Engine {
         if grants.last().is_some_and(|last| last.agent < asker) {
             grants.extend(self.access.grants().view(account, asker));
         }
-        let standing = self.accounts.appraise(&self.markets, account);
-        let worst = self.accounts.swing(&self.markets, account).at_worst(standing);
+        let standing = self.whole_standing(account);
         AccountView {
             id: account,
             owner: self.accounts[account].owner,
             height: self.block.parent().height,
             balance: Money(self.accounts.balance(account)),
             equity: Money(standing.equity),
-            initial_margin: Money(
-                standing.initial
-                    - self.books.overstated_margin((&self.markets, &self.accounts, &self.access), account),
-            ),
-            maintenance_margin: Money(standing.maintenance + standing.equity - worst.equity),
+            initial_margin: Money(standing.initial),
+            maintenance_margin: Money(standing.maintenance),
             open_orders: self.books.count_open(&self.access, account),
             positions: self.position_views(account),
             grants,
@@ -221,7 +221,7 @@ impl Engine {
         let summary = |id| AccountSummary {
             id,
             balance: Money(self.accounts.balance(id)),
-            equity: Money(self.accounts.appraise(&self.markets, id).equity),
+            equity: Money(self.whole_standing(id).equity),
         };
         let mut rest = self.accounts.owned_by(owner).skip_while(|&account| Some(account) <= after);
         let accounts = rest.by_ref().take(PAGE).map(summary).collect();

@@ -16,11 +16,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::RiskPass;
-use crate::accounts::Rank;
+use crate::accounts::{Pool, Rank};
 use crate::limits::{BLOCKS_PER_TURN, MAX_LIQUIDATION_STEPS, MESSAGES_PER_STEP, MIN_LIQUIDATION_STEPS};
 
-pub const BANKRUPT: Range<Rank> = (i32::MIN, AccountId(0))..(0, AccountId(0));
-const SOLVENT: Range<Rank> = BANKRUPT.end..(i32::MAX, AccountId(0));
+const FIRST: Pool = Pool { account: AccountId(0), isolated: None };
+pub const BANKRUPT: Range<Rank> = (i32::MIN, FIRST)..(0, FIRST);
+const SOLVENT: Range<Rank> = BANKRUPT.end..(i32::MAX, FIRST);
 /// What closing a position costs, beside the 1 of its review.
 const CLOSING_STEPS: usize = 3;
 
@@ -50,10 +51,10 @@ impl RiskPass<'_> {
     }
 
     /// Returns the steps that it took, and that closing the account will take.
-    fn review_into(&mut self, account: AccountId, found: &mut BTreeSet<Rank>) -> usize {
-        let positions = self.accounts.review(self.markets, account);
-        let distress = self.accounts[account].distress;
-        let is_new = distress.is_some_and(|ratio| found.insert((ratio, account)));
+    fn review_into(&mut self, pool: Pool, found: &mut BTreeSet<Rank>) -> usize {
+        let positions = self.accounts.review(self.markets, pool);
+        let distress = self.accounts.distress(pool);
+        let is_new = distress.is_some_and(|ratio| found.insert((ratio, pool)));
         positions * if is_new { 1 + CLOSING_STEPS } else { 1 }
     }
 
@@ -87,7 +88,7 @@ impl RiskPass<'_> {
             owed = owed.saturating_sub(1);
             let most_exposed = || self.accounts.index_mut().most_exposed(&self.markets[market], side);
             if let Some(account) = bankrupt.pop().or_else(most_exposed) {
-                steps += self.review_into(account, found);
+                steps += self.review_into(self.accounts.pool_of(account, market), found);
                 turns.push_back((market, side, bankrupt));
             }
         }

@@ -2,7 +2,7 @@
 //!
 //! Beside its mark, each market has a *settled value* for a lot. One rule keeps the venue whole:
 //!
-//! > With every market at its settled value, and all funding paid, no account has negative equity.
+//! > With every market at its settled value, and all funding paid, no pool has negative equity.
 //!
 //! A seal moves the settled values to the marks wherever that keeps the rule, which is nearly always. Elsewhere the
 //! market is *unsettled*, and what its winners have gained since is *in doubt*. Nothing else can break the rule:
@@ -10,6 +10,7 @@
 //! - Funding moves the settled value by what it charges a lot.
 //! - Initial margin holds back the distance between the two, and a closing trade may not spend profit in doubt.
 //! - Deleveraging closes between the two, and only as many lots as the bankrupt account can pay for.
+//! - Money moves between an account's pools only as far as it leaves initial margin.
 //!
 //! So a deficit can always be made up from profit in doubt in the markets that moved. Nobody may add to
 //! the winning side of an unsettled market, so those who give that profit back are those who made it.
@@ -19,22 +20,22 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::{AccountId, MarketId, Side};
+use tidewater_types::{MarketId, Side};
 
 use super::RiskPass;
 use super::settling_budget::Steps;
+use crate::accounts::Pool;
 use crate::markets::Basis;
 
 impl RiskPass<'_> {
     /// The account's equity with all funding paid. Frozen markets, and those that `counts` picks, are at their settled values.
-    pub(super) fn settled_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
-        let positions =
-            self.accounts.open_positions(account).map(|(_, it)| (&self.markets[it.market], it.lots));
+    pub(super) fn settled_equity(&self, pool: Pool, counts: impl Fn(MarketId) -> bool) -> i128 {
+        let positions = self.accounts.positions_in(pool).map(|(_, it)| (&self.markets[it.market], it.lots));
         let picked = positions.filter(|(market, _)| !market.is_frozen() && counts(market.id));
-        let swing = self.accounts.swing(self.markets, account);
-        self.accounts.appraise(self.markets, account).equity + swing.losses
+        let swing = self.accounts.swing(self.markets, pool);
+        self.accounts.appraise(self.markets, pool).equity + swing.losses
             - swing.gains
-            - self.accounts.debtors().owed_by(account, self.accounts, self.markets)
+            - self.accounts.debtors().owed_by(pool, self.accounts, self.markets)
             - picked.map(|(market, lots)| market.unsettled_gain(lots)).sum::<i128>()
     }
 
@@ -83,19 +84,19 @@ impl RiskPass<'_> {
                 let least = i128::from(side.sign()) * market.worth() + withheld
                     - self.accounts.debtors().most_owed(market, side);
                 for account in self.accounts.index().at_risk(market.id, side, [least; 2]) {
-                    if at_risk.insert(account) {
-                        steps.take(self.accounts.open_positions(account).count())?;
+                    let pool = self.accounts.pool_of(account, market.id);
+                    if at_risk.insert(pool) {
+                        steps.take(self.accounts.positions_in(pool).count())?;
                     }
                 }
             }
         }
         let mut unpayable = Vec::new();
-        for account in at_risk {
-            let positions = self.accounts.open_positions(account).map(|(_, it)| it);
+        for pool in at_risk {
+            let positions = self.accounts.positions_in(pool).map(|(_, it)| it);
             let losing = positions.filter(|it| it.unsettled_loss(&self.markets[it.market]) > 0);
             let losing = Vec::from_iter(losing.map(|it| it.market));
-            if self.settled_equity(account, |it| held.contains(&it) && losing.binary_search(&it).is_err()) < 0
-            {
+            if self.settled_equity(pool, |it| held.contains(&it) && losing.binary_search(&it).is_err()) < 0 {
                 unpayable.extend(losing.into_iter().filter(|it| !held.contains(it)));
             }
         }

@@ -3,9 +3,8 @@
 //! Deficits are measured with such markets at their settled values, and the whole halt is one jump when it ends. So no
 //! price in between decides who bears a deficit. The mark only holds money back, and gets positions elsewhere closed sooner.
 
-use tidewater_types::AccountId;
-
 use super::RiskPass;
+use crate::accounts::Pool;
 use crate::markets::Basis;
 
 impl RiskPass<'_> {
@@ -24,12 +23,12 @@ impl RiskPass<'_> {
     }
 
     /// With frozen markets at their settled values, the others at their marks, and all funding paid.
-    pub(super) fn frozen_equity(&self, account: AccountId) -> i128 {
-        self.settled_equity(account, |_| false)
+    pub(super) fn frozen_equity(&self, pool: Pool) -> i128 {
+        self.settled_equity(pool, |_| false)
     }
 
-    pub(super) fn holds_frozen(&self, account: AccountId) -> bool {
+    pub(super) fn holds_frozen(&self, pool: Pool) -> bool {
         self.markets.any_frozen()
-            && self.accounts.open_positions(account).any(|(_, it)| self.markets[it.market].is_frozen())
+            && self.accounts.positions_in(pool).any(|(_, it)| self.markets[it.market].is_frozen())
     }
 }

@@ -1,4 +1,4 @@
-//! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
+//! Closes the positions of pools below maintenance margin: on the book, or else by deleveraging.
 
 mod dealing;
 mod deleveraging;
@@ -14,16 +14,16 @@ use self::dealing::Dealer;
 pub use self::deleveraging::part_of;
 pub use self::returns::CutAccounts;
 use super::RiskPass;
-use crate::accounts::Standing;
+use crate::accounts::{Pool, Standing};
 use crate::books::Taker;
 use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
 use crate::scope::Scope;
 use crate::store::Slot;
 
-/// One account's turn. It has its own limits, so that neither the book nor the account's orders can keep
+/// One pool's turn. It has its own limits, so that neither the book nor the pool's orders can keep
 /// deleveraging from it.
 struct Turn<'a> {
-    account: AccountId,
+    pool: Pool,
     most: usize,
     orders_left: usize,
     closings_left: usize,
@@ -33,27 +33,27 @@ struct Turn<'a> {
     sequel: &'a mut Sequel,
 }
 
-/// The accounts that a block will liquidate unless they are sound by their turns, and the steps that it has for that.
+/// The pools that a block will liquidate unless they are sound by their turns, and the steps that it has for that.
 pub struct Distressed {
-    accounts: Vec<AccountId>,
+    pools: Vec<Pool>,
     budget: usize,
 }
 
 /// What a block's turns share, and leave for later in it.
 struct Sequel {
     dealer: Dealer,
-    /// Accounts that were deleveraged against, and have negative equity.
-    bankrupted: BTreeSet<AccountId>,
+    /// Pools that were deleveraged against, and have negative equity.
+    bankrupted: BTreeSet<Pool>,
     /// Those that were deleveraged while they had profit in doubt.
-    unfinished: BTreeSet<AccountId>,
+    unfinished: BTreeSet<Pool>,
     /// The members of the [crowds](returns) that have been found.
     crowd: BTreeSet<AccountId>,
 }
 
 impl<'a> Turn<'a> {
-    fn new(account: AccountId, most: usize, sequel: &'a mut Sequel) -> Self {
+    fn new(pool: Pool, most: usize, sequel: &'a mut Sequel) -> Self {
         Self {
-            account,
+            pool,
             most,
             orders_left: most,
             closings_left: most,
@@ -87,18 +87,18 @@ impl RiskPass<'_> {
     pub fn appraise(&mut self, messages: usize) -> Distressed {
         let budget = self.liquidation_budget(messages);
         self.renew_settling_budget();
-        let accounts = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
+        let pools = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
         self.settle_markets();
-        Distressed { accounts, budget }
+        Distressed { pools, budget }
     }
 
     /// The markets must just have been settled. `draw` is the seal's.
-    pub fn liquidate(&mut self, Distressed { accounts, budget }: Distressed, draw: u64) {
-        if self.is_liquidating() && !accounts.is_empty() {
+    pub fn liquidate(&mut self, Distressed { pools, budget }: Distressed, draw: u64) {
+        if self.is_liquidating() && !pools.is_empty() {
             let dealer = Dealer::new(draw, self.accounts.bankrupt());
-            let [bankrupted, unfinished, crowd] = Default::default();
+            let (bankrupted, unfinished, crowd) = Default::default();
             let mut sequel = Sequel { dealer, bankrupted, unfinished, crowd };
-            self.take_turns_to_close(accounts, budget, &mut sequel);
+            self.take_turns_to_close(pools, budget, &mut sequel);
             self.settle_markets();
             self.finish_closing(budget, &mut sequel);
         }
@@ -108,50 +108,50 @@ impl RiskPass<'_> {
     }
 
     /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
-    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize, sequel: &mut Sequel) {
-        accounts.sort_by_cached_key(|&account| {
-            let ratio = self.worst_standing(account).ratio_ppm();
-            (ratio >= 0, ratio < 0 && self.has_doubt(account), ratio, account)
+    fn take_turns_to_close(&mut self, mut pools: Vec<Pool>, budget: usize, sequel: &mut Sequel) {
+        pools.sort_by_cached_key(|&pool| {
+            let ratio = self.worst_standing(pool).ratio_ppm();
+            (ratio >= 0, ratio < 0 && self.has_doubt(pool), ratio, pool)
         });
         let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
-        while self.is_liquidating() && !accounts.is_empty() {
-            for account in accounts {
+        while self.is_liquidating() && !pools.is_empty() {
+            for pool in pools {
                 // Past the budget, each market that has had no turn still gets a short one.
-                let markets = self.accounts.open_positions(account).map(|(_, position)| position.market);
+                let markets = self.accounts.positions_in(pool).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), sequel);
+                    steps += self.liquidate_pool(pool, self.budget(MAX_MATCHES), sequel);
                 } else if is_first {
-                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), sequel);
+                    self.liquidate_pool(pool, self.budget(SHORT_TURN_FILLS), sequel);
                 }
             }
-            accounts = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
+            pools = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
         }
     }
 
-    fn standing(&mut self, account: AccountId) -> Standing {
-        self.accounts.standing(self.markets, account)
+    fn standing(&mut self, pool: Pool) -> Standing {
+        self.accounts.standing(self.markets, pool)
     }
 
     /// See `Swing::at_worst`.
-    fn worst_standing(&mut self, account: AccountId) -> Standing {
-        self.accounts.swing(self.markets, account).at_worst(self.standing(account))
+    fn worst_standing(&mut self, pool: Pool) -> Standing {
+        self.accounts.swing(self.markets, pool).at_worst(self.standing(pool))
     }
 
     /// That, without any other profit that is in doubt.
-    fn firm_standing(&mut self, account: AccountId) -> Standing {
-        let standing = self.worst_standing(account);
-        self.accounts.without_doubt(self.markets, account, standing, |it| !self.markets[it].is_frozen())
+    fn firm_standing(&mut self, pool: Pool) -> Standing {
+        let standing = self.worst_standing(pool);
+        self.accounts.without_doubt(self.markets, pool, standing, |it| !self.markets[it].is_frozen())
     }
 
     /// If so, a bankrupt account waits for those prices to act or be withdrawn. Closing it at marks that lag would give its
     /// winning legs to the book, and deny its other legs' winners what it is about to be able to pay.
-    fn is_solvent_at_pending_prices(&mut self, account: AccountId) -> bool {
-        let positions = self.accounts.open_positions(account);
+    fn is_solvent_at_pending_prices(&mut self, pool: Pool) -> bool {
+        let positions = self.accounts.positions_in(pool);
         let gain: i128 =
             positions.map(|(_, it)| self.markets[it.market].imminent_gain(it.lots, self.now)).sum();
-        self.worst_standing(account).equity + gain >= 0
+        self.worst_standing(pool).equity + gain >= 0
     }
 
     fn lots_in(&self, part: Part) -> u64 {
@@ -159,53 +159,55 @@ impl RiskPass<'_> {
     }
 
     /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
-    fn liquidate_account(&mut self, account: AccountId, most: usize, sequel: &mut Sequel) -> usize {
-        self.ledger().pay_all_funding(account);
-        let open: Vec<Slot> = self.accounts.open_positions(account).map(|(slot, _)| slot).collect();
+    fn liquidate_pool(&mut self, pool: Pool, most: usize, sequel: &mut Sequel) -> usize {
+        self.ledger().pay_all_funding(pool);
+        let open: Vec<Slot> = self.accounts.positions_in(pool).map(|(slot, _)| slot).collect();
         let closable: Vec<Slot> = open
             .iter()
             .copied()
             .filter(|&slot| self.liquidates_in(self.accounts.positions()[slot].market))
             .collect();
-        let lots_before = self.accounts.lots_held(account);
-        let mut turn = Turn::new(account, most, sequel);
-        let (standing, mut swept) = (self.worst_standing(account), 0);
+        let lots_before = self.accounts.lots_held(pool);
+        let mut turn = Turn::new(pool, most, sequel);
+        let (standing, mut swept) = (self.worst_standing(pool), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
-            swept = self.trading().sweep_all(
-                Scope { sender: None, account: Some(account), market: None },
-                Removal::Liquidation,
-            );
-            if self.worst_standing(account).equity >= 0 {
+            for market in self.accounts.markets_of(pool) {
+                swept += self
+                    .trading()
+                    .sweep_all(Scope { market, ..Scope::of_account(pool.account) }, Removal::Liquidation);
+            }
+            if self.worst_standing(pool).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
-            } else if !self.is_solvent_at_pending_prices(account) {
+            } else if !self.is_solvent_at_pending_prices(pool) {
                 self.close_bankrupt(&mut turn, closable);
-                if self.accounts.lots_held(account) == 0 {
-                    let deficit = -self.standing(account).equity;
-                    self.ledger().draw_reserve(account, deficit.max(0));
+                if self.accounts.lots_held(pool) == 0 {
+                    let deficit = -self.standing(pool).equity;
+                    self.ledger().draw_reserve(pool, deficit.max(0));
                 }
             }
         }
-        self.risk.liquidations += u64::from(self.accounts.lots_held(account) < lots_before);
-        let positions = self.accounts.review(self.markets, account);
+        self.risk.liquidations += u64::from(self.accounts.lots_held(pool) < lots_before);
+        self.ledger().release_margin(pool);
+        let positions = self.accounts.review(self.markets, pool);
         positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + turn.steps()
     }
 
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
     /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
-        let (before, market) = (self.worst_standing(turn.account), self.accounts.positions()[slot].market);
-        let firm = self.firm_standing(turn.account);
+        let (before, market) = (self.worst_standing(turn.pool), self.accounts.positions()[slot].market);
+        let firm = self.firm_standing(turn.pool);
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
         if before.slack() < 0 && firm.equity >= 0 && !self.is_in_doubt(slot) {
-            let maintenance = i128::from(self.markets[market].maintenance);
-            let (firm, lots) =
-                (self.accounts.without_debts(turn.account, firm), self.accounts.positions()[slot].lots);
-            let gain = self.accounts.pending_gain(self.markets, turn.account);
-            let most = firm.most_to_lose_while_pending(gain, &self.markets[market], -lots);
-            let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.abs().into()));
+            let position = self.accounts.positions()[slot];
+            let (maintenance, lots) = (position.lot_maintenance(&self.markets[market]), position.lots.abs());
+            let firm = self.accounts.without_debts(turn.pool, firm);
+            let gain = self.accounts.pending_gain(self.markets, turn.pool);
+            let most = firm.most_to_lose_while_pending(gain, &self.markets[market], &position, lots);
+            let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.into()));
             let closed = self.close_on_book(turn, Part::all(slot), share);
-            let left = closed * share + self.worst_standing(turn.account).equity - before.equity;
-            self.ledger().charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
+            let left = closed * share + self.worst_standing(turn.pool).equity - before.equity;
+            self.ledger().charge_penalty(turn.pool, market, left.min(closed * maintenance / 2));
         }
     }
 
@@ -221,7 +223,7 @@ impl RiskPass<'_> {
             return 0;
         }
         let taker = Taker {
-            account: turn.account,
+            account: turn.pool.account,
             position: part.slot,
             order: None,
             market: market.id,

@@ -18,6 +18,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId};
 
 use super::RiskPass;
+use crate::accounts::Pool;
 use crate::store::{FrozenSection, Reader, Section, Sum};
 
 /// For whose loss, where, and whose money.
@@ -110,21 +111,22 @@ impl RiskPass<'_> {
         self.accounts.owe(self.markets, pledge.debtor, amount);
     }
 
-    /// Whether the account may yet get money from a frozen market, itself or through those whom it backs.
-    fn may_recover(&self, account: AccountId) -> bool {
-        self.risk.pledges.is_backer(account) || self.holds_frozen(account)
+    /// Whether the pool may yet get money from a frozen market, itself or through those whom it backs. An isolated one never
+    /// does: what it gave up on the lots that were closed goes back to its account's cross pool, as their profit would have.
+    fn may_recover(&self, pool: Pool) -> bool {
+        pool.is_cross() && (self.risk.pledges.is_backer(pool.account) || self.holds_frozen(pool))
     }
 
     /// Notes what deleveraging or the cover has paid, if the debtor [may recover](Self::may_recover).
     pub(super) fn note_paid(
         &mut self,
-        debtor: AccountId,
+        debtor: Pool,
         market: MarketId,
         backer: Option<AccountId>,
         paid: i128,
     ) {
         if paid > 0 && self.may_recover(debtor) {
-            self.pledge(Pledge { debtor, market, backer }, paid);
+            self.pledge(Pledge { debtor: debtor.account, market, backer }, paid);
         }
     }
 }

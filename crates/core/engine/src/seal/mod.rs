@@ -95,7 +95,11 @@ impl Engine {
         let mut queue = mem::take(self.queues.of(Phase::Last));
         let queued = queue.len();
         queue.retain(|(entry, claim)| {
-            let is_ready = matches!(&entry.action, Action::Transfer(it) if self.check_transfer(entry.sender, **it).is_ok());
+            let is_ready = match &entry.action {
+                Action::Transfer(it) => self.check_transfer(entry.sender, **it).is_ok(),
+                Action::MoveMargin(it) => self.check_margin_move(entry.sender, it.0).is_ok(),
+                _ => false,
+            };
             if is_ready {
                 self.run_at_seal(entry, *claim, notify);
             }

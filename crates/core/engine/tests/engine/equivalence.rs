@@ -63,6 +63,14 @@ fn cuts(block: &Block) -> BTreeMap<OrderRef, u32> {
     cuts
 }
 
+/// `money::isolated` shows that a position is liquidated just past its own.
+fn without_liquidation_prices(mut answer: query::Answer) -> query::Answer {
+    if let query::Answer::Margin(view) = &mut answer {
+        view.positions.iter_mut().for_each(|it| it.liquidation_price = None);
+    }
+    answer
+}
+
 /// A notice does not show that a mass quote became a pull, if it was rejected for another cause.
 fn as_sent(mut record: Record) -> Record {
     if let Record::Ran {
@@ -158,7 +166,7 @@ impl Trial {
         for (query, answer) in self.reference.answers(asker) {
             for engine in [&self.engine, &self.twin] {
                 assert_eq!(
-                    engine.query(asker, &query).as_ref(),
+                    engine.query(asker, &query).map(without_liquidation_prices).as_ref(),
                     Some(&answer),
                     "seed {}: {query:?}",
                     self.seed
@@ -221,6 +229,7 @@ fn the_engine_agrees_with_the_reference_model() {
         RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
         RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
+        BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin \
         Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");

@@ -7,6 +7,7 @@ use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
+use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
@@ -27,6 +28,8 @@ pub struct Traffic {
     pub now: u64,
     /// Prices, sizes and money are all near their limits.
     huge: bool,
+    /// Accounts choose their leverage, and markets have tiers.
+    has_leverage: bool,
     marks: Vec<u32>,
     /// The first, and up to three that follow the traders.
     oracles: Vec<SenderId>,
@@ -53,6 +56,7 @@ impl Traffic {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             now: START,
             huge,
+            has_leverage: !seed.is_multiple_of(3),
             marks,
             oracles: [1]
                 .into_iter()
@@ -388,6 +392,35 @@ impl Traffic {
         Ladder { account, market, bids, asks, cancels_only: self.one_in(8) }
     }
 
+    fn leverage(&mut self, trader: SenderId, account: AccountId) -> (SenderId, Action) {
+        let market = self.market();
+        let operation = match self.rng.random_range(0..32) {
+            0..18 => {
+                let usual = self.pick(&[None, None, Some(1), Some(5), Some(10), Some(40)]);
+                let (leverage, isolated) =
+                    (self.mostly(usual, &[0, 201, 255, 256].map(Some)), !self.one_in(3));
+                return (trader, LeverageChoice { account, market, leverage, isolated }.into());
+            }
+            18..27 => {
+                let usual = Money(self.money().0 / self.pick(&[1, 16, -16, -256]));
+                let amount = self.mostly(usual, &[0, i128::MIN, i128::MAX].map(Money));
+                return (trader, MarginMove { account, market, amount }.into());
+            }
+            27 if self.one_in(3) => Operation::ReduceOnly(later::Delimited(market)),
+            _ => {
+                let usual = self.rng.random_range(1..if self.huge { 1 << 32 } else { 30 });
+                let step = self.mostly(usual, &[0, 10u64.pow(12)]);
+                let leverages: &[u16] =
+                    self.pick(&[&[][..], &[9], &[9, 4, 1], &[30, 15, 2], &[5, 5], &[3, 0]]);
+                let tiers = (1..)
+                    .zip(leverages)
+                    .map(|(place, &max_leverage)| Tier { above: place * step, max_leverage });
+                MarketTiers { market, tiers: tiers.collect() }.into()
+            }
+        };
+        (SenderId::OPERATOR, Action::Operate(operation.into()))
+    }
+
     fn entry(&mut self) -> Entry {
         let account = AccountId(self.number(ACCOUNTS));
         let owner = SenderId(2 + account.0 % OWNERS);
@@ -395,6 +428,10 @@ impl Traffic {
         let agent = self.mostly(usual, &[0, 3, 8, 9, 10, u32::MAX].map(SenderId));
         let trader = self.pick(&[owner, owner, agent]);
         let (sender, action) = match self.rng.random_range(0..133) {
+            // Early on, few positions or orders keep a market from being isolated.
+            _ if self.has_leverage && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
+                self.leverage(trader, account)
+            }
             125..128 => {
                 let placement = Placement { order: self.order(account), after: None, deadline: None };
                 (trader, placement.labelled(Some(self.label())))

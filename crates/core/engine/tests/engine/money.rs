@@ -6,6 +6,7 @@ mod extremes;
 mod funding;
 mod halts;
 mod invariants;
+mod isolated;
 mod limits;
 mod oracles;
 mod paths;

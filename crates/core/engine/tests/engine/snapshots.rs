@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "b073802a332abfd47f0a2b0aa3960cfec7cdbb9935128dd7c2352785ad90eb2f"
+        "1c13abdad390c6ae1128e4a7e667ae4fe0637f1bfc9cbec583d0b5171074e5bd"
     );
 }
 

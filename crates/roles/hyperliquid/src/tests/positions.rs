@@ -236,7 +236,7 @@ async fn the_newest_fills_are_refused_only_if_lost_blocks_lie_among_them() {
 
 async fn assert_funding(account: &Account, past: &Mutex<Past>) {
     let view = lock(past).view();
-    let funding = account.funding(&view).await.unwrap();
+    let funding = account.funding(view.height, view.positions.clone()).await.unwrap();
     for held in &view.positions {
         let [all, open, change] = lock(past).paid[usize::from(held.market.0)].map(format_micros);
         let wanted = serde_json::json!({ "allTime": all, "sinceOpen": open, "sinceChange": change });
@@ -266,7 +266,10 @@ async fn funding_says_that_it_lacks_history_until_that_is_repaired() {
     (0..3).for_each(|_| past.pay(0, 5));
     let (account, past) = account_with(past).await;
     let view = lock(&past).view();
-    assert_eq!(account.funding(&view).await.unwrap().show(MarketId(0))["incomplete"], true);
+    assert_eq!(
+        account.funding(view.height, view.positions.clone()).await.unwrap().show(MarketId(0))["incomplete"],
+        true
+    );
     lock(&past).lost = None;
     tokio::time::sleep(Duration::from_secs(61)).await;
     assert_funding(&account, &past).await;

@@ -3,6 +3,7 @@
 mod authority;
 mod bills;
 mod feeds;
+mod isolation;
 mod ledger;
 mod money;
 mod orders;

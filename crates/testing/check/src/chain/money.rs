@@ -14,6 +14,7 @@ use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::Audit;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Side};
 
+use super::isolation::Isolated;
 use super::ledger::Ledger;
 use super::{replay, succeeded};
 use crate::findings::{Findings, Promise};
@@ -46,7 +47,9 @@ struct Market {
 pub(crate) fn replay_money(facts: &Facts, stream: &Stream, audits: Vec<Audit>) -> io::Result<Findings> {
     let (mut books, mut findings, mut checked) = (Books::default(), Findings::default(), 0);
     let mut ledger = (!facts.has_no_ledger).then(Ledger::default);
+    let mut isolated = Isolated::default();
     replay(stream, |block, records, _| {
+        isolated.check_block(block.header.height, records, &mut findings);
         for record in records {
             books.apply(record);
             match (record, &mut ledger) {

@@ -110,7 +110,12 @@ impl Markets {
     fn operate(&mut self, operation: &Operation, trading: &mut Trading) {
         match *operation {
             Operation::Halt { market } => _ = self.halted.insert(market),
-            Operation::Resume { market } if self.halted.remove(&market) => self.begin_grace(Some(market)),
+            Operation::Resume { market }
+            | Operation::ReduceOnly(tidewater_types::later::Delimited(market))
+                if self.halted.remove(&market) =>
+            {
+                self.begin_grace(Some(market))
+            }
             Operation::Control(Control::Delist { market, .. }) => _ = self.delisted.insert(market),
             Operation::Control(Control::Reopen { in_ms }) => trading.reopens_in_ms = Some(in_ms),
             _ => {}

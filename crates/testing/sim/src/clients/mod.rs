@@ -3,6 +3,7 @@
 
 mod audience;
 mod failover;
+mod leverage;
 mod traders;
 
 use std::collections::{BTreeMap, BTreeSet};

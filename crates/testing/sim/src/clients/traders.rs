@@ -10,7 +10,7 @@ use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::{Clients, public_key};
+use super::{Clients, leverage, public_key};
 use crate::Random;
 use crate::scenario::{Profile, Scenario, pick};
 
@@ -109,8 +109,12 @@ impl Traders {
         .collect()
     }
 
+    /// With the owners' first choices of leverage.
     pub fn grants() -> impl Iterator<Item = (SenderId, Action)> {
-        (0..ACCOUNTS).map(|account| (SenderId(OWNERS.start + account), grant(account)))
+        (0..ACCOUNTS).flat_map(|account| {
+            let actions = [grant(account)].into_iter().chain(leverage::first_choice(AccountId(account)));
+            actions.map(move |action| (SenderId(OWNERS.start + account), action))
+        })
     }
 
     pub fn weights() -> Vec<(HolderId, u32)> {
@@ -235,6 +239,15 @@ impl Traders {
             return (sender, Action::Replace { old, order });
         }
         match roll {
+            35..39 => {
+                let market = MarketId(self.random.random_range(0..MARKETS));
+                leverage::action(
+                    &mut self.random,
+                    (trader, AccountId(account)),
+                    market,
+                    !self.profile.judges_service(),
+                )
+            }
             ..70 => {
                 self.orders.push((trader, key));
                 let resting =

@@ -11,7 +11,7 @@ use tidewater_types::balance::FillKind;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::{Part, Sequel, Turn};
-use crate::accounts::Accounts;
+use crate::accounts::{Accounts, Pool};
 use crate::limits::{MAX_MATCHES, MAX_OWN_ACCOUNTS};
 use crate::markets::{BILLION, Basis, MILLION, Market, div_up};
 use crate::risk::RiskPass;
@@ -44,23 +44,23 @@ impl RiskPass<'_> {
     /// Makes up the deficit from each position by what it has lost. The share of a market that has only just reopened
     /// waits with its position. Positions that have lost only to spent accounts make up what the others could not.
     pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
-        let account = turn.account;
-        if self.has_doubt(account) {
-            turn.sequel.unfinished.insert(account);
+        let pool = turn.pool;
+        if self.has_doubt(pool) {
+            turn.sequel.unfinished.insert(pool);
             if !turn.is_in_crowd() {
-                (turn.spent, turn.search_steps) = self.note_cut(account);
+                (turn.spent, turn.search_steps) = self.note_cut(pool.account);
             }
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
             closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
         let dead_ends =
             Vec::from_iter(closable.extract_if(.., |&mut slot| self.is_dead_end(slot, &turn.spent)));
-        let mut all: i128 = self.accounts.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
+        let mut all: i128 = self.accounts.positions_in(pool).map(|(slot, _)| self.loss_of(slot)).sum();
         let spared: i128 = dead_ends.iter().map(|&slot| self.loss_of(slot)).sum();
         for (slot, spared) in
             closable.into_iter().zip(repeat(spared)).chain(dead_ends.into_iter().zip(repeat(0)))
         {
-            let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(account));
+            let (own, deficit) = (self.loss_of(slot), -self.frozen_equity(pool));
             let is_done = match own {
                 0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
                 _ => self.close_loss(turn, slot, part_of(deficit, own, all - spared).clamp(0, own)),
@@ -75,10 +75,10 @@ impl RiskPass<'_> {
     /// Makes up `deficit` with as many lots as the account can pay for at the settled values. With no profit in doubt,
     /// that is all of them. Says whether the turn allowed it.
     fn close_loss(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) -> bool {
-        let (position, equity) = (self.accounts.positions()[slot], self.standing(turn.account).equity);
+        let (position, equity) = (self.accounts.positions()[slot], self.standing(turn.pool).equity);
         let (market, held) = (&self.markets[position.market], position.lots.unsigned_abs());
         let (own, moved) = (self.loss_of(slot), market.unsettled_move().abs());
-        let means = deficit + self.settled_equity(turn.account, |_| true).max(0);
+        let means = deficit + self.settled_equity(turn.pool, |_| true).max(0);
         let kept = if means >= own { 0 } else { held - (means * BILLION / moved) as u64 };
         let most = own + market.unsettled_gain(position.lots.signum() * kept as i64);
         let settled = market.price_to_gain(position.closing_side(), div_up(moved, BILLION));
@@ -89,8 +89,8 @@ impl RiskPass<'_> {
             return false;
         }
         // What is left is less than one lot has lost, and only its settled value costs the account nothing.
-        let left = deficit + equity - self.standing(turn.account).equity;
-        if kept > 0 && left > 0 && self.draw_cover(turn.account, position.market, left) < left {
+        let left = deficit + equity - self.standing(turn.pool).equity;
+        if kept > 0 && left > 0 && self.draw_cover(turn.pool, position.market, left) < left {
             return self.close_by_force(turn, Part { slot, kept: kept - 1 }, settled);
         }
         true
@@ -99,14 +99,14 @@ impl RiskPass<'_> {
     /// Closes at the mark what the unfinished accounts still hold in the markets that have since been settled.
     pub(super) fn finish_closing(&mut self, budget: usize, sequel: &mut Sequel) {
         let mut steps = 0;
-        for account in std::mem::take(&mut sequel.unfinished) {
+        for pool in std::mem::take(&mut sequel.unfinished) {
             let is_free = |market| self.liquidates_in(market) && !self.markets[market].is_unsettled;
-            let positions = self.accounts.open_positions(account).filter(|(_, it)| is_free(it.market));
-            let mut turn = Turn::new(account, self.budget(MAX_MATCHES), sequel);
+            let positions = self.accounts.positions_in(pool).filter(|(_, it)| is_free(it.market));
+            let mut turn = Turn::new(pool, self.budget(MAX_MATCHES), sequel);
             for slot in Vec::from_iter(positions.map(|(slot, _)| slot)) {
                 self.make_up(&mut turn, Part::all(slot), 0);
             }
-            steps += turn.steps() + self.accounts.review(self.markets, account);
+            steps += turn.steps() + self.accounts.review(self.markets, pool);
             if steps >= budget {
                 break;
             }
@@ -118,8 +118,8 @@ impl RiskPass<'_> {
         position.unsettled_loss(&self.markets[position.market])
     }
 
-    pub(super) fn has_doubt(&self, account: AccountId) -> bool {
-        self.accounts.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot))
+    pub(super) fn has_doubt(&self, pool: Pool) -> bool {
+        self.accounts.positions_in(pool).any(|(slot, _)| self.is_in_doubt(slot))
     }
 
     /// The position must be open, and the markets just settled.
@@ -135,22 +135,22 @@ impl RiskPass<'_> {
             return true;
         }
         let deficit = self.net_with_owner(turn, part, deficit);
-        let (lots, account) = (self.lots_in(part), turn.account);
+        let (lots, pool) = (self.lots_in(part), turn.pool);
         if lots == 0 {
             return true;
         }
-        let (market, equity) = (self.accounts.positions()[part.slot].market, self.standing(account).equity);
+        let (market, equity) = (self.accounts.positions()[part.slot].market, self.standing(pool).equity);
         let uncovered = (deficit - self.accounts.treasury().cover(market)).max(0);
         self.close_on_book(turn, part, -div_up(uncovered, lots.into()));
-        let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
-        deficit -= self.draw_cover(account, market, deficit);
+        let mut deficit = (deficit + equity - self.standing(pool).equity).max(0);
+        deficit -= self.draw_cover(pool, market, deficit);
         self.lots_in(part) == 0 || self.close_by_force(turn, part, self.price_to_gain(part, deficit))
     }
 
     /// Pays what the market's cover allows of `deficit`, and returns that.
-    fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
-        let paid = self.ledger().draw_cover(account, market, deficit);
-        self.note_paid(account, market, None, paid);
+    fn draw_cover(&mut self, pool: Pool, market: MarketId, deficit: i128) -> i128 {
+        let paid = self.ledger().draw_cover(pool, market, deficit);
+        self.note_paid(pool, market, None, paid);
         paid
     }
 
@@ -173,8 +173,9 @@ impl RiskPass<'_> {
                 break;
             }
             // A deal is carried out whole, even past the turn's limit, or else it would fall on the lowest accounts.
-            let deal =
-                |sizes: &Tally| (dealer.deal(sizes, turn.account, lots, turn.most), lots.min(sizes.total()));
+            let deal = |sizes: &Tally| {
+                (dealer.deal(sizes, turn.pool.account, lots, turn.most), lots.min(sizes.total()))
+            };
             let (shares, due) = self.accounts.index_mut().with_sizes(market, side, passed, deal);
             for (other, share) in shares {
                 let rest = Part { kept: part.kept + self.lots_in(part) - share, ..part };
@@ -191,29 +192,35 @@ impl RiskPass<'_> {
 
     /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
     /// own opposite positions take their part of the deficit first. Returns what is left of that.
+    ///
+    /// An isolated position's deficit is shared as if a stranger held it.
     fn net_with_owner(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> i128 {
+        if !turn.pool.is_cross() {
+            return deficit;
+        }
         let (position, price) = (self.accounts.positions()[part.slot], self.price_to_gain(part, deficit));
-        let owner = self.accounts.owner(turn.account).expect("it has a position");
+        let owner = self.accounts.owner(turn.pool.account).expect("it has a position");
         let holds = |accounts: &Accounts, account, sign| {
             accounts.positions().by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
         };
-        let (sign, equity) = (position.lots.signum(), self.standing(turn.account).equity);
+        let (sign, equity) = (position.lots.signum(), self.standing(turn.pool).equity);
         let accounts = self.accounts.owned_by(owner).take(MAX_OWN_ACCOUNTS);
         for other in accounts.filter(|&other| holds(self.accounts, other, -sign)).collect::<Vec<_>>() {
             while turn.closings_left > 0 && self.lots_in(part) > 0 && holds(self.accounts, other, -sign) {
                 self.deleverage(turn, part, other, price);
             }
         }
-        (deficit + equity - self.standing(turn.account).equity).max(0)
+        (deficit + equity - self.standing(turn.pool).equity).max(0)
     }
 
     fn deleverage(&mut self, turn: &mut Turn, part: Part, other: AccountId, price: ForcedPrice) {
         turn.closings_left = turn.closings_left.saturating_sub(1);
-        let (account, market) = (turn.account, self.accounts.positions()[part.slot].market);
-        let before = self.standing(account).equity;
+        let (pool, market) = (turn.pool, self.accounts.positions()[part.slot].market);
+        let before = self.standing(pool).equity;
         self.close_against(part.slot, self.lots_in(part), other, price, FillKind::Liquidation);
-        let paid = self.standing(account).equity - before;
-        self.note_paid(account, market, Some(other), paid);
+        let paid = self.standing(pool).equity - before;
+        self.note_paid(pool, market, Some(other), paid);
+        let other = self.accounts.pool_of(other, market);
         if self.worst_standing(other).equity < 0 {
             turn.sequel.bankrupted.insert(other);
         }

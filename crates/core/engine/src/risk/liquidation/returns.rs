@@ -4,7 +4,7 @@
 //! who pay are hedged the other way and have nothing, the deficit returns, and would go round until a few lots at a time had
 //! closed them all. So an account that is bankrupt again turns last to those that are *spent*: they have been bankrupt
 //! too, and have less than they have lost on one lot. And if its deficit can reach nobody else, its position closes at once, as
-//! it would have in the end.
+//! it would have in the end. All this takes two markets, so it concerns only cross pools.
 //!
 //! Finding the spent accounts reads all that are remembered, so a crash remembers only its latest. The memory grows by each
 //! account that keeps returning, until it holds a ring of any size. A closed ring that outgrew the usual memory is a *crowd*:
@@ -16,7 +16,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::AccountId;
 
 use super::Turn;
-use crate::accounts::{Position, closable};
+use crate::accounts::{Pool, Position, closable};
 use crate::limits::{MAX_CUT_ACCOUNTS, MOST_FORGETTINGS, READS_PER_STEP};
 use crate::markets::{BILLION, div_up};
 use crate::risk::RiskPass;
@@ -33,7 +33,7 @@ pub struct CutAccounts {
 
 impl Turn<'_> {
     pub(super) fn is_in_crowd(&self) -> bool {
-        self.sequel.crowd.contains(&self.account)
+        self.pool.is_cross() && self.sequel.crowd.contains(&self.pool.account)
     }
 }
 
@@ -53,7 +53,8 @@ impl RiskPass<'_> {
             }
             return (Vec::new(), 0);
         }
-        let (cut, count) = (&self.risk.cut.recent, |it| self.accounts.open_positions(it).count());
+        let (cut, count) =
+            (&self.risk.cut.recent, |it: AccountId| self.accounts.positions_in(it.into()).count());
         let reads: usize = cut.iter().map(|&it| count(it) + count(account)).sum();
         (cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect(), reads / READS_PER_STEP)
     }
@@ -65,13 +66,13 @@ impl RiskPass<'_> {
     }
 
     fn losing_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
-        self.accounts.open_positions(account).filter(|&(slot, _)| self.loss_of(slot) > 0)
+        self.accounts.positions_in(account.into()).filter(|&(slot, _)| self.loss_of(slot) > 0)
     }
 
     fn has_next_to_nothing(&self, account: AccountId) -> bool {
         let moves =
             self.losing_positions(account).map(|(_, it)| self.markets[it.market].unsettled_move().abs());
-        self.frozen_equity(account) < div_up(moves.max().unwrap_or(0), BILLION)
+        self.frozen_equity(account.into()) < div_up(moves.max().unwrap_or(0), BILLION)
     }
 
     /// Those of `accounts` that hold the other side of the position, and their lots.
@@ -83,6 +84,7 @@ impl RiskPass<'_> {
         let own = &self.accounts.positions()[slot];
         let positions = accounts.iter().filter_map(|&it| self.accounts.positions().by_id((it, own.market)));
         positions
+            .filter(|it| !it.is_isolated)
             .map(|it| (it.account, closable(it.lots, own.closing_side().opposite())))
             .filter(|it| it.1 > 0)
     }
@@ -96,9 +98,9 @@ impl RiskPass<'_> {
     /// Whether the account has profit in doubt, and its deficit can reach only spent accounts.
     pub(super) fn has_doubt_in_closed_ring(&self, turn: &mut Turn) -> bool {
         if turn.is_in_crowd() {
-            return self.has_doubt(turn.account);
+            return self.has_doubt(turn.pool);
         }
-        let Some(ring) = self.closed_ring(turn.account, &turn.spent) else { return false };
+        let Some(ring) = self.closed_ring(turn.pool, &turn.spent) else { return false };
         if ring.len() > MAX_CUT_ACCOUNTS {
             turn.sequel.crowd.extend(ring);
         }
@@ -107,7 +109,8 @@ impl RiskPass<'_> {
 
     /// All whom `first`'s deficit can reach, if they are `spent`. They then have next to nothing together, so whatever one
     /// gains of another returns.
-    fn closed_ring(&self, first: AccountId, spent: &[AccountId]) -> Option<BTreeSet<AccountId>> {
+    fn closed_ring(&self, first: Pool, spent: &[AccountId]) -> Option<BTreeSet<AccountId>> {
+        let first = first.is_cross().then_some(first.account)?;
         let (mut members, mut reached, mut markets) = (vec![first], BTreeSet::from([first]), BTreeSet::new());
         while let Some(member) = members.pop() {
             for (slot, &Position { market, .. }) in

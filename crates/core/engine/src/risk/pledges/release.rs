@@ -36,7 +36,7 @@ impl RiskPass<'_> {
     }
 
     fn spare(&self, debtor: AccountId) -> i128 {
-        self.settled_equity(debtor, |_| true).min(self.frozen_equity(debtor))
+        self.settled_equity(debtor.into(), |_| true).min(self.frozen_equity(debtor.into()))
     }
 
     /// Debtors take turns to give back what they can spare.
@@ -74,7 +74,8 @@ impl RiskPass<'_> {
         // One account may be party to thousands, so each is reviewed once.
         let parties =
             BTreeSet::from_iter(shares.keys().flat_map(|it| it.backer.into_iter().chain([it.debtor])));
-        shares.len() + parties.into_iter().map(|it| self.accounts.review(self.markets, it)).sum::<usize>()
+        shares.len()
+            + parties.into_iter().map(|it| self.accounts.review(self.markets, it.into())).sum::<usize>()
     }
 
     /// `first` and all from whom money could reach it, if none of them has any or waits for a market.
@@ -83,11 +84,11 @@ impl RiskPass<'_> {
         let (mut reached, mut debtors) = (BTreeSet::from([first]), vec![first]);
         let (mut spare, mut is_ring) = (0, false);
         while let Some(debtor) = debtors.pop() {
-            *steps += self.accounts.open_positions(debtor).count().max(1);
+            *steps += self.accounts.positions_in(debtor.into()).count().max(1);
             let own = self.spare(debtor).max(0);
             // Nothing returns to one that backs nobody, so it keeps no dust.
             let can_pay = own > 0 && !self.risk.pledges.is_backer(debtor);
-            if can_pay || self.accounts.open_positions(debtor).any(|(_, it)| waits(it.market)) {
+            if can_pay || self.accounts.positions_in(debtor.into()).any(|(_, it)| waits(it.market)) {
                 return None;
             }
             spare += own;

@@ -5,6 +5,7 @@
 
 mod giving_back;
 mod pledges;
+mod pools;
 mod relief;
 mod trades;
 
@@ -18,6 +19,7 @@ use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
 
 use self::pledges::Pledges;
+use self::pools::Pools;
 use crate::venue::audit;
 
 pub const TICK_VALUE: i128 = 10_000;
@@ -42,8 +44,9 @@ fn ceil(a: i128, b: i128) -> i128 {
 }
 
 pub struct Watch {
-    /// After the last block.
+    /// After the last block, with an account for each of `pools`.
     pub audit: Audit,
+    pub pools: Pools,
     bases: Vec<i128>,
     /// Funding that is not yet booked.
     owed: BTreeMap<(AccountId, MarketId), i128>,
@@ -70,6 +73,7 @@ impl Watch {
         let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
         let (fund, deleveraged) = (audit.insurance.0, vec![0; audit.markets.len()]);
         Self {
+            pools: Pools::default(),
             frozen: BTreeSet::new(),
             delays: BTreeMap::new(),
             were_bankrupt: BTreeSet::new(),
@@ -83,6 +87,22 @@ impl Watch {
             pledges: Pledges::new(),
             deleveraged,
         }
+    }
+
+    /// These positions, which must be in order, may be isolated from now on.
+    pub fn expect_isolated(&mut self, engine: &Engine, positions: Vec<(AccountId, MarketId)>) {
+        self.pools = Pools::new(engine, positions);
+        self.audit = self.pools.audit(engine);
+    }
+
+    /// The watcher's account that has a real account's position.
+    pub fn holder(&self, account: AccountId, market: MarketId) -> AccountId {
+        self.pools.of(account, market).filter(|&pool| self.lots(pool, market) != 0).unwrap_or(account)
+    }
+
+    /// By a real account, isolated or not.
+    pub fn held(&self, account: AccountId, market: MarketId) -> i64 {
+        self.lots(self.holder(account, market), market)
     }
 
     /// The operator adds `more` to the fund, and gives one market a cover.
@@ -135,7 +155,8 @@ impl Watch {
     }
 
     pub fn follow(&mut self, engine: &Engine, records: &[Record]) -> Verdict {
-        let before = std::mem::replace(&mut self.audit, audit(engine));
+        let before = std::mem::replace(&mut self.audit, self.pools.audit(engine));
+        let records = &self.pools.records([&before, &self.audit], records)?;
         for record in records {
             match record {
                 &Record::FundingRate { market, rate_ppb, price } => {

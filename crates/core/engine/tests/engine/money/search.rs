@@ -3,6 +3,7 @@
 //! Markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
 //! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
 
+mod leverage;
 mod paths;
 mod plants;
 mod scenarios;
@@ -121,6 +122,7 @@ impl Search {
         if self.is_quoting {
             self.quote();
         }
+        self.use_leverage();
         let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
         let lie = (self.venue.now / 700 % 4) as u32;
         for (&oracle, halves) in self.oracles.iter().zip([2, 2, lie]) {
@@ -159,7 +161,7 @@ impl Search {
 
     fn place(&mut self, trader: Trader, market: MarketId, lots: i64, price: u32, kind: TimeInForce) {
         let side = if lots > 0 { Side::Buy } else { Side::Sell };
-        let reduce_only = lots * self.watch.lots(trader.1, market) < 0 && self.rng.random();
+        let reduce_only = lots * self.watch.held(trader.1, market) < 0 && self.rng.random();
         let plain = order(trader.1, side, lots.unsigned_abs().min(u32::MAX.into()) as u32, price);
         self.venue.send(trader.0, Action::Place(Order { market, time_in_force: kind, reduce_only, ..plain }));
     }
@@ -199,8 +201,7 @@ impl Search {
     }
 
     fn withdrawable(&self, trader: Trader) -> Money {
-        let view = self.venue.account(trader);
-        Money((view.equity.0 - view.initial_margin.0).min(view.balance.0))
+        self.venue.engine.margin_view(trader.1).withdrawable
     }
 
     fn open(&mut self, market: MarketId, pair: [Trader; 2], percent: i128) -> Verdict {
@@ -211,9 +212,10 @@ impl Search {
 
     /// Closes a position, at a price that may cost its account all that it seems to have.
     fn close(&mut self, market: MarketId, pair: [Trader; 2]) -> Verdict {
-        let lots = -self.watch.lots(pair[0].1, market) / self.pick(&[1, 1, 2]);
-        let all =
-            (self.venue.account(pair[0]).equity.0 / (i128::from(lots.abs().max(1)) * TICK_VALUE)) as i64;
+        let lots = -self.watch.held(pair[0].1, market) / self.pick(&[1, 1, 2]);
+        let holder = self.watch.holder(pair[0].1, market);
+        let equity = self.watch.equity(holder) + self.watch.unbooked(holder);
+        let all = (equity / (i128::from(lots.abs().max(1)) * TICK_VALUE)) as i64;
         let usual = i64::from(self.watch.mark(market).0) * self.pick(&[0, 0, 0, 5, 19, 90, -9, -90]) / 1000;
         let worse = self.pick(&[usual, all]);
         self.cross(market, pair, lots, worse)
@@ -221,7 +223,7 @@ impl Search {
 
     /// The market of one of the account's positions, if it has any that moves.
     fn held_by(&mut self, account: AccountId) -> Option<MarketId> {
-        (0..self.moving).map(MarketId).filter(|&it| self.watch.lots(account, it) != 0).choose(&mut self.rng)
+        (0..self.moving).map(MarketId).filter(|&it| self.watch.held(account, it) != 0).choose(&mut self.rng)
     }
 
     fn jump(&mut self) {
@@ -235,8 +237,8 @@ impl Search {
     /// Leaves the account with next to nothing, so that funding or a rounding can bankrupt it.
     fn move_to_the_edge(&mut self, account: AccountId) {
         if let Some(market) = self.held_by(account) {
-            let ticks =
-                self.watch.equity(account) / (i128::from(self.watch.lots(account, market)) * TICK_VALUE);
+            let ticks = self.watch.equity(self.watch.holder(account, market))
+                / (i128::from(self.watch.held(account, market)) * TICK_VALUE);
             let price = i128::from(self.watch.mark(market).0) - ticks;
             self.prices[usize::from(market.0)].0 = price.clamp(10, 1_000_000) as u32;
         }
@@ -245,7 +247,7 @@ impl Search {
     /// Sets the next funding rate with an order beyond the mark, against the first of the pair.
     fn bid_up(&mut self, market: MarketId, [payer, trader]: [Trader; 2]) -> Verdict {
         let mark = i64::from(self.watch.mark(market).0);
-        let sign = if self.watch.lots(payer.1, market) < 0 { -1 } else { 1 };
+        let sign = if self.watch.held(payer.1, market) < 0 { -1 } else { 1 };
         let lots = (300 * DOLLAR / self.venue.risk(market).initial_margin.0).max(20) as i64;
         self.place(trader, market, sign * lots, (mark + sign * mark / 20) as u32, PostOnly);
         (0..self.pick(&[3, 30, 100])).try_for_each(|_| self.block(5_000))?;
@@ -394,7 +396,8 @@ impl Search {
     fn finish(&mut self) -> Verdict {
         self.drain()?;
         assert_conserved(&self.venue.engine, self.venue.deposits);
-        let kept: i128 = self.gang.iter().map(|trader| self.watch.equity(trader.1)).sum();
+        let gang = self.watch.accounts().filter(|it| ![self.outsider.1, self.saver.1].contains(it));
+        let kept: i128 = gang.map(|account| self.watch.equity(account)).sum();
         ensure(self.is_exposed || kept + self.taken <= self.watch.granted(), "the gang gains")?;
         let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
         ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")

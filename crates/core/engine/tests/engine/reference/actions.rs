@@ -81,12 +81,16 @@ impl Exchange {
         }
     }
 
-    fn check_spare(&mut self, account: AccountId, amount: i128) -> Result<(), Rejection> {
+    pub fn check_spare(&mut self, account: AccountId, amount: i128) -> Result<(), Rejection> {
         self.check_open()?;
         ensure(amount > 0, OutOfRange)?;
         ensure(self.account(account).positions.keys().all(|&market| !self.is_stale(market)), StaleOracle)?;
-        let limits =
-            [self.equity(account) - self.initial(account), self.account(account).balance, self.deposits];
+        let limits = [
+            self.equity(account) - self.initial(account),
+            self.account(account).balance,
+            self.whole_balance(account),
+            self.deposits,
+        ];
         self.lacking = amount.saturating_sub(limits.into_iter().min().unwrap());
         ensure(self.lacking <= 0, Margin)
     }
@@ -192,6 +196,14 @@ impl Exchange {
                 self.credit(from, -amount, Cause::Transfer { other: to });
                 self.credit(to, amount, Cause::Transfer { other: from });
             }
+            Action::SetLeverage(it) => {
+                *concerned = Some(it.0.account);
+                self.choose(entry, it.0)?;
+            }
+            Action::MoveMargin(it) => {
+                *concerned = Some(it.0.account);
+                self.move_margin(sender, it.0)?;
+            }
             Action::RetireKey { .. } => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Action::Withdraw { account, amount: Money(amount) } => {
                 self.check_spare(account, amount)?;
@@ -266,6 +278,11 @@ impl Exchange {
             Operation::ListMarket(spec) => return self.list(spec),
             Operation::Halt { market } => self.halt(market, true, key)?,
             Operation::Resume { market } => self.halt(market, false, key)?,
+            Operation::ReduceOnly(market) => {
+                self.halt(market.0, false, key)?;
+                self.leverages.reduce_only.insert(market.0);
+            }
+            Operation::SetTiers(tiers) => self.set_tiers(tiers.0, key)?,
             Operation::SetWeight { holder, weight } => {
                 ensure(self.senders.iter().any(|&(_, known)| known == holder), UnknownSender)?;
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;

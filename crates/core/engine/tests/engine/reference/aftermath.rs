@@ -70,7 +70,7 @@ impl Exchange {
             closers.iter().enumerate()
         {
             let from_here = closers[at..].iter().filter(|other| group(other) == group(open));
-            let backing = (-direction(side) * self.size(account, market)).max(0);
+            let backing = (-direction(side) * self.size(self.holder(account, market), market)).max(0);
             let excess = from_here.map(|other| i128::from(other.order.size.0)).sum::<i128>() - backing;
             if excess >= size.0.into() {
                 self.remove(name, Removal::ReduceOnly);

@@ -163,7 +163,7 @@ impl Exchange {
         &mut self.markets[usize::from(market.0)]
     }
 
-    fn check_listed(&self, market: MarketId) -> Result<(), Rejection> {
+    pub fn check_listed(&self, market: MarketId) -> Result<(), Rejection> {
         self.check_market(market)?;
         ensure(!self.market(market).delisted, Delisted)
     }
@@ -207,6 +207,7 @@ impl Exchange {
         self.check_listed(id)?;
         self.decide(format!("halt {id}"), key)?;
         self.market_mut(id).halted = halted;
+        self.leverages.reduce_only.remove(&id);
         self.market_mut(id).pause.is_owed |= halted;
         Ok(())
     }
@@ -385,8 +386,9 @@ impl Exchange {
             self.records.push(Record::Funding { market: id, per_lot });
             self.records.push(Record::FundingRate { market: id, rate_ppb: rate as i64, price });
         }
-        for account in self.account_ids() {
+        for account in (0..self.accounts.len() as u32).map(AccountId) {
             for &market in &charged {
+                let account = self.holder(account, market);
                 let (size, rate) = (self.size(account, market), self.market(market).last_funding.0);
                 let owed = ceil(size * owed_by_lot[&market], 1_000_000_000);
                 self.credit(

@@ -8,6 +8,7 @@ mod actions;
 mod aftermath;
 mod arrival;
 mod labels;
+mod leverage;
 mod markets;
 mod oracles;
 mod orders;
@@ -81,6 +82,7 @@ struct Exchange {
     /// What the fund may pay to accounts with no position.
     reserve: i128,
     pledges: pledges::Pledges,
+    leverages: leverage::Leverages,
     /// Those that were bankrupt with profit in doubt, since all open markets were settled.
     cut_accounts: BTreeSet<AccountId>,
     /// Those to whom the account that is being deleveraged turns last.
@@ -135,7 +137,7 @@ fn step(action: &Action) -> u8 {
     use tidewater_types::risk::Control::{Delist, Reopen};
     match action {
         Action::Prices(_) => 1,
-        Action::AddAccount => 2,
+        Action::AddAccount | Action::SetLeverage(_) => 2,
         Action::Operate(op) if matches!(**op, Control(Reopen { .. } | Delist { .. })) => 1,
         Action::Operate(op) if matches!(**op, OpenAccount { .. } | Deposit { .. } | FundInsurance { .. }) => {
             2
@@ -146,6 +148,7 @@ fn step(action: &Action) -> u8 {
         | Action::Grant { .. }
         | Action::GrantWithin(_)
         | Action::Transfer(_)
+        | Action::MoveMargin(_)
         | Action::MintAgent { .. } => 5,
         _ => 0,
     }
@@ -271,7 +274,7 @@ impl Reference {
     fn run_ready_transfers(&mut self, notices: &mut Notices) {
         let queued = self.exchange.queue.len();
         for routed @ Routed { gateway, entry, .. } in &self.exchange.queue.clone() {
-            if matches!(entry.action, Action::Transfer(_))
+            if matches!(entry.action, Action::Transfer(_) | Action::MoveMargin(_))
                 && self.exchange.clone().act(entry, &mut None).is_ok()
             {
                 self.exchange.queue.retain(|it| name(&it.entry) != name(entry));

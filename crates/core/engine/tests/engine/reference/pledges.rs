@@ -71,7 +71,7 @@ impl Exchange {
 
     pub fn note_paid(&mut self, debtor: AccountId, market: MarketId, backer: Option<AccountId>, paid: i128) {
         if self.is_backer(debtor) || !self.frozen_gains(debtor).is_empty() {
-            self.add((debtor, market, backer), paid.max(0));
+            self.add((debtor, market, backer.map(super::leverage::parent)), paid.max(0));
         }
     }
 

@@ -8,6 +8,7 @@ use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Party, Record, Removal};
 use tidewater_types::*;
 
+use super::leverage::parent;
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
 
@@ -48,12 +49,12 @@ impl Market {
         self.mark.max(self.firm_price()) * self.tick()
     }
 
-    pub fn maintenance(&self) -> i128 {
-        ceil(self.margined_lot(), 2 * self.leverage)
+    pub fn maintenance_at(&self, leverage: i128) -> i128 {
+        ceil(self.margined_lot(), 2 * self.leverage.min(leverage))
     }
 
-    pub fn initial(&self) -> i128 {
-        ceil(self.margined_lot(), self.spec.max_leverage.into())
+    pub fn initial_at(&self, leverage: i128) -> i128 {
+        ceil(self.margined_lot(), leverage.min(self.spec.max_leverage.into()))
             + self.pending_move().abs()
             + ceil(self.doubted_move().abs(), BILLION)
     }
@@ -74,15 +75,19 @@ impl Exchange {
     }
 
     pub fn account(&self, account: AccountId) -> &Account {
-        &self.accounts[account.0 as usize]
+        self.leverages.pockets.get(&account).unwrap_or_else(|| &self.accounts[account.0 as usize])
     }
 
     pub fn market_ids(&self) -> Vec<MarketId> {
         (0..self.markets.len() as u16).map(MarketId).collect()
     }
 
+    /// Each with its pockets after it.
     pub fn account_ids(&self) -> Vec<AccountId> {
-        (0..self.accounts.len() as u32).map(AccountId).collect()
+        (0..self.accounts.len() as u32)
+            .map(AccountId)
+            .flat_map(|it| [it].into_iter().chain(self.pockets_of(it)))
+            .collect()
     }
 
     pub fn is_stale(&self, market: MarketId) -> bool {
@@ -109,18 +114,13 @@ impl Exchange {
     }
 
     pub fn initial(&self, account: AccountId) -> i128 {
-        let margin = |market| {
-            let size = self.size(account, market);
-            let long = size + self.open_size(account, market, Side::Buy);
-            let short = size - self.open_size(account, market, Side::Sell);
-            long.abs().max(short.abs()) * self.market(market).initial()
-        };
+        let margin = |market| self.initial_in(account, market);
         self.market_ids().into_iter().map(margin).sum::<i128>() + self.owed(account)
     }
 
     pub fn maintenance(&self, account: AccountId) -> i128 {
         let positions = self.account(account).positions.iter();
-        positions.map(|(&market, (size, _))| size.abs() * self.market(market).maintenance()).sum()
+        positions.map(|(&market, (size, _))| size.abs() * self.lot_maintenance(account, market)).sum()
     }
 
     pub fn slack(&self, account: AccountId) -> i128 {
@@ -133,7 +133,7 @@ impl Exchange {
 
     pub fn position_margin(&self, account: AccountId) -> i128 {
         let positions = self.account(account).positions.iter();
-        positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum::<i128>()
+        positions.map(|(&market, (size, _))| size.abs() * self.lot_initial(account, market)).sum::<i128>()
             + self.owed(account)
     }
 
@@ -235,7 +235,7 @@ impl Exchange {
 
     fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
         let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
-        let released = size * self.market(market).maintenance();
+        let released = size * self.lot_maintenance(account, market);
         let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
         let then = equity + self.pending_gain(account, |it| it.is_frozen);
         let spare = share(then).max(then - self.maintenance(account) + released).max(0);
@@ -244,16 +244,27 @@ impl Exchange {
     }
 
     pub fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
-        self.accounts[account.0 as usize].balance += amount;
-        if amount != 0 || matches!(cause, Cause::Fill { .. }) {
-            let (amount, balance) = (Money(amount), Money(self.account(account).balance));
-            self.records.push(Record::Balance(BalanceChange { account, amount, balance, cause }));
+        self.account_mut(account).balance += amount;
+        let is_fill = matches!(cause, Cause::Fill { .. });
+        if amount != 0 || is_fill {
+            let (amount, balance) = (Money(amount), Money(self.whole_balance(parent(account))));
+            self.records.push(Record::Balance(BalanceChange {
+                account: parent(account),
+                amount,
+                balance,
+                cause,
+            }));
+        }
+        if amount != 0 && !is_fill {
+            self.fund_pocket(account, 0);
         }
     }
 
     pub fn pay_from_fund(&mut self, account: AccountId, amount: i128) {
         self.insurance -= amount;
-        self.records.extend((amount != 0).then_some(Record::Insurance { account, amount: Money(amount) }));
+        self.records.extend(
+            (amount != 0).then_some(Record::Insurance { account: parent(account), amount: Money(amount) }),
+        );
         self.credit(account, amount, if amount < 0 { Cause::Penalty } else { Cause::Insurance });
     }
 
@@ -301,8 +312,15 @@ impl Exchange {
             (equity >= 0, equity < 0 && self.has_doubt(account), self.ratio(account, equity))
         });
         while !accounts.is_empty() {
-            accounts = accounts.into_iter().flat_map(|it| self.liquidate_account(it, unfinished)).collect();
-            accounts.sort();
+            accounts = accounts
+                .into_iter()
+                .flat_map(|it| {
+                    let bankrupted = self.liquidate_account(it, unfinished);
+                    self.empty_pocket(it);
+                    bankrupted
+                })
+                .collect();
+            accounts.sort_by_key(|&it| (parent(it), it));
             accounts.dedup();
         }
         self.settle_markets();
@@ -335,7 +353,7 @@ impl Exchange {
         if self.worst_equity(account) >= self.maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
-        self.sweep(Removal::Liquidation, |open| open.order.account == account);
+        self.sweep_holder(account);
         if self.worst_equity(account) >= 0 {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
@@ -394,7 +412,8 @@ impl Exchange {
         let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs() - kept);
         let limit = terms.mark + direction(side) * floor(loss_per_lot, terms.tick());
         let self_trade = SelfTrade::CancelResting;
-        let (filled, _) = self.take(&Take { name: None, account, market, side, limit, size, self_trade });
+        let (filled, _) =
+            self.take(&Take { name: None, account: parent(account), market, side, limit, size, self_trade });
         self.follow_trades();
         (filled, self.equity(account) - before)
     }
@@ -407,9 +426,9 @@ impl Exchange {
             && let Some([share, _]) = self.share_of(firm, account, market, 1)
             && let Some([_, most]) = self.share_of(firm, account, market, size)
         {
-            let share = share.min(floor(most, size));
+            let (share, maintenance) = (share.min(floor(most, size)), self.lot_maintenance(account, market));
             let (filled, gain) = self.offer(account, market, 0, share);
-            let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
+            let penalty = (filled * maintenance / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
             self.reserve += penalty / 4;
             self.pay_from_fund(account, -penalty);
@@ -451,7 +470,7 @@ impl Exchange {
             holders.retain(|it| !(passes_spent && self.spent.contains(it)));
             let all: i128 = holders.iter().map(|&it| self.size(it, market).abs()).sum();
             let lots = (self.size(account, market).abs() - kept).min(all);
-            let drawn = self.draw.wrapping_add(account.0.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+            let drawn = self.draw.wrapping_add(parent(account).0.into()).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             let mut place = (i128::from(drawn) * all) >> 64;
             for other in holders {
                 let end = place + self.size(other, market).abs();
@@ -508,7 +527,9 @@ impl Exchange {
     fn make_up(&mut self, account: AccountId, market: MarketId, kept: i128, deficit: i128) -> Vec<AccountId> {
         let (part, sign) = ((account, market, kept), self.size(account, market).signum());
         let mut own = self.holders(market, -sign);
-        own.retain(|&other| self.owner(other) == self.owner(account));
+        own.retain(|&other| {
+            account == parent(account) && self.account(other).owner == self.account(account).owner
+        });
         let (before, price) = (self.equity(account), self.price_to_gain(account, market, kept, deficit));
         let mut bankrupted = Vec::from_iter(own.into_iter().flat_map(|other| self.force(part, price, other)));
         let (deficit, size) =
@@ -553,8 +574,8 @@ impl Exchange {
             price: Price(paid_at as u32),
             size: Size(lots as u32),
             taker_side: if size > 0 { Side::Sell } else { Side::Buy },
-            maker: Party { account: other, order: None, fee: fee(other) },
-            taker: Party { account, order: None, fee: fee(account) },
+            maker: Party { account: parent(other), order: None, fee: fee(other) },
+            taker: Party { account: parent(account), order: None, fee: fee(account) },
         };
         self.fill(fill, kinds);
     }

@@ -53,7 +53,7 @@ impl Exchange {
         self.check_market(order.market)
     }
 
-    fn fee(&self, market: MarketId, price: i128, size: i128, ppm: i32) -> i128 {
+    pub fn fee(&self, market: MarketId, price: i128, size: i128, ppm: i32) -> i128 {
         ceil(price * size * self.market(market).tick() * i128::from(ppm), 1_000_000)
     }
 
@@ -95,16 +95,18 @@ impl Exchange {
         if inherited > 0 && inherited >= order.size.0 {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
-        let limit = self.limit_price(&order)?;
+        let limit = self.afforded(&order, self.limit_price(&order)?);
         let (spec, mark, sign) =
             (self.market(market).spec.clone(), self.market(market).mark, direction(side));
 
         ensure(order.size.0 != 0 && (order.reduce_only || order.size >= spec.min_size), TooSmall)?;
-        let against = -sign * self.size(account, market);
+        let against = -sign * self.size(self.holder(account, market), market);
         let mut size = i128::from(order.size.0 - inherited);
         if order.reduce_only {
             ensure(against > 0, WouldNotReduce)?;
             size = size.min(against);
+        } else if self.leverages.reduce_only.contains(&market) {
+            ensure(self.open_size(account, market, side) + size <= against, WouldNotReduce)?;
         }
         order.size = Size(size as u32);
 
@@ -127,21 +129,7 @@ impl Exchange {
             GrantLimit,
         )?;
 
-        let fee =
-            if time_in_force == PostOnly { 0 } else { self.fee(market, limit, size, spec.taker_fee_ppm) };
-        let loss = (sign * (limit - mark)).max(0) * size * self.market(market).tick() + fee;
-        self.open.push(Open { name, order });
-        self.lacking = self.initial(account) - (self.equity(account) - loss);
-        let has_margin = self.lacking <= 0;
-        let only_closes = order.reduce_only || self.open_size(account, market, side) <= against;
-        self.open.pop();
-        let margin_left = self.position_margin(account) - size * self.market(market).initial();
-        let pays_fee = time_in_force != PostOnly && spec.taker_fee_ppm > 0;
-        let loss = loss + if pays_fee { size.min(4096) - 1 } else { 0 };
-        let won = (sign * (mark - limit)).max(0) * size * self.market(market).tick();
-        let may_close = self.equity(account) - loss >= margin_left
-            || self.share(account, market, size).is_some_and(|[now, then]| loss <= now && loss - won <= then);
-        ensure(has_margin || only_closes && may_close, Margin)?;
+        self.check_margin(name, order, limit)?;
 
         let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
         let paid_for = self.cut_at.get(&name).and_then(|cost| match time_in_force {
@@ -217,7 +205,9 @@ impl Exchange {
             }
             let mut size = (take.size - filled).min(order.size.0.into());
             if order.reduce_only {
-                size = size.min(-direction(order.side) * self.size(order.account, take.market));
+                size = size.min(
+                    -direction(order.side) * self.size(self.holder(order.account, take.market), take.market),
+                );
             }
             if size <= 0 {
                 self.drop_order(at, Removal::ReduceOnly);
@@ -241,15 +231,9 @@ impl Exchange {
                     fee: fee(take.name.map_or(0, |_| spec.taker_fee_ppm)),
                 },
             };
-            let (before, maker) = (self.clone(), order.account);
+            let before = self.clone();
             self.fill(fill, [FillKind::Trade, take.name.map_or(FillKind::Liquidation, |_| FillKind::Trade)]);
-            let has_margin = self.equity(maker) + fill.maker.fee.0.max(0) >= self.position_margin(maker);
-            let only_closes = size <= -direction(order.side) * before.size(maker, take.market);
-            let lost = before.equity(maker) - self.equity(maker);
-            let is_fair =
-                before.share(maker, take.market, size).is_some_and(|[now, then]| lost <= now.min(then));
-            let can_pay = self.slack(maker) >= 0 && self.firm_equity(maker, |_| true) >= 0;
-            if !(has_margin && can_pay || only_closes && is_fair) {
+            if !self.was_safe(&before, &fill) {
                 *self = before;
                 self.drop_order(at, Removal::Margin);
                 continue;
@@ -262,7 +246,9 @@ impl Exchange {
                 self.drop_order(at, Removal::ReduceOnly);
             } else if self.open[at].order.size.0 == 0 {
                 self.open.remove(at);
-            } else if order.reduce_only && self.size(order.account, take.market) == 0 {
+            } else if order.reduce_only
+                && self.size(self.holder(order.account, take.market), take.market) == 0
+            {
                 self.drop_order(at, Removal::ReduceOnly);
             }
         }
@@ -279,9 +265,11 @@ impl Exchange {
         self.records.push(Record::Fill(fill));
         let value = i128::from(fill.price.0) * self.market(fill.market).tick();
         let bought = direction(fill.taker_side) * i128::from(fill.size.0);
+        let mut followed = Vec::new();
         for (party, mut bought, kind) in [(fill.maker, -bought, kinds[0]), (fill.taker, bought, kinds[1])] {
-            let mut profit = 0;
-            let account = &mut self.accounts[party.account.0 as usize];
+            let (mut profit, holder) = (0, self.holder(party.account, fill.market));
+            followed.push((party, self.earlier(holder, fill.market), kind == FillKind::Liquidation));
+            let account = self.account_mut(holder);
             let (mut size, mut cost) = account.positions.remove(&fill.market).unwrap_or((0, 0));
             if size * bought < 0 {
                 let closed = size.signum() * size.abs().min(bought.abs());
@@ -293,9 +281,12 @@ impl Exchange {
                 account.positions.insert(fill.market, (size + bought, cost + bought * value));
             }
             let cause = Cause::Fill { market: fill.market, kind, profit: Money(profit) };
-            self.credit(party.account, profit - party.fee.0, cause);
+            self.credit(holder, profit - party.fee.0, cause);
             self.market_mut(fill.market).cover += party.fee.0;
             self.fees += party.fee.0;
         }
+        followed
+            .into_iter()
+            .for_each(|(party, was, is_liquidated)| self.follow_fill(&fill, party, was, is_liquidated));
     }
 }

@@ -31,10 +31,12 @@ impl Reference {
             answers.push((Query::Book { market, depth: u16::MAX }, Answer::Book(self.book(market))));
             answers.push((Query::Market(MarketQuery::Depth { market }), Answer::Market(self.depth(market))));
         }
-        for account in exchange.account_ids() {
+        for account in (0..exchange.accounts.len() as u32).map(AccountId) {
             let if_allowed =
                 |answer| if exchange.may_read(asker, account) { answer } else { forbidden.clone() };
             answers.push((Query::Account { account }, if_allowed(Answer::Account(self.account(account)))));
+            let margin = Answer::Margin(exchange.margin_view(account, Height(self.height)));
+            answers.push((Query::Margin { account }, if_allowed(margin)));
             let after = exchange.open.first().map(|open| open.name);
             for after in [None, after] {
                 let mut orders = self.orders(account);
@@ -56,8 +58,8 @@ impl Reference {
             funded_at: market.last_funding.1,
             next_funding_rate_ppb: market.hourly_rate() as i64,
             pending_price: market.pending.map(|price| Price(price as u32)),
-            initial_margin: Money(market.initial()),
-            maintenance_margin: Money(market.maintenance()),
+            initial_margin: Money(market.initial_at(i128::MAX)),
+            maintenance_margin: Money(market.maintenance_at(i128::MAX)),
             max_open_interest: Money(market.max_open_interest),
             cover: Money(self.exchange.cover(id)),
             delisted: market.delisted,
@@ -106,10 +108,9 @@ impl Reference {
     }
 
     fn positions(&self, account: AccountId) -> Vec<PositionView> {
-        let positions = self.exchange.account(account).positions.iter();
-        positions
-            .map(|(&market, &(size, cost))| PositionView { market, size: size as i64, cost: Money(cost) })
-            .collect()
+        let positions =
+            self.exchange.margin_view(account, Height(0)).positions.into_iter().filter(|it| it.size != 0);
+        positions.map(|it| PositionView { market: it.market, size: it.size, cost: it.cost }).collect()
     }
 
     fn account(&self, id: AccountId) -> AccountView {
@@ -119,15 +120,16 @@ impl Reference {
             .clone()
             .into_iter()
             .filter(|&((account, agent), _)| account == id && exchange.is_agent(account, agent));
+        let isolated: i128 = exchange.pockets_of(id).map(|it| exchange.equity(it).max(0)).sum();
         AccountView {
             id,
             owner: exchange.account(id).owner,
             height: Height(self.height),
-            balance: Money(exchange.account(id).balance),
-            equity: Money(exchange.equity(id)),
-            initial_margin: Money(exchange.initial(id)),
+            balance: Money(exchange.whole_balance(id)),
+            equity: Money(exchange.equity(id) + isolated),
+            initial_margin: Money(exchange.initial(id) + isolated),
             maintenance_margin: Money(
-                exchange.maintenance(id) + exchange.equity(id) - exchange.worst_equity(id),
+                exchange.maintenance(id) + exchange.equity(id) - exchange.worst_equity(id) + isolated,
             ),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
@@ -147,13 +149,13 @@ impl Reference {
             stale: exchange.is_stale(id),
             open_interest: exchange.open_interest(id) as u64,
         });
-        let accounts = exchange.account_ids().into_iter();
+        let accounts = (0..exchange.accounts.len() as u32).map(AccountId);
         Audit {
             height: Height(self.height),
             fees: Money(exchange.fees),
             insurance: Money(exchange.insurance),
             markets: markets.collect(),
-            accounts: accounts.map(|id| (Money(exchange.account(id).balance), self.positions(id))).collect(),
+            accounts: accounts.map(|id| (Money(exchange.whole_balance(id)), self.positions(id))).collect(),
         }
     }
 }

@@ -49,7 +49,9 @@ impl Watch {
         let holds_frozen = |account| self.frozen.iter().any(|&id| self.lots(account, id) != 0);
         for &pledge @ Pledge { market, debtor, backer } in self.pledges.keys() {
             let is_its = |it: &Record| match (it, backer) {
-                (Record::Fill(fill), Some(backer)) => (fill.market, fill.maker.account) == (market, backer),
+                (Record::Fill(fill), Some(backer)) => {
+                    (fill.market, self.pools.real(fill.maker.account)) == (market, backer)
+                }
                 _ => backer.is_none() && is_insurance(it),
             };
             ensure(

@@ -70,7 +70,7 @@ impl Watch {
                         overpaid.insert(account, rounding + dust * self.audit.accounts.len() as i128);
                     }
                     claims.get_mut(&account).unwrap()[1] += gain.max(0);
-                    claims.get_mut(&other).unwrap()[0] += gain.max(0);
+                    claims.get_mut(&self.pools.real(other)).unwrap()[0] += gain.max(0);
                 }
                 _ => {}
             }

@@ -43,7 +43,9 @@ impl Watch {
             let Record::Fill(fill) = record else { continue };
             let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
                 if matches!(it.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }))
-                && owner(engine, fill.maker.account) != owner(engine, fill.taker.account);
+                && (self.pools.real(fill.taker.account) != fill.taker.account
+                    || owner(engine, self.pools.real(fill.maker.account))
+                        != owner(engine, fill.taker.account));
             let goes_on = |it: &mut Deal| {
                 is_dealt && (it.0.market, it.0.taker.account) == (fill.market, fill.taker.account)
             };
@@ -61,13 +63,21 @@ impl Watch {
                 // A post-only order is accepted without its fee.
                 let fee = party.fee.0.max(0);
                 let lost = -gain - fee - bought * pending(&risks[usize::from(fill.market.0)]);
+                // An isolated position's margin comes just after the fill that it is for.
+                let lines =
+                    records[at + 3..].iter().take_while(|it| matches!(it, Record::Balance(_))).take(4);
+                let brought = lines
+                    .flat_map(|it| self.gains(it))
+                    .filter(|it| it.0 == account && self.pools.real(account) != account);
+                let brought: i128 = brought.take(1).map(|it| it.1.max(0)).sum();
                 let left = equities[&account]
+                    + brought
                     + fee
                     + risks.iter().map(|it| lots[&(account, it.market)] * pending(it)).sum::<i128>();
                 let is_chosen = party.order.is_some()
                     || fill.maker.order.is_some() && !self.were_bankrupt.contains(&account);
                 ensure(
-                    !is_chosen || lost <= 0 || left >= 0,
+                    !is_chosen || lost <= brought || left >= 0,
                     "a trade adds to a deficit at the pending prices",
                 )?;
             }
