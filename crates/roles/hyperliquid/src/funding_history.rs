@@ -4,7 +4,7 @@ use axum::http::StatusCode;
 use serde_json::{Value, json};
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::query::market::{MarketAnswer, MarketQuery};
-use tidewater_types::query::past::{Lines, Page, Row, Span};
+use tidewater_types::query::past::{Lines, Row};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::format_fixed;
 use tidewater_types::{Height, UnixMillis};

@@ -211,6 +211,10 @@ impl<'a> Story<'a> {
         self.operate("the first senders and markets", Traders::founding(scenario))?;
         self.operate("the first accounts", Traders::funding())?;
         self.world.clients.register(Traders::SENDERS);
+        for operation in Traders::more_oracles(scenario) {
+            self.operate("another oracle", vec![operation])?;
+            self.world.clients.register(1);
+        }
         self.wait_for("the senders to log in", |world, _| world.clients.is_idle())?;
         let now_us = self.world.now_us();
         Traders::grants()

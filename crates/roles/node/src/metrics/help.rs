@@ -101,6 +101,8 @@ missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
 oldest_anchor                The index of the oldest anchor in the log
 open_interest                The value of all long positions at their mark prices, in the quote currency
+oracle_far_markets           Open markets in which an oracle's price is far from the median
+oracle_silent_markets        Open markets that an oracle has not priced for 5 s
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
 readmits_with_three          1 while so many are struck that three replicas can readmit a fourth
