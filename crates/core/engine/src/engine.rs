@@ -103,10 +103,15 @@ impl Engine {
     }
 
     /// Works out all else, once the sections have been read. `None` if a take that waits has lost its key.
-    pub(crate) fn derive(mut self) -> Option<Self> {
+    pub(crate) fn derive(self) -> Option<Self> {
+        self.derive_with(Accounts::default())
+    }
+
+    /// `exposed` has the positions behind any orders that are on the books already.
+    pub(crate) fn derive_with(mut self, exposed: Accounts) -> Option<Self> {
         self.keys.derive(&self.clock);
         self.markets.derive();
-        self.accounts.derive(&self.markets);
+        self.accounts.derive(&self.markets, exposed);
         self.risk.derive(&mut self.accounts, &self.markets);
         self.access.derive(&self.accounts, self.clock.now());
         self.fences.derive();

@@ -28,7 +28,8 @@ const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
 /// The scenarios that need gigabytes.
-const LARGE: [&str; 8] = ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot", "upgrade"];
+const LARGE: [&str; 8] =
+    ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot", "upgrade"];
 const SCENARIOS: [(&str, fn()); 15] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),

@@ -9,6 +9,7 @@
 
 mod account;
 mod doubt;
+mod exposed;
 mod funding;
 mod isolated;
 mod ledger;
@@ -22,7 +23,6 @@ mod settings;
 mod treasury;
 
 use std::collections::BTreeSet;
-use std::mem;
 use std::ops::Index;
 
 use tidewater_types::balance::FillKind;
@@ -103,7 +103,7 @@ impl Accounts {
         visit("margin_settings", &mut self.settings);
     }
 
-    pub fn derive(&mut self, markets: &Markets) {
+    pub fn derive(&mut self, markets: &Markets, exposed: Self) {
         markets.ids().for_each(|_| self.index.add_market());
         for id in (0..self.accounts.len() as u32).map(AccountId) {
             let Account { owner, balance, distress, .. } = self[id];
@@ -115,10 +115,10 @@ impl Accounts {
         }
         self.owned = self.accounts.iter().map(|it| (it.owner, it.id)).collect();
         self.derive_settings();
-        for saved in mem::take(&mut self.positions).sorted() {
+        for saved in self.adopt_positions(exposed).sorted() {
             let slot = self.position(saved.account, saved.market);
-            let Position { leverage, is_isolated, .. } = self.positions[slot];
-            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, ..*saved });
+            let Position { leverage, is_isolated, open_lots, .. } = self.positions[slot];
+            self.store(&markets[saved.market], slot, Position { leverage, is_isolated, open_lots, ..*saved });
             self.index.catch_up(usize::MAX);
         }
     }

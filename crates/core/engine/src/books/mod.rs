@@ -2,6 +2,7 @@
 //!
 //! [`Books`] holds them. They change only through [`Trading`], which keeps margins and the block's records in step.
 
+mod ahead;
 mod authority;
 mod idle;
 mod labels;
@@ -23,13 +24,13 @@ mod scope_index;
 mod stakes;
 mod sweeps;
 mod ticks;
-mod unplaced;
 mod views;
 
 use foldhash::HashSet;
 use tidewater_types::seal::Seal;
 use tidewater_types::{MarketId, Price, Side, UnixMillis};
 
+use self::ahead::Unplaced;
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};
@@ -45,7 +46,6 @@ use self::stakes::Stakes;
 use self::sweeps::Sweeps;
 pub use self::ticks::Priority;
 use self::ticks::Ticks;
-use self::unplaced::Unplaced;
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::block::OpenBlock;
@@ -80,7 +80,6 @@ pub struct Books {
     eviction: EvictionCursors,
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,
-    /// Orders that have been read from a snapshot, and are not yet back on the books.
     unplaced: Unplaced,
     pace: Pace,
 }

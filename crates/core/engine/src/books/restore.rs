@@ -5,17 +5,17 @@ use std::{io, mem};
 
 use borsh::BorshDeserialize;
 
+use super::ahead::Unplaced;
 use super::labels::Labels;
 use super::order::Resting;
 use super::prefetch::Guesses;
-use super::unplaced::Unplaced;
 use super::{Books, Trading};
 use crate::limits::sized;
 use crate::pipeline::pipeline;
-use crate::store::{Change, FrozenSection, Reader, Section, Sum, Table, Visit, Whole};
+use crate::store::{Change, FrozenSection, Keyed, Reader, Row, Section, Sum, Table, Visit, Whole};
 
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
-const RESTORED_AT_ONCE: usize = sized(1024, 4);
+pub(super) const RESTORED_AT_ONCE: usize = sized(1024, 4);
 
 /// In place of a sweep's number.
 const ALIVE: u64 = u64::MAX;
@@ -29,7 +29,7 @@ struct Orders<'a> {
 impl Section for Orders<'_> {
     fn sum(&mut self) -> Sum {
         let mut sum = Table::sum(self.placed);
-        sum.add(Unplaced::sum(self.unplaced));
+        self.unplaced.come.iter().for_each(|order| sum.add(order.sum()));
         sum
     }
 
@@ -38,7 +38,7 @@ impl Section for Orders<'_> {
     }
 
     fn read(&mut self, reader: &mut Reader) -> io::Result<()> {
-        Vec::deserialize_reader(reader).map(|orders| *self.unplaced = Unplaced::new(orders))
+        Vec::deserialize_reader(reader).map(|orders| self.unplaced.come = orders)
     }
 
     fn watch(&mut self, is_on: bool) {
@@ -49,8 +49,16 @@ impl Section for Orders<'_> {
         self.placed.changes()
     }
 
+    /// The sum is right again after [`Trading::place_ahead`].
     fn follow(&mut self, change: Change) -> io::Result<()> {
-        self.unplaced.follow(change.into_rows()?)
+        let rows = change.into_rows()?;
+        if rows.begins_anew {
+            self.unplaced.gone.extend(self.placed.sorted().map(Keyed::id));
+        }
+        for bytes in rows.gone {
+            self.unplaced.gone.push(Resting::try_from_slice(&bytes)?.id());
+        }
+        rows.come.iter().try_for_each(|it| Resting::try_from_slice(it).map(|it| self.unplaced.come.push(it)))
     }
 }
 
@@ -67,10 +75,10 @@ impl Books {
 impl Trading<'_> {
     /// Puts the orders that were read back on the books.
     pub fn derive(&mut self) {
-        self.books.fit(self.access, self.accounts);
-        self.markets.ids().for_each(|_| self.books.add_market());
+        self.fit_books();
+        self.unplace_swept();
         // A sweep's dead go back before any later orders, whose stakes they would share.
-        let saved = mem::take(&mut self.books.unplaced);
+        let saved = mem::take(&mut self.books.unplaced.come);
         let turn = |order| (self.books.sweeps.killer(order).unwrap_or(ALIVE), order.priority, order);
         let mut in_turn = Vec::from_iter(saved.iter().map(turn));
         in_turn.sort_unstable_by_key(|&(sweep, priority, _)| (sweep, priority));

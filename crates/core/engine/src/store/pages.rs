@@ -6,11 +6,10 @@
 //!
 //! Pages that are watched all count as shared, so that every write takes the slow path, which notes it.
 
-use std::collections::BTreeMap;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use super::{prefetch, prefetch_beyond};
+use super::{Bits, prefetch, prefetch_beyond};
 
 type Page<T, const N: usize> = Box<[T; N]>;
 
@@ -23,11 +22,11 @@ pub struct Pages<T, const N: usize = 1024> {
     addresses: Vec<usize>,
     len: usize,
     /// `None` unless the pages are watched.
-    overwritten: Option<Overwritten<T>>,
+    overwritten: Option<(Bits, Overwritten<T>)>,
 }
 
-/// What each place held before it was first written. `None` for one that has been pushed since.
-pub type Overwritten<T> = BTreeMap<u32, Option<T>>;
+/// What each place held before it was first written, in that order. `None` for one that has been pushed since.
+pub type Overwritten<T> = Vec<(u32, Option<T>)>;
 
 /// A page has at most 255 patches, numbered from 0.
 const UNPATCHED: u8 = u8::MAX;
@@ -169,12 +168,24 @@ impl<T: Clone, const N: usize> Pages<T, N> {
 
     fn get_watched_mut(&mut self, place: u32) -> &mut T {
         let (number, at) = (place as usize / N, place as usize % N);
-        let before = ((place as usize) < self.len).then(|| self[place].clone());
-        self.overwritten.as_mut().expect("it is watched").entry(place).or_insert(before);
-        if let Some(worn) = self.shared[number].take_if(|shared| shared.writes_left == 0) {
-            self.shared[number] = Some(Shared::new(worn.into_page(), u8::MAX));
+        let needs_a_page =
+            |it: &mut Shared<T, N>| it.writes_left == 0 || it.is_worn() && !it.patches.is_empty();
+        if let Some(worn) = self.shared[number].take_if(needs_a_page) {
+            let page = worn.into_page();
+            self.addresses[number] = page.as_ptr().addr();
+            self.shared[number] = Some(Shared::new(page, u8::MAX));
         }
-        self.shared[number].as_mut().expect("the page is shared").patch(at)
+        let shared = self.shared[number].as_mut().expect("the page is shared");
+        let item = match Arc::strong_count(&shared.base) == 1 && shared.patches.is_empty() {
+            true => &mut Arc::get_mut(&mut shared.base).expect("no snapshot has the page")[at],
+            false => shared.patch(at),
+        };
+        let (written, overwritten) = self.overwritten.as_mut().expect("it is watched");
+        if !written.contains(place) {
+            written.insert(place);
+            overwritten.push((place, ((place as usize) < self.len).then(|| item.clone())));
+        }
+        item
     }
 
     /// Returns the page with all its patches.
@@ -197,7 +208,7 @@ impl<T: Clone, const N: usize> Pages<T, N> {
 
     /// Begins to note what is overwritten from now on, or ends that.
     pub fn watch(&mut self, is_on: bool) {
-        self.overwritten = is_on.then(BTreeMap::new);
+        self.overwritten = is_on.then(Default::default);
         if is_on {
             self.freeze();
         }
@@ -205,7 +216,7 @@ impl<T: Clone, const N: usize> Pages<T, N> {
 
     /// `None` unless the pages are watched.
     pub fn take_overwritten(&mut self) -> Option<Overwritten<T>> {
-        self.overwritten.as_mut().map(std::mem::take)
+        self.overwritten.as_mut().map(|it| std::mem::take(it).1)
     }
 }
 

@@ -119,6 +119,7 @@ fn an_engine_that_was_copied_ahead_carries_on_like_one_that_was_copied_at_once()
             let input = rough.block();
             let [block, same, old] = [&mut ahead, &mut at_once, &mut uncopied].map(|it| play(it, &input));
             assert_eq!(block.header, same.header);
+            assert!(block.body == old.body, "the copy trades otherwise");
             assert_eq!(block.header.state == old.header.state, ahead.rules() == Rules::CURRENT);
             let (successor, watch) = copy.get_or_insert_with(|| {
                 let (snapshot, watch) = ahead.watch();
