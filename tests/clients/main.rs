@@ -22,6 +22,7 @@ mod released;
 mod risk;
 mod sick;
 mod stolen_gateway;
+mod stored;
 mod support;
 mod websocket;
 #[path = "../weed/mod.rs"]

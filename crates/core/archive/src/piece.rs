@@ -5,6 +5,7 @@ use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::UnixMillis;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
@@ -12,7 +13,7 @@ use tidewater_types::peer::{Notice, Replay};
 use crate::table::Tags;
 use crate::{Input, Ranges, fates, records, table};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum Kind {
     /// By blocks' numbers.
     Input,
@@ -33,7 +34,7 @@ impl Kind {
 }
 
 /// A file that holds all that there is of one kind from `start` up to, but without, `end`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Piece {
     pub kind: Kind,
     pub start: u64,

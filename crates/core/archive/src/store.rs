@@ -10,10 +10,28 @@ pub fn attempt_prefix(attempt: u32) -> String {
     if attempt == 0 { String::new() } else { format!("attempt-{attempt}-") }
 }
 
+/// In place of an epoch, this names the folder of the [spans](crate::spans), which all epochs share.
+pub const SPANS: Epoch = Epoch(u16::MAX);
+
+/// Some or all of a file.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Extent {
+    pub folder: Epoch,
+    pub name: String,
+    /// Its start and its end.
+    pub bytes: Option<(u64, u64)>,
+}
+
 /// Holds a folder of pieces and snapshots for each epoch. Every call blocks.
 pub trait Store: Send + Sync {
     /// The names that begin with `prefix` and sort after `after`, in order and with their lengths.
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>>;
+
+    /// The same for the names that sort between two others.
+    fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>>;
+
+    /// Reads them side by side, and soon gives up on a store that is silent.
+    fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>>;
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>>;
 

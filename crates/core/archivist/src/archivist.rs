@@ -5,6 +5,7 @@ mod requests;
 use std::io;
 use std::sync::Arc;
 
+use tidewater_archive::spans::{Cache, Scratch};
 use tidewater_archive::{Piece, Store, join_tail};
 use tidewater_past::{Index, Memory};
 use tidewater_runner::Runner;
@@ -25,6 +26,7 @@ use crate::reader::ArchiveReader;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
 use crate::space::SpaceWatch;
+use crate::spans::Keeper;
 use crate::survey::{Survey, Surveyor};
 use crate::task::{Pending, finished};
 
@@ -66,6 +68,7 @@ pub struct Archivist {
     disk: Box<dyn Disk>,
     /// For listing and filling the shelves, which may take long.
     shelves: Box<dyn Disk>,
+    retention: Retention,
     history: History,
     surveyor: Surveyor,
     /// Whether the start does not wait for the survey.
@@ -116,6 +119,7 @@ impl Archivist {
             events: Vec::new(),
             out: Outbox::default(),
             reported: Report::default(),
+            retention,
             history,
             surveyor,
             surveys_later,
@@ -162,9 +166,18 @@ impl Archivist {
         self
     }
 
-    /// Keeps a copy of the archive in `store`. A node of a lower `rank` uploads sooner.
-    pub fn with_store(mut self, store: Arc<dyn Store>, rank: u64) -> Self {
-        self.repairs.mirror = Some(Mirror::new(store, self.disk.background_queue(), rank));
+    /// Keeps the archive in `store`, and only its newest part here, unless this node is to keep everything. A node of a lower
+    /// `rank` uploads sooner.
+    pub fn with_store(mut self, store: Arc<dyn Store>, scratch: Box<dyn Scratch>, rank: u64) -> Self {
+        self.repairs.mirror = Some(Mirror::new(store.clone(), self.disk.background_queue(), rank));
+        if !self.retention.everything {
+            let cache = Arc::new(Cache::new(scratch, self.retention.cache_bytes()));
+            let span_blocks = self.retention.span_blocks();
+            self.history.stored.cache = Some((cache.clone(), span_blocks));
+            self.reader.fetch_from(store.clone(), &*self.disk);
+            self.repairs.keeper =
+                Some(Keeper::new(store, cache, self.disk.background_queue(), span_blocks, rank));
+        }
         self
     }
 
@@ -326,7 +339,9 @@ impl Archivist {
 
     /// Does a little of what others have asked for.
     fn serve(&mut self, now_us: Micros) -> Micros {
-        self.events.extend(self.reader.collect(now_us, &mut self.out).into_iter().map(Event::Loaded));
+        self.events.extend(
+            self.reader.collect(&mut self.history, now_us, &mut self.out).into_iter().map(Event::Loaded),
+        );
         if self.conditions.is_serving && !self.is_surging(now_us) {
             self.reader.index(self.newest.height, self.history.awaited_of_index, now_us);
         }

@@ -12,6 +12,7 @@
 //! | `snapshot` | stores, lends and downloads snapshots |
 //! | `reader`, `certificates` | answer reads of the past, and keep the index |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
+//! | `spans`, `fetches` | hand the past over to the store, and read it from there |
 //! | `transfer` | copies a file from a peer, on a link of any speed |
 //! | `epochs` | keeps what lies before the fork when a new epoch begins |
 //! | `space` | says when the disk is nearly full |
@@ -19,6 +20,7 @@
 mod archivist;
 mod certificates;
 mod epochs;
+mod fetches;
 mod given_hashes;
 mod history;
 mod question;
@@ -27,6 +29,7 @@ mod reader;
 mod repair;
 mod snapshot;
 mod space;
+mod spans;
 mod survey;
 mod task;
 mod transfer;

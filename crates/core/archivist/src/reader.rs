@@ -1,29 +1,32 @@
 //! Reads of the past. They block and decompress, so they run on a thread of low priority, and those who ask take
-//! turns.
+//! turns. One that needs the store steps aside until its bytes have been [fetched](crate::fetches), and then runs again.
+
+mod job;
 
 use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
-use tidewater_archive::Piece;
+use tidewater_archive::spans::Reading;
+use tidewater_archive::{Piece, Store};
 use tidewater_engine::FrozenAudit;
-use tidewater_past::{Blocks, Index};
+use tidewater_past::Index;
 use tidewater_policy::allowance::Allowance;
 use tidewater_policy::turns::Turns;
-use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::block::{Block, BlockHeader, OrderRef};
+use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::orders::QuoteSlot;
-use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Notice, Repair, Replay, ToExecutor, ToGateway};
-use tidewater_types::query::past::{PastAnswer, PastQuery, Which};
-use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, ToGateway};
+use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 
-use crate::history::{History, View};
+pub use self::job::Loaded;
+use self::job::{Done, ReadJob};
+use crate::Question;
+use crate::fetches::Fetches;
+use crate::history::History;
 use crate::task::Pending;
 use crate::transfer::Loans;
-use crate::{Question, certificates, header_at};
 
 /// For each holder or node.
 const MOST_WAITING: usize = 16 << 10;
@@ -33,8 +36,9 @@ const MOST_RUNNING: usize = 4;
 const MOST_AUDITS: usize = 4;
 /// Each key may take the reading of a whole block.
 const KEYS_PER_ERRAND: usize = 2;
+/// The longest wait for one answer of the store.
+const FETCH_US: Micros = 2_000_000;
 const INDEX_EVERY_US: Micros = 100_000;
-const INDEX_STEP_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
@@ -49,43 +53,19 @@ enum Client {
     Index,
 }
 
-enum ReadJob {
-    /// With what the engine knows of the key that it names.
-    Query(Question, Option<Fate>),
-    Audit(Question, Box<FrozenAudit>),
-    /// With the time at which the gateway will have given up.
-    LookUp(NodeId, Vec<(SenderId, Key)>, Micros),
-    /// With its offset and length, and when it was asked for.
-    Chunk(NodeId, Piece, (u64, u32), Micros),
-    Block(Height),
-    Replay(Height),
-    Index {
-        awaited: u64,
-    },
+/// A job that has failed for lack of what the store has.
+struct Retry {
+    client: Client,
+    job: ReadJob,
+    reading: Reading,
 }
 
-/// What was read for a stream.
-pub enum Loaded {
-    Block(Height, Result<Block, QueryError>),
-    Replay(Height, Result<Arc<Replay>, QueryError>),
-}
-
-enum Done {
-    /// With the size of the message.
-    Send(NodeId, Message, usize),
-    Fates {
-        gateway: NodeId,
-        found: Vec<Notice>,
-        lacking: Vec<(SenderId, Key)>,
-    },
-    Loaded(Loaded),
-    Indexed {
-        last: u64,
-        whole_from: u64,
-        needs_from: u64,
-        written: u64,
-        has_more: bool,
-    },
+struct Ran {
+    client: Client,
+    done: Done,
+    /// If it may yet succeed.
+    job: Option<ReadJob>,
+    reading: Option<Reading>,
 }
 
 pub struct ArchiveReader {
@@ -95,14 +75,17 @@ pub struct ArchiveReader {
     /// Likewise, but to close some.
     loans: Arc<Mutex<Loans>>,
     waiting: Turns<Client, ReadJob>,
-    running: VecDeque<Pending<Done>>,
+    running: VecDeque<Pending<Ran>>,
+    /// Each with what to say if the store fails. The index does not wait, and finds its bytes in the cache.
+    fetches: Option<Fetches<Client, Option<(Retry, Done)>>>,
+    retries: VecDeque<Retry>,
     /// For the sending of answers, which is the executor's own work.
     allowance: Allowance,
     /// `None` while the index is having its turn.
     index_us: Option<Micros>,
     indexed: u64,
-    /// See [`Index::whole_from`]. `None` until the index has had a turn.
-    indexed_from: Option<u64>,
+    /// See [`Index::whole_from`] and [`Index::local_from`]. `None` until the index has had a turn.
+    indexed_from: Option<[u64; 2]>,
     /// See [`Index::needs_from`].
     pub index_needs_from: u64,
     /// See [`Index::written`]. `None` for an index in memory, which no restart finds.
@@ -117,6 +100,8 @@ impl ArchiveReader {
             loans: Arc::default(),
             waiting: Turns::new(MOST_WAITING),
             running: VecDeque::new(),
+            fetches: None,
+            retries: VecDeque::new(),
             allowance: Allowance::default(),
             index_us: Some(0),
             indexed: 0,
@@ -124,6 +109,10 @@ impl ArchiveReader {
             index_needs_from: u64::MAX,
             index_written: None,
         }
+    }
+
+    pub fn fetch_from(&mut self, store: Arc<dyn Store>, disk: &dyn Disk) {
+        self.fetches = Some(Fetches::new(store, disk));
     }
 
     pub fn replace_index(&mut self, index: Index) {
@@ -178,11 +167,39 @@ impl ArchiveReader {
         }
     }
 
-    /// Sends the answers that are ready, and returns what was read for streams.
-    pub fn collect(&mut self, now_us: Micros, out: &mut Outbox) -> Vec<Loaded> {
-        let mut loaded = Vec::new();
-        while let Some(done) = self.running.front().and_then(Pending::take) {
+    /// The results of the jobs that will not run again.
+    fn finished(&mut self, history: &mut History, now_us: Micros) -> Vec<Done> {
+        let (mut finished, suspect) = (Vec::new(), &mut history.stored.suspect);
+        while let Some(Ran { client, done, job, reading }) = self.running.front().and_then(Pending::take) {
             self.running.pop_front();
+            *suspect = reading.as_ref().and_then(Reading::damaged).or(*suspect);
+            match (self.fetches.as_mut().zip(reading.filter(Reading::wants_more)), job) {
+                (Some((fetches, reading)), Some(job)) if fetches.has_room_for(client) => {
+                    let retry = Retry { client, job, reading: reading.clone() };
+                    fetches.push(client, Some((retry, done)), reading, now_us + FETCH_US);
+                    continue;
+                }
+                (Some((fetches, reading)), _) if client == Client::Index && fetches.count(client) == 0 => {
+                    fetches.push(client, None, reading, now_us + FETCH_US)
+                }
+                _ => {}
+            }
+            finished.push(done);
+        }
+        for (waiting, reading, has_fetched) in self.fetches.iter_mut().flat_map(|it| it.poll(now_us)) {
+            *suspect = reading.damaged().or(*suspect);
+            match waiting {
+                Some((retry, _)) if has_fetched => self.retries.push_back(retry),
+                waiting => finished.extend(waiting.map(|(_, done)| done)),
+            }
+        }
+        finished
+    }
+
+    /// Sends the answers that are ready, and returns what was read for streams.
+    pub fn collect(&mut self, history: &mut History, now_us: Micros, out: &mut Outbox) -> Vec<Loaded> {
+        let mut loaded = Vec::new();
+        for done in self.finished(history, now_us) {
             match done {
                 Done::Send(to, message, bytes) => {
                     self.allowance.spend(now_us, bytes);
@@ -198,8 +215,8 @@ impl ArchiveReader {
                     }
                 }
                 Done::Loaded(item) => loaded.push(item),
-                Done::Indexed { last, whole_from, needs_from, written, has_more } => {
-                    self.indexed_from = Some(whole_from);
+                Done::Indexed { last, whole_from, local_from, needs_from, written, has_more } => {
+                    self.indexed_from = Some([whole_from, local_from]);
                     self.index_written = self.index_written.and(Some(written));
                     self.index_needs_from = needs_from;
                     let rest_us = if has_more { 0 } else { INDEX_EVERY_US };
@@ -215,19 +232,27 @@ impl ArchiveReader {
         if let Ok(mut loans) = self.loans.try_lock() {
             loans.expire(now_us);
         }
-        while self.running.len() < MOST_RUNNING && !self.waiting.is_empty() {
+        while self.running.len() < MOST_RUNNING && self.waiting.len() + self.retries.len() > 0 {
             if now_us < self.allowance.opens_us() {
                 return self.allowance.opens_us();
             }
-            let Some(job) = self.waiting.pop() else { break };
+            let retry = self.retries.pop_front().map(|it| (it.client, it.job, Some(it.reading)));
+            let next =
+                || self.waiting.next(1).and_then(|(client, mut jobs)| Some((client, jobs.pop()?, None)));
+            let Some((client, job, reading)) = retry.or_else(next) else { break };
             if let ReadJob::Query(Question { until_us, .. }, _) | ReadJob::LookUp(.., until_us) = job
                 && now_us >= until_us
             {
                 continue;
             }
-            let (view, index, loans) = (history.view(newest), self.index.clone(), self.loans.clone());
+            let (mut view, index, loans) = (history.view(newest), self.index.clone(), self.loans.clone());
+            if let Some((stored, mut reading)) = view.stored.as_mut().zip(reading) {
+                reading.mark = stored.reading.mark;
+                stored.reading = reading;
+            }
             self.running.push_back(Pending::start(&mut *self.queue, move || {
-                job.run(&view, &mut index.lock().expect("no job has panicked"), &loans)
+                let (done, job) = job.run(&view, &mut index.lock().expect("no job has panicked"), &loans);
+                Ran { client, done, job, reading: view.stored.map(|it| it.reading) }
             }));
         }
         Micros::MAX
@@ -235,112 +260,12 @@ impl ArchiveReader {
 
     pub fn describe(&self, newest: Height, status: &mut Status) {
         status.add("index_lag_blocks", &[], newest.number().saturating_sub(self.indexed) as f64);
-        self.indexed_from.inspect(|&from| status.add("index_whole_from_block", &[], from as f64));
-    }
-}
-
-impl ReadJob {
-    fn run(self, view: &View, index: &mut Index, loans: &Mutex<Loans>) -> Done {
-        let send = |to, message: Message| {
-            let bytes = borsh::object_length(&message).unwrap_or(0);
-            Done::Send(to, message, bytes)
-        };
-        match self {
-            Self::Query(Question { gateway, id, asker, query, .. }, fate) => {
-                let answer = answer(view, index, asker.sender, query, fate).unwrap_or_else(Answer::Error);
-                send(gateway, ToGateway::Answer { id, answer }.into())
-            }
-            Self::Audit(Question { gateway, id, .. }, audit) => {
-                send(gateway, ToGateway::Answer { id, answer: Answer::Audit(audit.gather()) }.into())
-            }
-            Self::LookUp(gateway, keys, _) => {
-                let (mut found, mut lacking) = (Vec::new(), Vec::new());
-                for (sender, key) in keys {
-                    match view.fate(sender, key) {
-                        Ok(fate) => found.push(Notice { sender, key, fate }),
-                        Err(_) => lacking.push((sender, key)),
-                    }
-                }
-                Done::Fates { gateway, found, lacking }
-            }
-            Self::Chunk(peer, piece, chunk @ (offset, _), now_us) => {
-                let (piece, mut loans) = (piece.name(), loans.lock().expect("no job has panicked"));
-                let bytes = loans.read(&*view.sound.files, (peer, &piece), chunk, now_us);
-                send(peer, ToExecutor::Repair(Repair::Chunk { piece, offset, bytes }).into())
-            }
-            Self::Block(height) => Done::Loaded(Loaded::Block(height, view.block(height))),
-            Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
-            Self::Index { awaited } => {
-                let has_more = index.advance(view, INDEX_STEP_BYTES);
-                index.write_through(awaited);
-                Done::Indexed {
-                    has_more,
-                    last: index.last(),
-                    whole_from: index.whole_from(),
-                    needs_from: index.needs_from(),
-                    written: index.written(),
-                }
-            }
+        self.fetches
+            .iter()
+            .for_each(|it| status.add("archive_store_reads_total", &[], it.requests_total as f64));
+        if let Some([whole_from, local_from]) = self.indexed_from {
+            status.add("index_whole_from_block", &[], whole_from as f64);
+            status.add("index_local_from_block", &[], local_from as f64);
         }
-    }
-}
-
-fn answer(
-    view: &View,
-    index: &mut Index,
-    asker: SenderId,
-    query: Query,
-    fate: Option<Fate>,
-) -> Result<Answer, QueryError> {
-    match query {
-        Query::Fate { key } => view.fate(asker, key).map(Answer::Fate),
-        Query::Admin(AdminQuery::Fate { sender, key }) => {
-            Ok(Answer::Admin(AdminAnswer::Fate(view.fate(sender, key)?)))
-        }
-        Query::Header { height: Some(height) } => header_at(height, view.header(height)?).map(Answer::Header),
-        Query::Block { height } => {
-            let block = view.block(height)?;
-            header_at(height, block.header).map(|_| Answer::Block(block))
-        }
-        Query::Fills { account, from } => index.fills_from(view, account, from),
-        Query::Past(PastQuery::Certificate { sender, key }) => {
-            let sender = sender.unwrap_or(asker);
-            let fate = fate.map_or_else(|| view.fate(sender, key), Ok)?;
-            Ok(Answer::Past(PastAnswer::Certificate(certificates::of_key(view, sender, key, fate)?)))
-        }
-        Query::Past(PastQuery::Certificates { height }) => {
-            header_at(height, view.replay(height)?.header)?;
-            Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
-        }
-        Query::Past(
-            asked @ (PastQuery::OrderStates { account, which: Which::Named(name), span }
-            | PastQuery::FullOrders { account, which: Which::Named(name), span }),
-        ) => {
-            if QuoteSlot::of(name.key).is_some() {
-                return Err(QueryError::NotFound);
-            }
-            let height = match fate.map_or_else(|| view.fate(name.sender, name.key), Ok)? {
-                Fate::Ran { outcome, .. } if outcome.height <= view.newest().height => Some(outcome.height),
-                Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
-                Fate::Unseen | Fate::NeverRan => None,
-                Fate::TooOld => Some(index.block_of_copied(view, account, name)?.ok_or(QueryError::TooOld)?),
-            };
-            let page = index.orders_in(view, height, (account, Which::Named(name), span))?;
-            Ok(Answer::Past(match asked {
-                PastQuery::FullOrders { .. } => PastAnswer::FullOrders(page),
-                _ => PastAnswer::OrderStates(page.map(|it| it.state)),
-            }))
-        }
-        Query::Details { key } => match fate.map_or_else(|| view.fate(asker, key), Ok)? {
-            Fate::Ran { outcome, .. } => {
-                let details = view.block(outcome.height)?.details(OrderRef { sender: asker, key });
-                details.map(Answer::Details).map_err(|_| QueryError::Unavailable)
-            }
-            Fate::TooOld => Err(QueryError::TooOld),
-            Fate::Committed { .. } | Fate::Unseen | Fate::NeverRan => Err(QueryError::NotFound),
-        },
-        Query::Market(query) => index.market_data(view, query).map(Answer::Market),
-        Query::Past(query) => index.answer(view, query).map(Answer::Past),
-        _ => Err(QueryError::NotFound),
     }
 }

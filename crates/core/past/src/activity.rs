@@ -84,7 +84,9 @@ pub fn next_blocks(
     while let Some(spots) = if newest_first { left.next_back() } else { left.next() } {
         let mut numbers = spots.start.0..spots.end.0.saturating_add((spots.end.1 > 0).into());
         while !numbers.is_empty() {
-            let from = numbers.start - numbers.start % STRETCH_BLOCKS;
+            // Each span files its stretches anew, so a page of new orders needs no object store.
+            let local = Some(lists.store.local_from()).filter(|&local| local <= numbers.start);
+            let from = local.unwrap_or(0).max(numbers.start - numbers.start % STRETCH_BLOCKS);
             let list = List::Stretches(account, doing);
             let found: Option<u64> = lists.rows(list, &((from, 0)..(numbers.end, 0)), newest_first, 1)?.pop();
             let Some(first) = found else { break };

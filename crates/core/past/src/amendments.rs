@@ -126,7 +126,8 @@ mod tests {
                 waiting.ended(old, OrderStatus::Removed(Removal::Replaced { by: key }));
             }
             waiting.store(&mut lists, number);
-            lists.flush(&()).unwrap();
+            let batch = lists.take(&number);
+            lists.write(batch, if number == 7 { 1..8 } else { 8..10 }, false).unwrap();
             assert!(Successions::load(&lists, number).unwrap().0.keys().eq(waiting.0.keys()));
         }
         assert_eq!(waiting.0.len(), 40_000);

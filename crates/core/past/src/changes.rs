@@ -136,14 +136,16 @@ fn unpack(number: u64, row: &mut &[u8]) -> io::Result<Noted> {
 pub struct Changes<'a> {
     lists: &'a Lists,
     account: AccountId,
-    /// Each in order of name, and then of age.
-    periods: BTreeMap<(AccountId, u32), Vec<Noted>>,
+    /// No order that is asked about ran before this.
+    first: Spot,
+    /// From a spot on. Each is in order of name, and then of age.
+    periods: BTreeMap<(AccountId, u32, Spot), Vec<Noted>>,
     chains: Chains,
 }
 
 impl<'a> Changes<'a> {
-    pub fn new(lists: &'a Lists, account: AccountId) -> Self {
-        Self { lists, account, periods: BTreeMap::new(), chains: Chains::default() }
+    pub fn new(lists: &'a Lists, account: AccountId, first: Spot) -> Self {
+        Self { lists, account, first, periods: BTreeMap::new(), chains: Chains::default() }
     }
 
     /// The order, after all that has happened to it since it ran.
@@ -164,7 +166,8 @@ impl<'a> Changes<'a> {
                 if let Some(list) = slot_list(self.account, name, order.market) {
                     self.follow_slot(list, spot(cursor), &mut state)?;
                 } else {
-                    let changes = of_order(self.period(self.account, name.key)?, short_name(name));
+                    let changes =
+                        of_order(self.period(self.account, name.key, self.first)?, short_name(name));
                     changes.iter().for_each(|&(_, moment, change)| change.apply(moment, &mut state));
                 }
             }
@@ -190,18 +193,18 @@ impl<'a> Changes<'a> {
         Ok(total)
     }
 
-    fn period(&mut self, account: AccountId, key: Key) -> io::Result<&[Noted]> {
+    fn period(&mut self, account: AccountId, key: Key, first: Spot) -> io::Result<&[Noted]> {
         let period = period(key);
-        Ok(match self.periods.entry((account, period)) {
+        Ok(match self.periods.entry((account, period, first)) {
             Entry::Occupied(rows) => rows.into_mut(),
             Entry::Vacant(place) => {
                 let mut rows: Vec<Noted> = Vec::new();
-                self.lists.each(List::OrderChanges(account, period), |row| rows.push(row))?;
+                self.lists.each_from(List::OrderChanges(account, period), first, |row| rows.push(row))?;
                 let shared = List::GroupChanges(group_of(account).0, period);
-                for chunk in self.lists.chunks(shared, EVERYWHERE.start, EVERYWHERE.end) {
+                for chunk in self.lists.chunks(shared, first, EVERYWHERE.end) {
                     each_row(&chunk?, |number, row| unpack(number, row).map(|row| rows.push(row)))?;
                 }
-                self.lists.each(List::LateChanges(account, period), |row| rows.push(row))?;
+                self.lists.each_from(List::LateChanges(account, period), first, |row| rows.push(row))?;
                 rows.sort_by_key(|&(name, moment, _)| (name, moment));
                 place.insert(rows)
             }
@@ -229,7 +232,8 @@ impl<'a> Changes<'a> {
             Change::Ended(_) | Change::Reduced(_) => 0,
         };
         let Some(list) = slot_list(account, name, market) else {
-            return Ok(of_order(self.period(account, name.key)?, short_name(name)).iter().map(size).sum());
+            let rows = self.period(account, name.key, EVERYWHERE.start)?;
+            return Ok(of_order(rows, short_name(name)).iter().map(size).sum());
         };
         let (mut filled, mut until) = (0, spot);
         loop {

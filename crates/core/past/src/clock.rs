@@ -4,6 +4,7 @@ use std::io;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_archive::spans::{Span, Unread};
 use tidewater_types::UnixMillis;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::query::past::Row;
@@ -82,9 +83,26 @@ impl Run {
         Ok((start, 0)..(end, 0))
     }
 
+    /// Bounds for [`Self::number_at`] that leave at most one of the object store's spans to be read.
+    fn narrowed(&self, lists: &Lists, time: UnixMillis) -> io::Result<Range<u64>> {
+        let (Range { start, end }, local) = (self.numbers.clone(), lists.store.local_from());
+        let Some(stored) = lists.store.stored.as_ref().filter(|_| start < local) else {
+            return Ok(start..end);
+        };
+        if local < end && block_from(lists, local)?.is_some_and(|block| block.time < time) {
+            return Ok(local + 1..end);
+        } else if stored.reading.mark.number() + 1 < local {
+            return Err(Unread.into());
+        }
+        let is_reached =
+            |span: &Span| span.numbers().end >= end || span.numbers().end > start && span.time >= time;
+        let numbers = stored.reading.first_span(is_reached)?.map_or(local..end, |span| span.numbers());
+        Ok(numbers.start.clamp(start, end)..numbers.end.min(end))
+    }
+
     /// The number after its last block that was sealed before `time`.
     fn number_at(&self, lists: &Lists, time: UnixMillis) -> io::Result<u64> {
-        let Range { start: mut low, end: mut high } = self.numbers;
+        let Range { start: mut low, end: mut high } = self.narrowed(lists, time)?;
         while low < high {
             let middle = low.midpoint(high);
             match block_from(lists, middle)? {

@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_archive::spans::Unread;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
@@ -17,10 +18,10 @@ use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
 use crate::older::{Older, extend};
 use crate::order_events::Concerned;
-use crate::{Event, Store, events, orders, sweeps};
+use crate::{Batch, Event, Store, Stored, events, orders, sweeps};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
-const FLUSH_BYTES: usize = 24 << 20;
+pub(crate) const FLUSH_BYTES: usize = 24 << 20;
 const FLUSH_BLOCKS: u64 = 2_048;
 /// What a block costs to file besides its body, counted in bytes of body.
 const BLOCK_COST_BYTES: usize = 2 << 10;
@@ -34,8 +35,13 @@ pub trait Blocks {
     /// `TooOld` says that it will not be found, and any other error that it may yet be.
     fn block(&self, number: u64) -> Result<Block, QueryError>;
 
-    /// The first block that is here, from `number` on.
+    /// The first block that may be here, from `number` on.
     fn first_from(&self, number: u64) -> Option<u64>;
+
+    /// `None` unless an object store keeps the older ones, and their rows.
+    fn stored(&self) -> Option<Stored> {
+        None
+    }
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -66,13 +72,15 @@ pub struct Index {
     /// Whether it has reached the newest block since it was opened.
     has_caught_up: bool,
     /// `Progress::last` as the store has it. `None` until that has been read.
-    flushed: Option<u64>,
+    pub(crate) flushed: Option<u64>,
     /// The same, without a write that is under way.
     written: u64,
     /// That number as it was read, until the block has been found to be still on the chain. Then 0.
     unconfirmed: u64,
     /// Where in the holes to look next.
     retry_from: u64,
+    /// The last block of the spans that it has been compared with.
+    pub(crate) compared: u64,
     /// The size of the next write.
     flush_bytes: usize,
     /// The lists of blocks that have the one that is being filed.
@@ -91,6 +99,7 @@ impl Index {
             written: 0,
             unconfirmed: 0,
             retry_from: 0,
+            compared: 0,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
         }
@@ -132,15 +141,30 @@ impl Index {
         }
     }
 
-    fn flush(&mut self) -> io::Result<()> {
+    /// The rows in memory, with all that is needed to go on from them.
+    pub(crate) fn take_batch(&mut self) -> Batch {
         self.progress.successions.store(&mut self.lists, self.progress.last);
-        self.lists.flush(&self.progress)?;
+        self.lists.take(&self.progress)
+    }
+
+    /// The last block of the span that has this one.
+    fn span_end(&self, number: u64) -> u64 {
+        self.lists.store.stored.as_ref().map_or(u64::MAX, |it| number.next_multiple_of(it.span_blocks))
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        let (batch, before) = (self.take_batch(), self.flushed.unwrap_or(0));
+        self.lists.write(batch, before + 1..self.last() + 1, self.span_end(before) == before)?;
+        if self.span_end(self.last()) == self.last() {
+            self.progress.concerned = Concerned::default();
+        }
         (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
         Ok(())
     }
 
     /// Files about `budget_bytes` of blocks, and says whether it stopped only for that.
     pub fn advance(&mut self, blocks: &dyn Blocks, budget_bytes: usize) -> bool {
+        self.lists.store.stored = blocks.stored();
         let result = self.try_advance(blocks, budget_bytes);
         self.unless_damaged(result).unwrap_or(false)
     }
@@ -148,23 +172,36 @@ impl Index {
     /// An index that fails goes on from what its store has, or is made again if that is damaged.
     pub(crate) fn unless_damaged<T>(&mut self, result: io::Result<T>) -> Result<T, QueryError> {
         result.map_err(|error| {
-            tracing::warn!(%error, "the index of the past has failed");
-            (self.progress, self.flushed) = (Progress::default(), None);
-            let _ = self.lists.recover(&error);
+            if !Unread::is(&error) {
+                tracing::warn!(%error, "the index of the past has failed");
+                (self.progress, self.flushed) = (Progress::default(), None);
+                let _ = self.lists.recover(&error);
+            }
             QueryError::Unavailable
         })
     }
 
-    fn start_over(&mut self) -> io::Result<()> {
+    pub(crate) fn start_over(&mut self) -> io::Result<()> {
         (self.progress, self.flushed) = (Progress::default(), None);
         self.lists.clear()
     }
 
+    /// Goes on from rows that are stored.
+    pub(crate) fn resume(&mut self, progress: Progress) -> io::Result<()> {
+        let successions = Successions::load(&self.lists, progress.last)?;
+        (self.flushed, self.unconfirmed) = (Some(progress.last), 0);
+        self.progress = Progress { successions, ..progress };
+        Ok(())
+    }
+
     fn try_advance(&mut self, blocks: &dyn Blocks, mut budget_bytes: usize) -> io::Result<bool> {
         if self.flushed.is_none() {
-            self.lists.each(List::Progress, |progress| self.progress = progress)?;
-            self.progress.successions = Successions::load(&self.lists, self.progress.last)?;
-            (self.flushed, self.unconfirmed) = (Some(self.progress.last), self.progress.last);
+            self.lists.store.open()?;
+            self.resume(self.lists.store.progress()?.unwrap_or_default())?;
+            (self.unconfirmed, self.compared) = (self.progress.last, 0);
+        }
+        if self.lists.store.stored.is_none() && self.lists.store.local_from() > 1 {
+            return self.start_over().map(|()| true);
         }
         self.lists.settle()?;
         let written = self.flushed.filter(|_| self.lists.is_settled());
@@ -186,7 +223,8 @@ impl Index {
                 }
                 // A block that is held may rest on input that is gone.
                 (Err(QueryError::TooOld), Some(held)) => {
-                    let (end, rows) = self.inherit(next..held.max(next + 1))?;
+                    let last = (held - 1).clamp(next, self.span_end(next));
+                    let (end, rows) = self.inherit(next..last + 1)?;
                     extend(&mut self.progress.holes, next..end);
                     self.progress.last = end - 1;
                     budget_bytes = budget_bytes.saturating_sub(BLOCK_COST_BYTES + rows * ROW_COST_BYTES);
@@ -195,6 +233,7 @@ impl Index {
             }
             if self.lists.pending_bytes() >= self.flush_bytes
                 || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
+                || self.span_end(self.last()) == self.last()
             {
                 self.flush()?;
             }
@@ -205,7 +244,10 @@ impl Index {
 
     /// Whether a block that was passed over can now be read. It tries one in each call, in long strides.
     fn has_turned_up(&mut self, blocks: &dyn Blocks) -> bool {
+        // The spans' own index stands in for theirs.
+        let unstored = self.lists.store.stored.as_ref().map_or(0, |it| it.reading.mark.number() + 1);
         let held_from = |from: u64| {
+            let from = from.max(unstored);
             let held = |&(start, end): &(u64, u64)| {
                 Some((blocks.first_from(start.max(from)).filter(|&it| it < end)?, end))
             };
@@ -231,7 +273,7 @@ impl Index {
         Ok(filed.zip(block.ok()).is_some_and(|(filed, height)| filed.cursor.height != height))
     }
 
-    fn file(&mut self, block: &Block) {
+    pub(crate) fn file(&mut self, block: &Block) {
         let BlockHeader { height, time, .. } = block.header;
         let (lists, number) = (&mut self.lists, height.number());
         let start = Row { cursor: Cursor { height, place: 0 }, time, item: () };

@@ -5,12 +5,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_archive::spans::Unread;
 use tidewater_types::query::past::{Cursor, Row};
 use tidewater_types::{AccountId, MarketId, SenderId, codec};
 
 use crate::activity::Doing;
 use crate::packed::Group;
+use crate::volumes::Volumes;
 use crate::{BULKY_BELOW, Batch, LIST_BYTES, Store, StoreKey};
+
+/// A page that waits for the object store asks for at most so many more chunks at once.
+const MOST_CHUNKS_AHEAD: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum List {
@@ -24,7 +29,7 @@ pub enum List {
     Fills(AccountId),
     Funding(AccountId),
     Transfers(AccountId),
-    /// The account's first block in each stretch of its [activity](crate::activity), and after each restart.
+    /// The account's first block in each stretch of its [activity](crate::activity), and after each restart or span.
     Stretches(AccountId, Doing),
     /// Each block of that activity, with the account.
     GroupBlocks(Group, Doing),
@@ -136,6 +141,11 @@ impl List {
 }
 
 impl ListId {
+    /// Whether `key` is of this list or of another of its kind.
+    pub fn has_kind_of(self, key: &StoreKey) -> bool {
+        self.key(EVERYWHERE.start)[0] == key[0]
+    }
+
     /// A chunk is filed under its last row.
     pub fn key(self, (number, place): Spot) -> StoreKey {
         let mut key = [0; 21];
@@ -147,7 +157,7 @@ impl ListId {
 }
 
 pub struct Lists {
-    store: Box<dyn Store>,
+    pub store: Volumes,
     /// The store may have these rows by now, or not.
     writing: Option<Arc<Batch>>,
     open: Batch,
@@ -155,7 +165,7 @@ pub struct Lists {
 
 impl Lists {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, writing: None, open: Batch::default() }
+        Self { store: Volumes::new(store), writing: None, open: Batch::default() }
     }
 
     pub fn pending_bytes(&self) -> usize {
@@ -173,10 +183,15 @@ impl Lists {
         self.open.push_packed(list, spot, number, rest);
     }
 
-    /// Starts to store what is in memory, and `progress` with it.
-    pub fn flush(&mut self, progress: &impl BorshSerialize) -> io::Result<()> {
+    /// Takes what is in memory, with `progress` added.
+    pub fn take(&mut self, progress: &impl BorshSerialize) -> Batch {
         self.open.push(List::Progress, EVERYWHERE.start, progress);
-        self.store.write(self.writing.insert(Arc::new(std::mem::take(&mut self.open))).clone())
+        std::mem::take(&mut self.open)
+    }
+
+    /// Starts to store the rows of the blocks `numbers`. See [`Volumes::write`].
+    pub fn write(&mut self, batch: Batch, numbers: Range<u64>, begins_span: bool) -> io::Result<()> {
+        self.store.write(self.writing.insert(Arc::new(batch)).clone(), numbers, begins_span)
     }
 
     /// Frees the rows that the store has taken.
@@ -215,7 +230,7 @@ impl Lists {
         let unsure = self.writing.as_ref().and_then(|batch| batch.first(list));
         let stored = unsure.is_none_or(|unsure| first < unsure).then(|| {
             let last = unsure.map_or(last, |unsure| last.min(before(unsure)));
-            self.store.scan(list.id().key(first)..=list.id().key(last))
+            self.store.scan(list, first, last)
         });
         let batches = self.writing.as_deref().into_iter().chain([&self.open]);
         let pending = batches.flat_map(move |batch| batch.chunks_of(list));
@@ -224,8 +239,18 @@ impl Lists {
     }
 
     /// Gives `visit` every row of a list.
-    pub fn each<T: BorshDeserialize>(&self, list: List, mut visit: impl FnMut(T)) -> io::Result<()> {
-        for chunk in self.chunks(list, EVERYWHERE.start, EVERYWHERE.end) {
+    pub fn each<T: BorshDeserialize>(&self, list: List, visit: impl FnMut(T)) -> io::Result<()> {
+        self.each_from(list, EVERYWHERE.start, visit)
+    }
+
+    /// The same, but it may leave out rows before `first`.
+    pub fn each_from<T: BorshDeserialize>(
+        &self,
+        list: List,
+        first: Spot,
+        mut visit: impl FnMut(T),
+    ) -> io::Result<()> {
+        for chunk in self.chunks(list, first, EVERYWHERE.end) {
             codec::sequence(&chunk?).try_for_each(|row| row.map(&mut visit))?;
         }
         Ok(())
@@ -260,14 +285,20 @@ impl Lists {
         if spots.is_empty() {
             return Ok(rows);
         }
-        let chunks: Box<dyn Iterator<Item = io::Result<Vec<u8>>>> = if newest_first {
+        let mut chunks: Box<dyn Iterator<Item = io::Result<Vec<u8>>>> = if newest_first {
             let straddling = self.chunks(list, spots.end, EVERYWHERE.end).take(1);
             let within = self.chunks(list, spots.start, before(spots.end));
             Box::new(straddling.chain(within.rev()))
         } else {
             Box::new(self.chunks(list, spots.start, EVERYWHERE.end))
         };
-        for chunk in chunks {
+        let mut read = 0;
+        while let Some(chunk) = chunks.next() {
+            if chunk.as_ref().is_err_and(Unread::is) {
+                // A page that has taken many chunks is likely to take as many more.
+                chunks.by_ref().take(MOST_CHUNKS_AHEAD.min(read).min(limit - rows.len())).for_each(drop);
+            }
+            read += 1;
             let mut chunk: Vec<T> = codec::sequence(&chunk?).collect::<io::Result<_>>()?;
             let is_last = !newest_first && chunk.last().is_some_and(|row| row.spot() >= spots.end);
             if newest_first {

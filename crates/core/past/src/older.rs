@@ -83,7 +83,8 @@ impl Older {
     fn open(&mut self) -> io::Result<()> {
         if self.reached.is_none() {
             let mut reached = Reached::default();
-            let read = self.lists.each(List::Progress, |it| reached = it);
+            let read =
+                self.lists.store.open().and_then(|()| self.lists.each(List::Progress, |it| reached = it));
             self.unless_damaged(read)?;
             self.reached = Some(reached);
         }
@@ -113,7 +114,8 @@ impl Index {
         let Some(older) = &mut self.older else { return Ok(()) };
         older.open()?;
         let first = older.first_from(1).unwrap_or(1);
-        let will_be_filed = !older.may_discard && blocks.first_from(first) == Some(first);
+        let is_stored = blocks.stored().is_some_and(|stored| first <= stored.reading.mark.number());
+        let will_be_filed = !older.may_discard && !is_stored && blocks.first_from(first) == Some(first);
         let is_filed = !older.is_damaged && stored >= Some(older.last());
         if self.progress.inherited.is_empty()
             && (will_be_filed || is_filed)

@@ -65,13 +65,14 @@ impl Index {
         };
         let wanted = |event: OrderEvent| event.placed().filter(|placed| is_among(which, placed));
         let Page { rows, more, incomplete } = self.read_listed(blocks, (account, list), reach, wanted)?;
-        let mut changes = Changes::new(&self.lists, account);
+        let first = rows.iter().map(|row| row.cursor.height.number()).min().unwrap_or(0);
+        let mut changes = Changes::new(&self.lists, account, (first, 0));
         let full = |row: Row<Placed>| {
             let Row { cursor, time, item: state } = changes.state(row)?;
             io::Result::Ok(Row { cursor, time, item: FullOrder { state, trigger: row.item.trigger } })
         };
         let mut rows: Vec<_> = rows.into_iter().map(full).collect::<Result<_, _>>()?;
-        sweeps::end_dead(&self.lists, account, &mut rows)?;
+        sweeps::end_dead(&self.lists, account, first..=self.last(), &mut rows)?;
         let page = self.page_of_blocks(reach, rows)?;
         // An order may have ended in blocks that were passed over.
         let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
@@ -90,7 +91,7 @@ impl Index {
         reach: &Reach,
     ) -> Result<Page<FullOrder>, Failure> {
         let mut page = self.orders(blocks, account, which, reach)?;
-        let mut changes = Changes::new(&self.lists, account);
+        let mut changes = Changes::new(&self.lists, account, EVERYWHERE.start);
         for Row { item, .. } in &mut page.rows {
             let PastOrder { name, order, filled, .. } = item.order;
             let is_amendment = matches!(item.after, Some(Predecessor::Amend(_)));

@@ -5,11 +5,10 @@ use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+pub use tidewater_archive::spans::{LIST_BYTES, RowKey as StoreKey};
+
 use crate::Batch;
 
-/// A list's name, of [`LIST_BYTES`], and then a place in it. A list only grows at its end.
-pub type StoreKey = [u8; 21];
-pub const LIST_BYTES: usize = 9;
 /// Lists whose first byte is below this grow with the traffic, for ever. They are most of the index.
 pub const BULKY_BELOW: u8 = 16;
 
@@ -22,6 +21,11 @@ pub trait Store: Send {
 
     /// Whether scans show the last write.
     fn has_written(&mut self) -> io::Result<bool>;
+
+    /// Returns once the last write is durable.
+    fn finish_write(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 
     /// The values of a range of one list's keys that is not empty.
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_>;
@@ -37,6 +41,16 @@ pub trait Store: Send {
     /// Whether a failure says nothing of its files.
     fn may_pass(&self, _error: &io::Error) -> bool {
         false
+    }
+
+    /// Another store beside this one, for the rows from the block `first` on. It is empty unless it was there.
+    fn volume(&self, _first: u64) -> Box<dyn Store> {
+        Box::new(Memory::default())
+    }
+
+    /// The first block of each that is there.
+    fn volumes(&self) -> io::Result<Vec<u64>> {
+        Ok(Vec::new())
     }
 
     /// The store that the last release left beside it, if any, and whether the archive discards blocks.

@@ -2,6 +2,7 @@
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::io;
+use std::ops::RangeInclusive;
 
 use tidewater_types::AccountId;
 use tidewater_types::orders::Sweep;
@@ -11,6 +12,7 @@ use crate::lists::{EVERYWHERE, List, Lists, spot};
 
 /// Only the newest of a list can still have orders without a record.
 const NEWEST: usize = 1024;
+const NEWEST_BLOCKS: u64 = 16_384;
 
 pub fn note(lists: &mut Lists, row: &Row<Sweep>) {
     if let Some(list) = row.item.account.map(List::AccountSweeps).or(row.item.sender.map(List::SenderSweeps))
@@ -19,15 +21,21 @@ pub fn note(lists: &mut Lists, row: &Row<Sweep>) {
     }
 }
 
-/// Ends each open order of the account's that a later sweep has killed.
-pub fn end_dead(lists: &Lists, account: AccountId, page: &mut [Row<FullOrder>]) -> io::Result<()> {
+/// Ends each open order of the account's that a later sweep has killed. `numbers` are the blocks since the first ran.
+pub fn end_dead(
+    lists: &Lists,
+    account: AccountId,
+    numbers: RangeInclusive<u64>,
+    page: &mut [Row<FullOrder>],
+) -> io::Result<()> {
+    let spots = (numbers.end().saturating_sub(NEWEST_BLOCKS).max(*numbers.start()), 0)..EVERYWHERE.end;
     let mut read: HashMap<List, Vec<Row<Sweep>>> = HashMap::new();
     for row in page.iter_mut().filter(|row| row.item.order.status == OrderStatus::Open) {
         let PastOrder { name, order, .. } = row.item.order;
         let its_lists = [List::AccountSweeps(account), List::SenderSweeps(name.sender)];
         for list in its_lists {
             if let Entry::Vacant(place) = read.entry(list) {
-                place.insert(lists.rows(list, &EVERYWHERE, true, NEWEST)?);
+                place.insert(lists.rows(list, &spots, true, NEWEST)?);
             }
         }
         let kills = |sweep: &&Row<Sweep>| {

@@ -124,6 +124,9 @@ fn settings(shards: u8, pace_us: Micros, history: Retention) -> Result<(), Mista
             format!("the limit is {MAX_HISTORY_MB}"),
         )?;
     }
+    let spans = (16..=1 << 20).contains(&history.span_blocks());
+    Mistake::unless(spans, "history.span_blocks", "must be from 16 to 1048576")?;
+    Mistake::unless(history.cache_mb.is_none_or(|mb| mb >= 10), "history.cache_mb", "must be at least 10")?;
     let often = (1..=60_000).contains(&history.snapshot_every_ms);
     Mistake::unless(often, "history.snapshot_every_ms", "must be from 1 to 60000")
 }

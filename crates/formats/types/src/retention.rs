@@ -10,7 +10,13 @@ pub struct Retention {
     /// The only way to lose history: the oldest pieces go while the archive is larger than this.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub discard_beyond_mb: Option<u64>,
-    /// Overrides `discard_beyond_mb`.
+    /// With a store: the room for what was last read from it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cache_mb: Option<u64>,
+    /// With a store: how many blocks are handed over to it at a time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub span_blocks: Option<u64>,
+    /// Keeps the whole archive on the disk, whatever the limit or the store.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub everything: bool,
     /// The disk is nearly full with less than this free. By default it follows from the disk and the state.
@@ -30,11 +36,24 @@ pub struct Retention {
     pub write_mb_per_s: u64,
 }
 
+impl Retention {
+    pub fn cache_bytes(&self) -> u64 {
+        self.cache_mb.unwrap_or(1_000).saturating_mul(1_000_000)
+    }
+
+    /// By default about seven minutes' worth.
+    pub fn span_blocks(&self) -> u64 {
+        self.span_blocks.unwrap_or(16_384)
+    }
+}
+
 impl Default for Retention {
     fn default() -> Self {
         Self {
             snapshot_every_ms: 20_000,
             discard_beyond_mb: None,
+            cache_mb: None,
+            span_blocks: None,
             everything: false,
             reserve_mb: None,
             blocks_mb: 0,

@@ -1,4 +1,4 @@
-//! The archive in an S3-compatible store, under `PREFIX/venue-ID/epoch-NUMBER/`.
+//! The archive in an S3-compatible store, under `PREFIX/venue-ID/epoch-NUMBER/` and `PREFIX/venue-ID/spans/`.
 
 mod credentials;
 mod folder;
@@ -9,12 +9,12 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use futures_util::TryStreamExt;
-use futures_util::stream::BoxStream;
+use futures_util::stream::{self, BoxStream};
+use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::AmazonS3;
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
-use tidewater_archive::Store;
+use tidewater_archive::{Extent, SPANS, Store};
 use tidewater_types::epoch::Epoch;
 use tidewater_types::venue::Genesis;
 use tidewater_types::{Digest, codec};
@@ -32,6 +32,10 @@ const SILENCE: Duration = Duration::from_secs(60);
 /// The library cannot tell a slow upload from a silent one. So a part gets [`SILENCE`] at first, and twice as long
 /// after each that ran out, up to about an hour.
 const MOST_DOUBLINGS: u32 = 6;
+
+/// A reader has given up long before, but what comes late still serves its next try.
+const READ_LIMIT: Duration = Duration::from_secs(10);
+const READS_AT_ONCE: usize = 16;
 
 pub struct Bucket {
     client: AmazonS3,
@@ -90,18 +94,27 @@ impl Bucket {
     }
 
     fn folder(&self, epoch: Epoch) -> Path {
-        self.root.clone().join(format!("epoch-{:04}", epoch.0))
+        self.root.clone().join(if epoch == SPANS { "spans".into() } else { format!("epoch-{:04}", epoch.0) })
     }
 
     /// S3 lists in order of name. A store that does not is sent some pieces twice.
     fn list_in(&self, folder: &Path, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
-        let objects = match after.unwrap_or(prefix) {
+        self.list_while(folder, after.unwrap_or(prefix), |name| name.starts_with(prefix))
+    }
+
+    fn list_while(
+        &self,
+        folder: &Path,
+        after: &str,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> io::Result<Vec<(String, u64)>> {
+        let objects = match after {
             "" => self.client.list(Some(folder)),
             offset => self.client.list_with_offset(Some(folder), &folder.clone().join(offset)),
         };
         let files =
             objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
-        let wanted = files.try_take_while(|(name, _)| future::ready(Ok(name.starts_with(prefix))));
+        let wanted = files.try_take_while(|(name, _)| future::ready(Ok(is_wanted(name))));
         Ok(self.runtime.block_on(wanted.try_collect())?)
     }
 
@@ -117,6 +130,23 @@ fn venue_folder(genesis: &Genesis) -> String {
 impl Store for Bucket {
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
         self.list_in(&self.folder(epoch), prefix, after)
+    }
+
+    fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>> {
+        self.list_while(&self.folder(epoch), after, |name| name < before)
+    }
+
+    fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>> {
+        let read = async |Extent { folder, name, bytes }: &Extent| {
+            let path = self.folder(*folder).join(&**name);
+            match *bytes {
+                Some((start, end)) => self.client.get_range(&path, start..end).await,
+                None => self.client.get(&path).await?.bytes().await,
+            }
+        };
+        let reads =
+            extents.iter().map(async |it| Ok(tokio::time::timeout(READ_LIMIT, read(it)).await??.into()));
+        self.runtime.block_on(stream::iter(reads).buffered(READS_AT_ONCE).collect())
     }
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {

@@ -14,6 +14,7 @@ mod eras;
 mod tree;
 
 use std::cell::OnceCell;
+use std::ffi::OsStr;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -41,7 +42,8 @@ const WRITES_PER_MERGE: u64 = 16;
 pub struct OnDisk {
     folder: PathBuf,
     era_bytes: usize,
-    version: &'static str,
+    /// Its own folder's name.
+    name: String,
     may_discard: bool,
     tree: OnceCell<Tree>,
     /// `None` during a write, and before the first.
@@ -57,7 +59,7 @@ impl OnDisk {
         Self {
             folder,
             era_bytes: ERA_BYTES,
-            version: VERSION,
+            name: VERSION.into(),
             may_discard: false,
             tree,
             era: None,
@@ -78,6 +80,12 @@ impl OnDisk {
         self
     }
 
+    fn beside(&self, name: String) -> Box<dyn Store> {
+        let mut other = Self::new(self.folder.clone()).with_era_bytes(self.era_bytes);
+        other.name = name;
+        Box::new(other)
+    }
+
     fn tree(&self) -> io::Result<&Tree> {
         if let Some(tree) = self.tree.get() {
             return Ok(tree);
@@ -89,7 +97,8 @@ impl OnDisk {
             fs::File::open(&self.folder)?.sync_all()?;
         }
         for entry in fs::read_dir(&self.folder)?.flatten() {
-            if ![VERSION, OLDER_VERSION].iter().any(|known| entry.file_name() == *known) {
+            let name = entry.file_name();
+            if name != VERSION && name != OLDER_VERSION && first_of_volume(&name).is_none() {
                 if entry.path().is_dir() {
                     fs::remove_dir_all(entry.path())
                 } else {
@@ -97,12 +106,12 @@ impl OnDisk {
                 }?;
             }
         }
-        let tree = Tree::open(&self.folder.join(self.version))?;
+        let tree = Tree::open(&self.folder.join(&self.name))?;
         Ok(self.tree.get_or_init(|| tree))
     }
 
     /// Waits for the write, and starts a merge if one is due. The first is, since a restart may have left one undone.
-    fn finish_write(&mut self) -> io::Result<()> {
+    fn end_write(&mut self) -> io::Result<()> {
         let Some(era) = self.writing.take().map(join).transpose()? else { return Ok(()) };
         let is_due = self.writes.is_multiple_of(WRITES_PER_MERGE);
         self.writes += 1;
@@ -125,6 +134,10 @@ impl OnDisk {
     }
 }
 
+fn first_of_volume(name: &OsStr) -> Option<u64> {
+    name.to_str()?.strip_prefix(VERSION)?.strip_prefix("-from-")?.parse().ok()
+}
+
 fn join<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
     thread.join().unwrap_or_else(|_| Err(io::Error::other("one of its threads panicked")))
 }
@@ -137,7 +150,7 @@ impl Drop for OnDisk {
 
 impl Store for OnDisk {
     fn write(&mut self, batch: Arc<Batch>) -> io::Result<()> {
-        self.finish_write()?;
+        self.end_write()?;
         let tree = self.tree()?.clone();
         let mut era = self.era.take().map_or_else(|| Era::after_newest(&tree), Ok)?;
         self.writing = Some(spawn("index-write", move || era.write(&tree, &batch).map(|()| era))?);
@@ -147,9 +160,13 @@ impl Store for OnDisk {
     fn has_written(&mut self) -> io::Result<bool> {
         self.merging.take_if(|thread| thread.is_finished()).map(join).transpose()?;
         if self.writing.as_ref().is_some_and(JoinHandle::is_finished) {
-            self.finish_write()?;
+            self.end_write()?;
         }
         Ok(self.writing.is_none())
+    }
+
+    fn finish_write(&mut self) -> io::Result<()> {
+        self.end_write()
     }
 
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_> {
@@ -167,7 +184,7 @@ impl Store for OnDisk {
     fn clear(&mut self) -> io::Result<()> {
         self.close();
         let (own, leaving) =
-            (self.folder.join(self.version), self.folder.join(format!("{}-cleared", self.version)));
+            (self.folder.join(&self.name), self.folder.join(format!("{}-cleared", self.name)));
         // A kill must not leave a part of it under its name.
         if leaving.exists() {
             fs::remove_dir_all(&leaving)?;
@@ -183,9 +200,22 @@ impl Store for OnDisk {
         error.raw_os_error().is_some() && Fault::of(error) == Fault::Passing
     }
 
+    fn volume(&self, first: u64) -> Box<dyn Store> {
+        self.beside(format!("{VERSION}-from-{first}"))
+    }
+
+    fn volumes(&self) -> io::Result<Vec<u64>> {
+        if self.name != VERSION || !self.folder.try_exists()? {
+            return Ok(Vec::new());
+        }
+        let firsts = fs::read_dir(&self.folder)?.map(|entry| Ok(first_of_volume(&entry?.file_name())));
+        firsts.filter_map(Result::transpose).collect()
+    }
+
     fn older(&self) -> Option<(Box<dyn Store>, bool)> {
-        let mut older = Self::new(self.folder.clone());
-        older.version = OLDER_VERSION;
-        self.folder.join(OLDER_VERSION).exists().then(|| (Box::new(older) as _, self.may_discard))
+        self.folder
+            .join(OLDER_VERSION)
+            .exists()
+            .then(|| (self.beside(OLDER_VERSION.into()), self.may_discard))
     }
 }

@@ -97,7 +97,7 @@ impl Files for Folder {
         for shelf in unless_gone(fs::read_dir(self.0.join(SHELVES)))?.into_iter().flatten() {
             let shelf = shelf?.path();
             if shelf.is_dir() {
-                add_files(&shelf, &mut files)?;
+                unless_gone(add_files(&shelf, &mut files))?;
             }
         }
         Ok(files.into_iter().collect())

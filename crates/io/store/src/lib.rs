@@ -1,9 +1,13 @@
-//! Disks: a real one, and a fake one that loses power.
+//! Disks: a real one, and a fake one that loses power. And a fake object store.
 
 mod fake;
+mod fake_bucket;
 mod folder;
 mod real;
+mod scratch;
 
 pub use fake::FakeDisk;
+pub use fake_bucket::FakeBucket;
 pub use folder::Folder;
 pub use real::{RealDisk, slow_down_disks};
+pub use scratch::ScratchFolder;

@@ -277,7 +277,10 @@ impl Writer {
             }
             Request::Remove => match self.remove(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                result => result,
+                // A shelf goes with its last piece.
+                result => {
+                    result.map(|()| _ = path.parent().filter(|&it| it != self.folder).map(fs::remove_dir))
+                }
             },
         }
     }

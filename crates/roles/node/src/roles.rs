@@ -12,7 +12,7 @@ use tidewater_feeds::Relay;
 use tidewater_log::note_failed_start;
 use tidewater_net::Wake;
 use tidewater_ordering::Primary;
-use tidewater_store::RealDisk;
+use tidewater_store::{RealDisk, ScratchFolder};
 use tidewater_types::disk::Disk;
 use tidewater_types::retention::Retention;
 use tidewater_types::{Epoch, FollowerId, NodeId, REPLICAS};
@@ -47,6 +47,8 @@ pub(crate) fn run(
             .with_context(|| format!("cannot open {}", folder.display()))?;
         Ok(Box::new(RealDisk::open(&folder, wake)?))
     };
+    // Its name keeps it out of backups, and of what an epoch sets aside.
+    let scratch = Box::new(ScratchFolder::new(folder.join(".cache")));
     let disk = |driver: &mut Driver| disk_waking(driver, wake);
     match node {
         NodeId::Primary(replica) => {
@@ -72,7 +74,7 @@ pub(crate) fn run(
                 .check_history(driver.epochs.lineage.epoch_tag())
                 .map_err(|it| Stop::for_good(it.into()))?;
             if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
-                archivist = archivist.with_store(store, replica.0.into());
+                archivist = archivist.with_store(store, scratch, replica.0.into());
             }
             archivist::run((executor, archivist), bell, driver, shutdown)
         }
@@ -100,13 +102,11 @@ pub(crate) fn run(
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }
-            if history.everything {
-                match open_store(cluster, driver.epochs.lineage.epoch) {
-                    Ok(Some(store)) => archivist = archivist.with_store(store, REPLICAS as u64),
-                    Ok(None) => {}
-                    // The operator need not trust a follower with the store's keys.
-                    Err(error) => tracing::warn!("{error:#}; this follower gets only what other nodes keep"),
-                }
+            match open_store(cluster, driver.epochs.lineage.epoch) {
+                Ok(Some(store)) => archivist = archivist.with_store(store, scratch, REPLICAS as u64),
+                Ok(None) => {}
+                // The operator need not trust a follower with the store's keys.
+                Err(error) => tracing::warn!("{error:#}; this follower gets only what other nodes keep"),
             }
             archivist::run((executor, archivist), bell, driver, shutdown)
         }

@@ -4,6 +4,7 @@ use std::fmt::Write;
 use std::io;
 
 use rand::Rng;
+use tidewater_archive::spans::InMemory;
 use tidewater_executor::{Executor, OnOneThread, Role};
 use tidewater_feeds::Relay;
 use tidewater_gateway::Gateway;
@@ -178,8 +179,12 @@ impl Node {
                 operator: public_key(SenderId::OPERATOR.0),
                 oracle: public_key(SenderId::ORACLE.0),
             };
-            Executor::open(role, layout, &genesis, scenario.retention, disk)
-                .map(|both| Program::Executor(Box::new(both.into())))
+            let (executor, mut archivist) = Executor::open(role, layout, &genesis, scenario.retention, disk)?;
+            if let Some(store) = scenario.store.clone() {
+                // A run is too short to wait for a turn, so most nodes race.
+                archivist = archivist.with_store(store, Box::new(InMemory), u64::from(self.site.0 / 5));
+            }
+            io::Result::Ok(Program::Executor(Box::new((executor, archivist).into())))
         };
         let relay = |number| NodeId::Relay(RelayId(number));
         self.program = Some(match self.id {

@@ -1,10 +1,12 @@
 //! What a seed draws before its run begins.
 
 use std::fmt::{self, Display, Formatter};
+use std::sync::Arc;
 
 use rand::Rng;
 use rand::seq::IndexedRandom;
 use tidewater_config::Topology;
+use tidewater_store::FakeBucket;
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Micros, ReplicaId};
@@ -70,6 +72,7 @@ pub struct Scenario {
     pub first_shards: Option<u8>,
     pub upgrade: Option<Upgrade>,
     pub retention: Retention,
+    pub store: Option<Arc<FakeBucket>>,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
@@ -110,6 +113,7 @@ impl Scenario {
             first_shards: None,
             upgrade: None,
             retention,
+            store: None,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
             relays: 0,
@@ -135,6 +139,12 @@ impl Scenario {
     pub fn let_shards_change(&mut self) {
         (self.layout.shards, self.first_shards) = (3, Some(1 + (self.seed / 4 % 3) as u8));
         self.retention.snapshot_every_ms = self.retention.snapshot_every_ms.min(600);
+    }
+
+    /// Pieces are cut at snapshots, and a span lasts a fraction of a second.
+    pub fn add_a_store(&mut self) {
+        (self.store, self.retention.span_blocks) = (Some(Arc::default()), Some(8 << (self.seed / 7 % 3)));
+        self.retention.snapshot_every_ms = self.retention.snapshot_every_ms.min(200);
     }
 
     pub fn set_topology(&mut self, topology: Topology) {

@@ -9,12 +9,12 @@ mod gaps;
 pub mod histories;
 #[cfg(test)]
 mod hung_disks;
-#[cfg(test)]
 mod pages;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
 mod short_shard;
+mod stored;
 pub mod timings;
 #[cfg(test)]
 mod upgrade;
@@ -121,6 +121,9 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     } else if ambush.is_none() && (seed + seed / 50) % 5 == 2 {
         scenario.upgrade = Some(if profile == Profile::Storm { Upgrade::Planned } else { Upgrade::Rolled });
     }
+    if ambush.is_none() && (seed + seed / 50) % 4 == 1 {
+        scenario.add_a_store();
+    }
     let mut story = Story::new(&scenario, random);
     let failure = story.play(ambush).err();
     story.judge(failure)
@@ -141,7 +144,8 @@ impl<'a> Story<'a> {
         }
         self.finish_upgrade()?;
         self.settle_old_keys()?;
-        self.close_books()
+        self.close_books()?;
+        self.check_stored_past()
     }
 
     fn wait_for(

@@ -96,7 +96,8 @@ impl Witness {
     /// A restore has discarded what came after `kept`. No height may get another header even so.
     pub fn go_back_to(&mut self, kept: BlockHeader, shards: u8) {
         let (headers, disks) = (std::mem::take(&mut self.headers), self.proofs.disks.clone());
-        *self = Self { headers, newest: kept, has_gone_back: true, ..Self::new(shards) };
+        let fills = self.fills.iter().copied().filter(|it| it.height <= kept.height).collect();
+        *self = Self { headers, fills, newest: kept, has_gone_back: true, ..Self::new(shards) };
         self.proofs.disks = disks;
     }
 

@@ -26,8 +26,10 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "late workers",
         "limps",
         "one-way cuts",
+        "outages of the store",
         "power cuts",
         "random refusals",
+        "reads of the store",
         "replicas destroyed",
         "replicas struck",
         "sieges",
@@ -63,6 +65,7 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
         "rival forced starts",
         "duplicate replicas",
         "disks set aside",
+        "reads of the store",
     ] {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
     }

@@ -3,6 +3,7 @@
 use std::io;
 
 use tidewater_archive::Piece;
+use tidewater_archive::spans::Mark;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::machine::Context;
 use tidewater_types::peer::{HeaderOffer, Repair, StateOffer, ToExecutor};
@@ -142,14 +143,25 @@ impl Archivist {
                 self.receive_snapshot(from, message, now_us)
             }
             ToExecutor::Repair(Repair::Need(gaps)) => {
-                self.out.send(from, ToExecutor::Repair(repair::offer(self.history.catalog(), &gaps)));
+                // A forced start may yet undo the blocks that have not run again.
+                let mark = Some(self.history.stored.mark).filter(|mark| mark.height <= self.newest.height);
+                let offer = repair::offer(self.history.catalog(), mark.unwrap_or_default(), &gaps);
+                self.out.send(from, ToExecutor::Repair(offer));
             }
             ToExecutor::Repair(Repair::Read { piece, offset, length }) => {
                 if let Some(piece) = Piece::parse(&piece) {
                     self.reader.send_piece(from, piece, (offset, length), now_us);
                 }
             }
-            ToExecutor::Repair(reply) => self.repairs.handle_message(from, reply, &mut self.history, now_us),
+            ToExecutor::Repair(reply) => {
+                if let Repair::Have(names) = &reply
+                    && let Some(mark) = names.last().and_then(|(name, _)| Mark::parse(name))
+                    && mark.height <= self.newest.height
+                {
+                    self.history.adopt_mark(mark);
+                }
+                self.repairs.handle_message(from, reply, &mut self.history, now_us)
+            }
             _ => {}
         }
     }

@@ -27,7 +27,7 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
 pub use self::joined::{Named, join_epochs};
 pub use self::set_aside::{Reclaim, SetAside};
-pub use self::stored::{EndedEpochs, Sought};
+pub use self::stored::{EndedEpochs, Sought, all_stored};
 pub use self::undone::Undone;
 use crate::snapshot::Name;
 

@@ -8,7 +8,7 @@ use tidewater_archive::{Archive, Fault, Piece, ReadError, Store, attempt_prefix,
 use tidewater_types::Epoch;
 use tidewater_types::disk::{self, Files};
 
-use super::Former;
+use super::{Former, Named, join_epochs};
 
 /// What a node lacks. A search that found nothing need not be made again until this changes.
 #[derive(Clone, PartialEq, Eq)]
@@ -113,6 +113,17 @@ impl EndedEpochs {
         }
         Ok(())
     }
+}
+
+/// One history of `epoch`, with all that it has inherited from the earlier folders.
+pub fn all_stored(store: &Arc<dyn Store>, epoch: Epoch, attempt: u32) -> io::Result<Archive> {
+    let mut folders = Vec::from_iter(Folder::all(store, epoch)?.into_iter().nth(attempt as usize));
+    for ended in (0..epoch.0).rev().map(Epoch) {
+        folders.extend(Folder::all(store, ended)?.into_iter().rev());
+    }
+    let folders: Vec<(_, Arc<dyn Files>)> =
+        folders.into_iter().map(|it| (it.epoch, Arc::new(it) as _)).collect();
+    Archive::open(join_epochs(&folders, Named::ByPath)?)
 }
 
 /// Whether hashes alone show that block `number` of `other` is on the `local` chain.

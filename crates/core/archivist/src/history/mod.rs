@@ -5,6 +5,7 @@
 //! | `writer`, `run` | from memory into the archive |
 //! | `tail` | onto the disk meanwhile |
 //! | `local` | which pieces are on the disk, and which are damaged |
+//! | `stored` | which the store stands in for |
 //! | `view` | reading, on another thread |
 //!
 //! | when | what happens |
@@ -25,6 +26,7 @@
 mod item;
 mod local;
 mod run;
+mod stored;
 mod tail;
 mod view;
 mod writer;
@@ -34,6 +36,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, UnknownLayout, cut};
 use tidewater_runner::Sealed;
 use tidewater_types::block::{Block, BlockHeader};
@@ -45,6 +48,7 @@ use tidewater_types::{Height, Micros};
 pub use self::item::Item;
 use self::local::LocalPieces;
 pub use self::run::Run;
+use self::stored::StoredPast;
 pub use self::view::View;
 pub use self::writer::Backlog;
 use self::writer::Writer;
@@ -59,6 +63,7 @@ pub type FailedRead = (Piece, io::Error);
 pub struct History {
     pub writer: Writer,
     local: LocalPieces,
+    pub stored: StoredPast,
     /// Until the [survey](crate::survey) has ended.
     pub is_partial: bool,
     /// For all that may wait: records, fates, repairs and checks.
@@ -82,6 +87,8 @@ pub struct History {
     pub is_fetching: bool,
     /// Whether a peer that has yet to say so may have some of it.
     pub may_get_more: bool,
+    /// The gaps that every peer denied in the last round of repairs.
+    pub denied: Vec<Piece>,
     /// Where the fates end of the last snapshot that the engine was loaded from. Later ones are pushed here.
     pub loaded_fates_end: u64,
     /// The last round of repairs looked for the fates below this.
@@ -101,6 +108,10 @@ impl History {
         Self {
             writer: Writer::new(disk),
             local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
+            stored: StoredPast {
+                files: listing.iter().filter_map(|(name, _)| Mark::parse(name)).collect(),
+                ..StoredPast::default()
+            },
             is_partial: true,
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
@@ -110,6 +121,7 @@ impl History {
             awaited_of_index: 0,
             has_discarded: false,
             may_get_more: true,
+            denied: Vec::new(),
             refusal: None,
             damaged_total: 0,
             searched: Arc::default(),
@@ -130,6 +142,7 @@ impl History {
             sound.for_each(|(piece, bytes)| _ = catalog.insert(piece, bytes));
         }
         (self.local.sound, self.is_partial) = (catalog, false);
+        self.recall_mark();
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -143,8 +156,13 @@ impl History {
     pub fn view(&self, newest: BlockHeader) -> View {
         let first_kept = self.local.sound.held(Kind::Fates).first().filter(|_| self.is_full());
         View {
-            fates_sought_below: self.fates_sought_below.max(first_kept.map_or(0, |first| first.start)),
+            fates_sought_below: self
+                .fates_sought_below
+                .max(first_kept.map_or(0, |first| first.start))
+                .max(self.stored.mark.fates_end),
             newest,
+            stored: self.stored.open(),
+            is_stored_elsewhere: self.stored.is_elsewhere,
             sound: self.archive(),
             damaged: Archive { files: self.background.files(), catalog: self.local.damaged.clone() },
             unwritten: self.writer.runs().cloned().collect(),
@@ -192,6 +210,7 @@ impl History {
     /// Call at the first block of an epoch, before it is pushed. A forced start may have undone blocks that are
     /// archived here. They go, with the fates from `retired_until` on, before `disk` takes any of the new epoch.
     pub fn begin_epoch(&mut self, disk: &mut dyn Disk, first: Height, retired_until: u64) -> io::Result<()> {
+        self.undo_mark(first);
         let (archive, end) = (self.archive(), first.number());
         let Some(next) = archive.numbers().overlapping(end..u64::MAX).next().map(|run| run.start.max(end))
         else {
@@ -293,8 +312,8 @@ impl History {
 
     /// Obeys the operator's limit, if there is one, with the pieces that `may_go`.
     pub fn discard(&mut self, mut may_go: impl FnMut(Piece) -> bool) {
-        let Some(limit) = self.limit_bytes else { return };
         self.awaited_of_index = 0;
+        let Some(limit) = self.limit_bytes() else { return };
         loop {
             let may_wait = self.local.bytes() <= limit.saturating_add(MOST_BYTES_HELD_FOR_INDEX);
             let may_go = |piece: Piece| {
@@ -313,8 +332,7 @@ impl History {
 
     /// Whether the operator's limit leaves no room for anything older than what is here.
     pub fn is_full(&self) -> bool {
-        let limit = self.limit_bytes.filter(|_| !self.is_partial);
-        self.has_discarded || limit.is_some_and(|limit| self.local.bytes() >= limit - limit / 10)
+        self.limit_bytes().is_some_and(|limit| self.has_discarded || self.local.bytes() >= limit - limit / 10)
     }
 
     /// The number of the newest block up to `last` whose input is not on the disk, or 0. What the operator's limit
@@ -323,7 +341,7 @@ impl History {
         let held = self.local.sound.held(Kind::Input);
         let lacking = held.get(&last).map_or(last, |run| run.start - 1);
         let is_discarded = self.is_full() && held.first().is_none_or(|first| lacking < first.start);
-        if is_discarded { 0 } else { lacking }
+        if is_discarded || lacking <= self.stored.mark.number() { 0 } else { lacking }
     }
 
     /// The ranges that are neither on the disk nor on their way there, newest first in each kind. `newest` is
@@ -336,11 +354,8 @@ impl History {
                 Kind::Fates => held.last().map_or(0, |last| last.end).max(self.loaded_fates_end),
                 Kind::Input | Kind::Records => newest + 1,
             };
-            let start = match kind {
-                _ if self.is_full() => held.first().map_or(end, |first| first.start),
-                Kind::Fates => 0,
-                Kind::Input | Kind::Records => 1,
-            };
+            let kept_from = if self.is_full() { held.first().map_or(end, |first| first.start) } else { 0 };
+            let start = self.first_to_hold(kind).max(kept_from);
             let first = gaps.len();
             gaps.extend(held.gaps(&(start..end.max(start))).map(|gap| Piece::new(kind, gap)));
             gaps[first..].reverse();
@@ -365,6 +380,7 @@ impl History {
         }
         let oldest = self.held(Kind::Records).first().map_or(newest + 1, |first| first.start);
         status.add("archive_oldest_block", &[], oldest as f64);
+        status.add("archive_stored_block", &[], self.stored.mark.number() as f64);
         // Records can be made again from the input, and most cannot be read without it.
         let unbroken = self.held(Kind::Input).get(&newest).map_or(newest + 1, |run| run.start);
         status.add("archive_whole_from_block", &[], unbroken.max(oldest) as f64);

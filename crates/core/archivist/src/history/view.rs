@@ -4,8 +4,9 @@ use std::collections::VecDeque;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
 
+use tidewater_archive::spans::{Mark, Reading};
 use tidewater_archive::{Archive, Filed, Kind, Piece, ReadError, fate_in};
-use tidewater_past::Blocks;
+use tidewater_past::{Blocks, Stored};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::key::shift;
 use tidewater_types::peer::Replay;
@@ -21,6 +22,9 @@ const SEARCHED_BLOCKS: usize = 4;
 /// Blocks are found by their numbers, whatever the epoch.
 pub struct View {
     pub sound: Archive,
+    pub stored: Option<Stored>,
+    /// Other nodes read from the store what this one lacks.
+    pub is_stored_elsewhere: bool,
     pub(super) newest: BlockHeader,
     pub(super) damaged: Archive,
     pub(super) unwritten: Vec<Run>,
@@ -36,17 +40,18 @@ pub struct View {
 impl View {
     pub fn block(&self, height: Height) -> Result<Block, QueryError> {
         let unwritten = self.unwritten(height, |run| &run.blocks);
-        unwritten.map_or_else(|| self.read(|archive| archive.block(height)), Ok)
+        unwritten.map_or_else(|| self.read(Kind::Records, height.number(), |it| it.block(height)), Ok)
     }
 
     pub fn header(&self, height: Height) -> Result<BlockHeader, QueryError> {
         let unwritten = self.unwritten(height, |run| &run.replays).map(|replay| replay.header);
-        unwritten.map_or_else(|| self.read(|archive| archive.header(height)), Ok)
+        unwritten.map_or_else(|| self.read(Kind::Records, height.number(), |it| it.header(height)), Ok)
     }
 
     pub fn replay(&self, height: Height) -> Result<Arc<Replay>, QueryError> {
         let unwritten = self.unwritten(height, |run| &run.replays);
-        unwritten.map_or_else(|| self.read(|archive| archive.replay(height)).map(Arc::new), Ok)
+        unwritten
+            .map_or_else(|| self.read(Kind::Input, height.number(), |it| it.replay(height)).map(Arc::new), Ok)
     }
 
     /// Of a key that the engine has retired. It may have run before or after each time that the clock was set back.
@@ -54,11 +59,15 @@ impl View {
     pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
         let retired = self.unwritten.iter().flat_map(|run| &run.retired);
         let filed = self.sound.catalog.held(Kind::Fates).last().map(|times| times.end);
-        let end = retired.clone().map(|keys| keys.created().end).chain(filed).max().unwrap_or(0);
+        let stored = self.stored.as_ref().map(|it| it.reading.mark.fates_end);
+        let end =
+            retired.clone().map(|keys| keys.created().end).chain(filed).chain(stored).max().unwrap_or(0);
         let at = |place: u64| match retired.clone().find(|keys| keys.created().contains(&place)) {
             Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
             None => match self.archived_fate(place, sender, key) {
-                Err(QueryError::TooOld) if place < self.fates_sought_below => Ok(Fate::TooOld),
+                Err(QueryError::TooOld) if place < self.fates_sought_below && !self.is_stored_elsewhere => {
+                    Ok(Fate::TooOld)
+                }
                 Err(QueryError::TooOld) => Err(QueryError::Unavailable),
                 found => found,
             },
@@ -72,7 +81,7 @@ impl View {
     }
 
     fn archived_fate(&self, place: u64, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
-        let height = match self.read(|archive| archive.filed(place, sender, key))? {
+        let height = match self.read(Kind::Fates, place, |it| it.filed(place, sender, key))? {
             Filed::Whole(fate) => return Ok(fate),
             Filed::In(height) => height,
         };
@@ -91,8 +100,28 @@ impl View {
         })
     }
 
+    fn spans_at(&self, kind: Kind, point: u64) -> Option<&Reading> {
+        self.stored
+            .as_ref()
+            .map(|it| &it.reading)
+            .filter(|it| (Mark::default().end(kind)..it.mark.end(kind)).contains(&point))
+    }
+
+    /// Reads what lies at `point` from this node's pieces, or else from the store's.
+    fn read<T>(
+        &self,
+        kind: Kind,
+        point: u64,
+        read: impl Fn(&Archive) -> Result<T, ReadError>,
+    ) -> Result<T, QueryError> {
+        self.read_here(&read).or_else(|error| {
+            let stored = self.spans_at(kind, point).ok_or(error)?.read_pieces(kind, point, read);
+            stored.map_err(|_| QueryError::Unavailable)?.ok_or(QueryError::TooOld)
+        })
+    }
+
     /// Reports a piece that fails, and tries the parts that are left of those known to be damaged.
-    fn read<T>(&self, read: impl Fn(&Archive) -> Result<T, ReadError>) -> Result<T, QueryError> {
+    fn read_here<T>(&self, read: impl Fn(&Archive) -> Result<T, ReadError>) -> Result<T, QueryError> {
         read(&self.sound).or_else(|error| match error {
             ReadError::Damaged(piece, error) => {
                 let _ = self.damage.try_send((piece, error));
@@ -117,7 +146,14 @@ impl Blocks for View {
         Self::block(self, Height(number))
     }
 
+    fn stored(&self) -> Option<Stored> {
+        self.stored.clone()
+    }
+
     fn first_from(&self, number: u64) -> Option<u64> {
+        if self.spans_at(Kind::Records, number).is_some() {
+            return Some(number);
+        }
         let stored = self.sound.catalog.held(Kind::Records).overlapping(number..u64::MAX).next().cloned();
         let unwritten = self.unwritten.iter().filter_map(|run| run.piece(Kind::Records)).map(Piece::range);
         unwritten.chain(stored).filter(|run| number < run.end).map(|run| run.start.max(number)).min()

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Store, attempt_prefix};
+use tidewater_archive::{Archive, Catalog, Extent, Store, attempt_prefix};
 use tidewater_types::Epoch;
 
 use super::chain::{header_in, is_on_chain, newest_comparable};
@@ -35,6 +35,10 @@ pub struct Attempt {
 }
 
 impl Attempt {
+    fn own(&self, listing: Vec<(String, u64)>) -> Vec<(String, u64)> {
+        listing.into_iter().map(|(mut name, length)| (name.split_off(self.prefix.len()), length)).collect()
+    }
+
     fn name(&self, name: &str) -> String {
         format!("{}{name}", self.prefix)
     }
@@ -42,11 +46,15 @@ impl Attempt {
 
 impl Store for Attempt {
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
-        let listing = self.store.list(epoch, &self.name(prefix), after.map(|it| self.name(it)).as_deref())?;
-        Ok(listing
-            .into_iter()
-            .map(|(mut name, length)| (name.split_off(self.prefix.len()), length))
-            .collect())
+        Ok(self.own(self.store.list(epoch, &self.name(prefix), after.map(|it| self.name(it)).as_deref())?))
+    }
+
+    fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.own(self.store.list_between(epoch, &self.name(after), &self.name(before))?))
+    }
+
+    fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>> {
+        self.store.read(&Vec::from_iter(extents.iter().map(|it| Extent { name: self.name(&it.name), ..*it })))
     }
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {

@@ -34,9 +34,10 @@ pub fn is_on_chain(local: &Archive, theirs: BlockHeader) -> Option<bool> {
     header(number).map(|ours| ours == theirs).or_else(|| Some(header(number + 1)?.parent == theirs.digest()))
 }
 
-/// Whether the piece's file is shown to hold a block that is not on the `local` chain.
-pub fn is_off_chain(local: &Archive, piece: Piece, file: &[u8]) -> bool {
-    let comparable = newest_comparable(&Catalog::of(&[(piece.name(), 0)]), local);
+/// Whether the piece's file is shown to hold a block before `end` that is not on the `local` chain.
+pub fn is_off_chain(local: &Archive, piece: Piece, file: &[u8], end: u64) -> bool {
+    let start = Piece { end: piece.end.min(end), ..piece };
+    let comparable = newest_comparable(&Catalog::of(&[(start.name(), 0)]), local);
     comparable.and_then(|(_, number)| is_on_chain(local, header_in(piece, file, number)?)) == Some(false)
 }
 

@@ -7,11 +7,11 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Piece, Store, attempt_prefix};
-use tidewater_types::Micros;
+use tidewater_archive::{Archive, Kind, Piece, Store, attempt_prefix};
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::Epoch;
 use tidewater_types::machine::Status;
+use tidewater_types::{Height, Micros};
 
 use super::attempt::Attempt;
 use super::remote::{Remote, Troubles, Turn};
@@ -34,6 +34,8 @@ pub struct Mirror {
     turn: Option<Pending<(Remote, io::Result<()>)>>,
     turn_us: Micros,
     wanted: Option<Piece>,
+    /// What no peer had in the last round.
+    gaps: Vec<Piece>,
     /// Once this epoch's folder has nothing more to give.
     sought: Option<Sought>,
     fetched: Option<(Piece, Vec<u8>)>,
@@ -42,7 +44,7 @@ pub struct Mirror {
     is_reachable: Option<bool>,
     warned_us: Micros,
     lag_us: Micros,
-    troubles: Troubles,
+    pub troubles: Troubles,
 }
 
 impl Mirror {
@@ -56,6 +58,7 @@ impl Mirror {
             turn: None,
             turn_us: 0,
             wanted: None,
+            gaps: Vec::new(),
             sought: None,
             fetched: None,
             must_confirm: false,
@@ -77,14 +80,22 @@ impl Mirror {
         let offered = gaps.iter().flat_map(|&gap| self.remote.catalog.reaching_into(gap).rev());
         self.wanted =
             offered.map(|(piece, _)| piece).find(|piece| !self.remote.of_other_version.contains(piece));
-        let may_inherit = self.wanted.is_none() && !gaps.is_empty() && self.remote.epoch > Epoch(0);
+        self.gaps = gaps.to_vec();
+        let is_listed = gaps.iter().all(|gap| gap.start >= self.remote.listed_from[gap.kind as usize]);
+        let may_inherit =
+            is_listed && self.wanted.is_none() && !gaps.is_empty() && self.remote.epoch > Epoch(0);
         self.sought = may_inherit.then(|| Sought::new(gaps, local));
         self.sought.take_if(|sought| self.remote.ended.sought_in_vain.as_ref() == Some(sought));
-        let may_have = self.wanted.is_some() || self.sought.is_some();
+        let may_have = self.wanted.is_some() || self.sought.is_some() || !is_listed;
         if may_have && self.is_reachable == Some(true) {
             self.turn_us = 0;
         }
         !gaps.is_empty() && (may_have || self.remote.listed_us.is_none())
+    }
+
+    /// This history's epoch and attempt, once its blocks have been compared with those there.
+    pub fn folder(&self) -> Option<(Epoch, u32)> {
+        self.remote.is_ours.then_some((self.remote.epoch, self.remote.attempt))
     }
 
     pub(super) fn is_down(&self) -> bool {
@@ -95,7 +106,7 @@ impl Mirror {
         self.fetched.take()
     }
 
-    pub fn poll(&mut self, history: &mut History, snapshots: &Snapshots, epoch: Epoch, now_us: Micros) {
+    pub fn poll(&mut self, history: &mut History, snapshots: &Snapshots, newest: Height, now_us: Micros) {
         if let Some((mut remote, result)) = finished(&mut self.turn) {
             if let Err(error) = &result
                 && (self.is_reachable != Some(false) || now_us >= self.warned_us + WARN_EVERY_US)
@@ -120,15 +131,21 @@ impl Mirror {
         if self.turn.is_some() || now_us < self.turn_us {
             return;
         }
-        if self.remote.epoch != epoch {
-            (self.remote, self.wanted, self.sought) = (Remote::of(epoch), None, None);
+        if self.remote.epoch != newest.epoch() {
+            (self.remote, self.wanted, self.sought) = (Remote::of(newest.epoch()), None, None);
         }
         self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
         let store =
             Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });
         let (local, wanted) = (history.archive(), self.wanted.take());
+        let from = Kind::ALL.map(|kind| {
+            let gaps = self.gaps.iter().filter(|gap| gap.kind == kind).map(|gap| gap.start);
+            let next = if kind == Kind::Fates { history.loaded_fates_end } else { newest.number() };
+            gaps.chain(local.catalog.held(kind).first().map(|first| first.start)).min().unwrap_or(next)
+        });
         let turn = Turn {
             store,
+            from,
             local,
             snapshots: snapshots.names(),
             wanted,

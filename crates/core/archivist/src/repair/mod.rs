@@ -25,13 +25,18 @@ use tidewater_types::machine::{Context, Status};
 use tidewater_types::peer::Repair;
 use tidewater_types::{Height, Micros, NodeId};
 
+pub use self::attempt::Attempt;
+pub use self::chain::{header_in, is_off_chain};
 pub use self::kept::KeptSnapshots;
 pub use self::mirror::Mirror;
 use self::peers::Peers;
 pub use self::peers::offer;
 use self::rebuild::Rebuild;
+pub use self::remote::longest_piece;
+pub use self::streams::{check_snapshot, put_snapshot};
 use crate::history::{History, Run};
 use crate::snapshot::{Name, Snapshots};
+use crate::spans::Keeper;
 use crate::task::{Pending, finished};
 
 /// The rest between two rounds.
@@ -64,6 +69,7 @@ enum Scope {
 pub struct Repairs {
     peers: Peers,
     pub mirror: Option<Mirror>,
+    pub keeper: Option<Keeper>,
     /// Of the newest round.
     scope: Scope,
     in_round: bool,
@@ -89,6 +95,7 @@ impl Repairs {
         Self {
             peers: Peers::new(peers),
             mirror: None,
+            keeper: None,
             scope: Scope::All,
             in_round: false,
             round_us: 0,
@@ -132,7 +139,8 @@ impl Repairs {
     ) -> Micros {
         let now_us = context.now_us;
         if let Some(mirror) = self.mirror.as_mut().filter(|_| headroom != Headroom::None) {
-            mirror.poll(history, snapshots, newest.epoch(), now_us);
+            mirror.poll(history, snapshots, newest, now_us);
+            self.keeper.iter_mut().for_each(|it| it.poll(history, snapshots, mirror, newest, now_us));
         }
         history.discard(|piece| self.mirror.as_mut().is_none_or(|mirror| mirror.confirm(piece)));
         self.collect(history, now_us);
@@ -207,6 +215,8 @@ impl Repairs {
         history.is_repairing =
             is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
         history.is_fetching &= history.is_repairing;
+        history.denied =
+            if !history.is_repairing && self.peers.have_all_denied() { gaps } else { Vec::new() };
         if let Some(rebuild) = rebuild {
             self.replay(rebuild, history);
         }
@@ -288,5 +298,6 @@ impl Repairs {
         if let Some(mirror) = &self.mirror {
             mirror.describe(status);
         }
+        self.keeper.iter().for_each(|keeper| keeper.describe(status));
     }
 }

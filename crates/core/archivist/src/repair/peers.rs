@@ -1,5 +1,6 @@
 //! Fetches the pieces that this node lacks from other executors and followers, one peer at a time.
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Catalog, Piece};
 use tidewater_types::machine::{Context, Links};
 use tidewater_types::peer::{Repair, ToExecutor};
@@ -33,11 +34,12 @@ pub struct Peers {
     has_more_gaps: bool,
 }
 
-/// What a node that holds `catalog` answers to [`Repair::Need`].
-pub fn offer(catalog: &Catalog, needed: &[String]) -> Repair {
+/// What a node that holds `catalog` answers to [`Repair::Need`]. It also names its mark.
+pub fn offer(catalog: &Catalog, mark: Mark, needed: &[String]) -> Repair {
     let gaps = needed.iter().filter_map(|name| Piece::parse(name));
     let pieces = gaps.flat_map(|gap| catalog.reaching_into(gap).rev()).take(MOST_NAMES);
-    Repair::Have(pieces.map(|(piece, bytes)| (piece.name(), bytes)).collect())
+    let mark = (mark != Mark::default()).then(|| (mark.name(), 0));
+    Repair::Have(pieces.map(|(piece, bytes)| (piece.name(), bytes)).chain(mark).collect())
 }
 
 impl Peers {
@@ -69,6 +71,10 @@ impl Peers {
     /// Whether so many have said in this round that they lack the same that it is taken to be gone.
     pub fn have_denied(&self) -> bool {
         self.denials >= self.sources.min(QUORUM - 1)
+    }
+
+    pub fn have_all_denied(&self) -> bool {
+        self.denials >= self.sources && !self.has_unanswered
     }
 
     pub fn has_unanswered(&self) -> bool {

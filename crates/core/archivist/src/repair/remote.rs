@@ -1,14 +1,14 @@
 //! One turn of work on the store, on a thread of its own: list, fetch, upload and check.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io::{self, Read};
+use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
-use super::streams::{Exact, check_snapshot};
+use super::streams::{check_snapshot, put_snapshot};
 use super::{attempt, chain};
 use crate::epochs::{EndedEpochs, Sought};
 use crate::history::FailedRead;
@@ -24,6 +24,12 @@ const RELIST_EVERY_US: Micros = 3_600_000_000;
 const SCRUB_EVERY_US: Micros = 60_000_000;
 /// And one of its snapshots, which are far larger.
 const SNAPSHOT_SCRUB_EVERY_US: Micros = 1_800_000_000;
+
+/// How far before a block or a time a listing must begin, to find the piece that holds it. One of fates is longer only if it
+/// spans an outage.
+pub fn longest_piece(kind: Kind) -> u64 {
+    if kind == Kind::Fates { 1_000_000 } else { KEEP_EVERY_BLOCKS }
+}
 
 /// What is known of the store. It goes to the store's thread for each turn.
 #[derive(Clone, Default)]
@@ -46,12 +52,14 @@ pub struct Remote {
     first_block: Option<u64>,
     /// Whether the files are known to be of this node's history, where their blocks ended at first, and the last
     /// that was compared.
-    is_ours: bool,
+    pub is_ours: bool,
     first_end: Option<u64>,
     compared: Option<u64>,
     /// Pieces to compare with this node's, from the last. `None` until the files are known to be its own.
     suspects: Option<Vec<Piece>>,
     pub listed_us: Option<Micros>,
+    /// The catalog lacks what lies before this, in each kind.
+    pub listed_from: [u64; 3],
     scrubbed: Option<Piece>,
     scrub_us: Micros,
     scrubbed_snapshot: Option<Name>,
@@ -78,6 +86,8 @@ pub struct Turn {
     pub store: Arc<dyn Store>,
     pub local: Archive,
     pub snapshots: Vec<Name>,
+    /// The first of each kind that this node holds or wants.
+    pub from: [u64; 3],
     pub wanted: Option<Piece>,
     /// What the folders of earlier epochs are asked for.
     pub sought: Option<Sought>,
@@ -106,7 +116,10 @@ impl Remote {
         }
         self.find_lacking(turn);
         let is_due = |since_us: &Micros| turn.now_us >= since_us + turn.wait_us;
-        if self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US) {
+        let reaches_further = turn.from.iter().zip(self.listed_from).any(|(&from, listed)| from < listed);
+        if reaches_further
+            || self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US)
+        {
             self.list_all(turn)?;
         } else if self.since_us.values().any(is_due) {
             self.list_new(turn)?;
@@ -173,7 +186,7 @@ impl Remote {
     /// pieces around it to be checked next.
     fn fetch_ours(&mut self, turn: &Turn, piece: Piece) -> io::Result<Option<Vec<u8>>> {
         let file = self.fetch(turn, piece)?;
-        if file.as_ref().is_some_and(|file| !chain::is_off_chain(&turn.local, piece, file)) {
+        if file.as_ref().is_some_and(|file| !chain::is_off_chain(&turn.local, piece, file, piece.end)) {
             return Ok(file);
         }
         if let Some(file) = file.filter(|_| self.is_ours) {
@@ -317,8 +330,16 @@ impl Remote {
         }
     }
 
+    /// It leaves out most pieces that are older than any of this node's, so it takes as long at any age.
     fn list_all(&mut self, turn: &Turn) -> io::Result<()> {
-        let listing = turn.store.list(self.epoch, "", None)?;
+        let earlier =
+            |from: [u64; 3]| Kind::ALL.map(|kind| from[kind as usize].saturating_sub(longest_piece(kind)));
+        let mut listing = turn.store.list(self.epoch, "snapshot", None)?;
+        for (kind, start) in Kind::ALL.into_iter().zip(earlier(earlier(turn.from))) {
+            let after = Piece { kind, start, end: 0 }.name();
+            listing.extend(turn.store.list(self.epoch, kind.name(), Some(&after))?);
+        }
+        self.listed_from = earlier(turn.from);
         (self.catalog, self.snapshots, self.listed_us) =
             (Catalog::default(), BTreeSet::new(), Some(turn.now_us));
         self.ended.sought_in_vain = None;
@@ -397,13 +418,7 @@ impl Remote {
                 continue;
             }
             self.note(turn.store.list(self.epoch, "snapshot", None)?);
-            // The executor may have removed it since, or have yet to find it damaged.
-            let open = || turn.local.files.open(&name.file());
-            if adds(self)
-                && let Ok(Ok(length)) = open().and_then(check_snapshot)
-                && let Ok(file) = open()
-            {
-                turn.store.put(self.epoch, &name.file(), &mut Exact(file.take(length)))?;
+            if adds(self) && put_snapshot(&*turn.store, self.epoch, &*turn.local.files, name)? {
                 self.snapshots.insert(name);
                 self.damaged_snapshots.remove(&name);
             }

@@ -2,10 +2,21 @@
 
 use std::io::{self, Read, Take};
 
-use crate::snapshot;
+use tidewater_archive::Store;
+use tidewater_types::Epoch;
+use tidewater_types::disk::Files;
+
+use crate::snapshot::{self, Name};
+
+/// Says whether it did. The node may have removed the file since, or have yet to find it damaged.
+pub fn put_snapshot(store: &dyn Store, epoch: Epoch, files: &dyn Files, name: Name) -> io::Result<bool> {
+    let open = || files.open(&name.file());
+    let (Ok(Ok(length)), Ok(file)) = (open().and_then(check_snapshot), open()) else { return Ok(false) };
+    store.put(epoch, &name.file(), &mut Exact(file.take(length))).map(|()| true)
+}
 
 /// Fails if the file ends before its limit, as one may that is removed where there are no locks.
-pub struct Exact<R>(pub Take<R>);
+struct Exact<R>(Take<R>);
 
 impl<R: Read> Read for Exact<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {

@@ -161,9 +161,7 @@ impl Snapshots {
             self.prune(disk, history);
         }
         // Beside a later first block, the genesis would say that blocks are missing.
-        let is_discarded =
-            history.is_full() && history.catalog().held(Kind::Input).first().is_some_and(|run| run.start > 1);
-        if is_discarded
+        if history.has_shed(1)
             && self.stored.len() > 2
             && self.stored.keys().next().is_some_and(|name| name.height.0 == 0)
         {
@@ -176,7 +174,6 @@ impl Snapshots {
     fn prune(&mut self, disk: &mut dyn Disk, history: &History) {
         let (names, catalog) = (self.names(), history.catalog());
         let next_block = |name: &Name| name.height.number() + 1;
-        let oldest_input = catalog.held(Kind::Input).first().map_or(0, |run| run.start);
         let mut kept: Option<u64> = None;
         for pair in names[..names.len() - 1].windows(2) {
             let (first, next) = (next_block(&pair[0]), next_block(&pair[1]));
@@ -186,7 +183,7 @@ impl Snapshots {
                     || !catalog.covers(Piece::new(Kind::Input, kept..first))
                     || has_records(kept..first) && !has_records(first..next)
             });
-            if is_needed && !(history.is_full() && first < oldest_input) {
+            if is_needed && !history.has_shed(first) {
                 kept = Some(first);
             } else {
                 disk.remove(&pair[0].file());

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use tidewater_archive::{Archive, Piece};
 use tidewater_archivist::{Named, SetAside, join_epochs};
 use tidewater_executor::{Retention, Role};
-use tidewater_store::FakeDisk;
+use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::disk::Files;
 use tidewater_types::seal::Rules;
 use tidewater_types::*;
@@ -14,6 +14,7 @@ use tidewater_verify::verify;
 
 use crate::failed_reads::store;
 use crate::history::remove;
+use crate::spans::in_spans;
 use crate::venue::frequent;
 use crate::world::{World, executor};
 
@@ -49,7 +50,12 @@ fn discarding() -> Retention {
 fn start_archive(world: &mut World, former: Option<FakeDisk>) {
     let own = FakeDisk::default();
     world.set_aside = former.map(|former| Box::new(Aside { former, own: own.clone() }) as _);
-    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+    world.start(
+        ARCHIVE,
+        Role::Follower { upstreams: vec![NODE] },
+        Retention { everything: true, ..frequent() },
+        own,
+    );
 }
 
 fn oldest_input(world: &World, node: NodeId) -> u64 {
@@ -105,17 +111,17 @@ fn an_archive_takes_back_what_a_restore_did_not_undo() {
 
 #[test]
 fn a_new_archive_gets_from_the_store_what_a_restore_did_not_undo() {
-    let mut world = World::with_venue(1, discarding());
-    world.store = Some(Arc::new(crate::store::ByEpoch::default()));
+    let mut world = World::with_venue(1, in_spans());
+    world.store = Some(Arc::new(FakeBucket::default()));
     let disk = world.kill(NODE);
-    world.start_replica(0, discarding(), disk);
+    world.start_replica(0, in_spans(), disk);
     let old = world.junk(1, 1);
     world.trade_ms(25_000, 20);
     assert!(oldest_input(&world, NODE) > 100);
     let backup = back_up(&mut world);
     let undone = world.junk(1, 1);
     world.trade_ms(14_000, 1);
-    restore(&mut world, discarding(), backup);
+    restore(&mut world, in_spans(), backup);
     world.run_ms(2_000);
     start_archive(&mut world, None);
     world.run_ms(30_000);

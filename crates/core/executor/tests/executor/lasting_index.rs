@@ -1,5 +1,6 @@
 //! An index that outlasts a restart, beside an archive that discards.
 
+use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 use std::io;
 use std::ops::RangeInclusive;
@@ -20,6 +21,7 @@ const NODE: NodeId = executor(0);
 #[derive(Clone, Default)]
 pub struct Lasting {
     rows: Arc<Mutex<Memory>>,
+    volumes: Arc<Mutex<BTreeMap<u64, Self>>>,
     never_ends_a_write: bool,
 }
 
@@ -39,6 +41,14 @@ impl Store for Lasting {
 
     fn clear(&mut self) -> io::Result<()> {
         self.rows.lock().unwrap().clear()
+    }
+
+    fn volume(&self, first: u64) -> Box<dyn Store> {
+        Box::new(self.volumes.lock().unwrap().entry(first).or_default().clone())
+    }
+
+    fn volumes(&self) -> io::Result<Vec<u64>> {
+        Ok(self.volumes.lock().unwrap().keys().copied().collect())
     }
 }
 

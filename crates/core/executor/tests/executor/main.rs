@@ -15,6 +15,7 @@ mod rules;
 mod serving;
 mod shelves;
 mod snapshots;
+mod spans;
 mod store;
 mod survivors;
 mod tampering;

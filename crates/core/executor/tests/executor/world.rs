@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_archive::Store;
+use tidewater_archive::spans::InMemory;
 use tidewater_archivist::{Backlog, SetAside};
 use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::FakeDisk;
@@ -146,7 +147,11 @@ impl World {
             Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
         archivist = archivist.with_backlog(self.backlog);
         if let Some(store) = self.store.clone() {
-            archivist = archivist.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
+            archivist = archivist.with_store(
+                store,
+                Box::new(InMemory),
+                id.replica().map_or(0, |replica| replica.0.into()),
+            );
         }
         if let Some(index) = self.index.clone() {
             archivist = archivist.with_index(Box::new(index), 0);

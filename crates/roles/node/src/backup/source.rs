@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
+use tidewater_archive::spans::Mark;
 use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
 use tidewater_store::Folder;
 use tidewater_types::disk::Files;
@@ -43,10 +44,12 @@ pub(super) fn list(node: NodeId, folder: &Path) -> io::Result<Listing> {
     Ok(files.filter(|(_, path)| !path.is_dir()).chain(pieces).collect())
 }
 
-/// Whether it is a piece, part of the tail, a snapshot or a table of release 0.1.0, which never change once they have their names.
+/// Whether it is a piece, part of the tail, a snapshot, a mark or a table of release 0.1.0, which never change
+/// once they have their names.
 pub(super) fn is_archived(name: &String) -> bool {
     Piece::parse(name).or(Piece::parse_tail(name)).is_some()
         || newest_snapshot([name]).is_some()
+        || Mark::parse(name).is_some()
         || tidewater_upgrade::is_table(name)
 }
 

@@ -2,7 +2,7 @@
 
 use std::io::{self, Read};
 
-use tidewater_archive::Store;
+use tidewater_archive::{Extent, Store};
 use tidewater_types::Epoch;
 
 /// Until its first new block, a restored executor's newest is of the old epoch, whose folder in the store
@@ -15,6 +15,14 @@ pub(crate) struct StoreFrom<S> {
 impl<S: Store> Store for StoreFrom<S> {
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
         self.store.list(epoch.max(self.epoch), prefix, after)
+    }
+
+    fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>> {
+        self.store.list_between(epoch.max(self.epoch), after, before)
+    }
+
+    fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>> {
+        self.store.read(extents)
     }
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {

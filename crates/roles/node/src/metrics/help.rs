@@ -12,6 +12,7 @@ admission_throttled          Copies that this worker throttled
 admission_unlisted_holders   Holders throttled in the last second beyond those that /status lists
 anchor                       The index of the newest anchor executed
 archive_backlog_bytes        Blocks held in memory by the archive's writer
+archive_cache_bytes          The size of the cache of what was read from the object store
 archive_damage_found         Archive files that failed their checksum
 archive_damaged_pieces       Damaged archive files that await repair
 archive_deferred_blocks      Blocks whose records were left to be rebuilt later, because of load
@@ -24,10 +25,13 @@ archive_oldest_block         The number of the oldest block that the archive has
 archive_queued_bytes         Blocks that the archivist's thread has yet to take from the executor
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
+archive_spans_made           Spans of the object store that this node has made
 archive_store_damage_found   Files in the object store that failed their checksum
 archive_store_failed_deletes Bad files that the object store would not delete
 archive_store_lag_seconds    How far the copy in the object store trails the archive
+archive_store_reads          Requests to the object store for readers of the past
 archive_store_up             1 unless the last call to the object store failed
+archive_stored_block         The number of the last block of the object store's spans
 archive_whole_from_block     The number of the block from which the archive has every one
 authority_violations         Messages that a gateway had no right to send
 build                        1, with the node's version, the newest rules that it can run, and the protocols that its links speak
@@ -74,6 +78,7 @@ gateway_verdicts             Final replies to copies
 height                       The newest block executed, or at a gateway published
 history_bytes                The archive's size on disk
 index_lag_blocks             Blocks that the index by account has yet to cover
+index_local_from_block       The number of the block from which the index by account is on this disk
 index_whole_from_block       The number of the block from which the index by account has every one
 insurance_fund               The insurance fund, in the quote currency
 lag_anchors                  Committed anchors that are not executed yet

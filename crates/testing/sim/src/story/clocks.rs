@@ -221,7 +221,7 @@ fn every_page_by_time_is_a_plain_filter_of_all_the_rows_however_the_clocks_step(
             story.stop_trading();
         }
         story.world.run_for(1_000 * MS)?;
-        story.check_pages()
+        story.check_pages(12)
     });
 }
 

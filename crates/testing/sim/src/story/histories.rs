@@ -17,7 +17,10 @@ use crate::world::{Failure, Unheard};
 /// Runs one seed of these stories on this thread.
 pub fn run(seed: u64) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = Scenario::draw(seed, Profile::Ambush, &mut random).with_feeds();
+    let mut scenario = Scenario::draw(seed, Profile::Ambush, &mut random).with_feeds();
+    if seed % 5 < 2 {
+        scenario.add_a_store();
+    }
     let mut story = Story::new(&scenario, random);
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);
@@ -29,7 +32,8 @@ pub fn run(seed: u64) -> Outcome {
         4 => story.force_a_start_from_a_few(&order),
         _ => story.duplicate(order[0]),
     });
-    story.judge(played.err())
+    let failure = played.and_then(|()| story.check_stored_past()).err();
+    story.judge(failure)
 }
 
 impl Story<'_> {

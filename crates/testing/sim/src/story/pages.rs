@@ -11,7 +11,6 @@ use crate::scenario::pick;
 use crate::world::Failure;
 
 const ACCOUNT: AccountId = AccountId(1);
-const SPANS_PER_LISTING: usize = 12;
 
 type Listing = fn(Span) -> Query;
 
@@ -26,8 +25,8 @@ const OF_THE_ACCOUNT: [Listing; 3] = [
 ];
 
 impl Story<'_> {
-    /// Nobody may trade meanwhile.
-    pub(super) fn check_pages(&mut self) -> Result<(), Failure> {
+    /// Tries so many `spans` of each listing. Nobody may trade meanwhile.
+    pub(super) fn check_pages(&mut self, spans: usize) -> Result<(), Failure> {
         let mut trades =
             [self.read(TRADES[0], Span::default())?, self.read(TRADES[1], Span::default())?].concat();
         trades.sort_unstable();
@@ -40,7 +39,7 @@ impl Story<'_> {
         for listing in TRADES.into_iter().chain(OF_THE_ACCOUNT) {
             let all = self.read(listing, Span::default())?;
             let times = Vec::from_iter(all.iter().map(|it| self.world.witness.header_at(it.height).time));
-            for _ in 0..SPANS_PER_LISTING {
+            for _ in (0..spans).filter(|_| !all.is_empty()) {
                 let random = &mut self.world.random;
                 let [since, until] = [(); 2].map(|()| {
                     Some(pick(random, &times) + random.random_range(0..2))

@@ -6,6 +6,7 @@ mod epochs;
 mod links;
 mod relays;
 mod releases;
+mod store;
 
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
@@ -55,6 +56,8 @@ pub struct World<'a> {
     pub finalize_at_us: Micros,
     /// Some leader has taken that order.
     pub is_finalized: bool,
+    pub is_store_healed: bool,
+    store_period: u64,
     has_duplicates: bool,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
@@ -79,6 +82,8 @@ impl<'a> World<'a> {
             diary: Vec::new(),
             finalize_at_us: Micros::MAX,
             is_finalized: false,
+            is_store_healed: false,
+            store_period: 0,
             has_duplicates: false,
             agenda: Agenda::new(),
             outbox: Outbox::default(),
@@ -104,6 +109,7 @@ impl<'a> World<'a> {
         while self.now_us() < until_us {
             self.witness.time.tick(self.now_us());
             self.keep_finalizing();
+            self.tend_store();
             self.clients.is_easing = self.witness.time.state == ClockState::Easing;
             self.strike_a_relay();
             let due_us = self.clients.act(self.now_us());

@@ -1,0 +1,66 @@
+//! What was last read from the store, up to a set size.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use hashlink::LruCache;
+
+use super::Scratch;
+use super::scratch::Checked;
+use crate::Extent;
+
+/// A file takes whole blocks of a disk.
+const BLOCK_BYTES: u64 = 4 << 10;
+
+pub struct Cache {
+    pub scratch: Box<dyn Scratch>,
+    limit_bytes: u64,
+    held: Mutex<Held>,
+}
+
+struct Held {
+    extents: LruCache<Extent, (Arc<Checked>, u64)>,
+    bytes: u64,
+}
+
+impl Cache {
+    pub fn new(scratch: Box<dyn Scratch>, limit_bytes: u64) -> Self {
+        Self { scratch, limit_bytes, held: Mutex::new(Held { extents: LruCache::new_unbounded(), bytes: 0 }) }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.held().bytes
+    }
+
+    pub(super) fn get(&self, extent: &Extent) -> Option<Vec<u8>> {
+        let kept = self.held().extents.get(extent)?.0.clone();
+        kept.read().ok()
+    }
+
+    /// A disk that has no room costs only the next reader's time.
+    pub fn insert(&self, extent: Extent, content: &[u8]) {
+        let Ok(kept) = Checked::new(&*self.scratch, content) else { return };
+        let bytes = (content.len() as u64).max(1).next_multiple_of(BLOCK_BYTES);
+        // They are freed once the lock is.
+        let mut leaving = Vec::new();
+        let mut held = self.held();
+        held.bytes += bytes;
+        let mut next = held.extents.insert(extent, (kept.into(), bytes));
+        loop {
+            held.bytes -= next.as_ref().map_or(0, |(_, bytes)| *bytes);
+            leaving.push(next);
+            if held.bytes <= self.limit_bytes {
+                return;
+            }
+            next = held.extents.remove_lru().map(|(_, oldest)| oldest);
+        }
+    }
+
+    pub(super) fn forget(&self, extent: &Extent) {
+        let mut held = self.held();
+        held.bytes -= held.extents.remove(extent).map_or(0, |(_, bytes)| bytes);
+    }
+
+    fn held(&self) -> MutexGuard<'_, Held> {
+        self.held.lock().expect("no reader has panicked")
+    }
+}

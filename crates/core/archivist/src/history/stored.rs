@@ -1,0 +1,134 @@
+//! How far the store's spans stand in for this node's pieces.
+
+use std::sync::Arc;
+
+use tidewater_archive::spans::{Cache, Mark, Reading};
+use tidewater_archive::{Kind, Piece, Ranges};
+use tidewater_past::Stored;
+use tidewater_types::Height;
+
+use super::History;
+
+/// Spans that are further behind are still being made of an archive from before there were any.
+const MOST_SPANS_BEHIND: u64 = 2;
+
+#[derive(Default)]
+pub struct StoredPast {
+    /// With a span's length in blocks. `None` on a node that has no store, or that keeps everything.
+    pub cache: Option<(Arc<Cache>, u64)>,
+    /// Nothing before this is missed or fetched.
+    pub mark: Mark,
+    /// This node has read the spans back up to here.
+    pub checked: Mark,
+    /// The end of a span in which a reader has met damage.
+    pub suspect: Option<Mark>,
+    /// Whether peers read spans that this node does not.
+    pub is_elsewhere: bool,
+    /// The marks in the data folder.
+    pub(super) files: Vec<Mark>,
+}
+
+impl StoredPast {
+    /// For one reader.
+    pub fn open(&self) -> Option<Stored> {
+        let (cache, span_blocks) = self.cache.clone()?;
+        Some(Stored { reading: Reading::new(cache, self.mark), span_blocks, checked: self.checked })
+    }
+}
+
+impl History {
+    /// Takes up the newest mark in the folder that the pieces bear out.
+    pub(super) fn recall_mark(&mut self) {
+        let is_true = |mark: &Mark| self.archived_header(mark.number()).is_some_and(|it| mark.is_at(&it));
+        let marks = self.stored.files.iter().copied().filter(|_| self.stored.cache.is_some());
+        self.stored.mark = marks.filter(is_true).max().unwrap_or_default();
+    }
+
+    /// `mark` must be on this node's chain.
+    pub fn adopt_mark(&mut self, mark: Mark) {
+        if self.stored.cache.is_none() {
+            self.stored.is_elsewhere = true;
+        } else if mark.number() > self.stored.mark.number() {
+            self.stored.mark = mark;
+            self.background.put(&mark.name(), Box::new(|_| Ok(())));
+            for old in std::mem::replace(&mut self.stored.files, vec![mark]).iter().filter(|&&it| it != mark)
+            {
+                self.background.remove(&old.name());
+            }
+        }
+    }
+
+    /// Forgets a mark that the epoch which begins at `first` has undone.
+    pub(super) fn undo_mark(&mut self, first: Height) {
+        let height = self.stored.mark.height;
+        if height.number() >= first.number() && height.epoch() < first.epoch() {
+            self.stored.mark = Mark::default();
+            self.note_loss();
+        }
+    }
+
+    /// The first block or time that this node should hold. It keeps the mark's own block, which vouches for the mark.
+    pub(super) fn first_to_hold(&self, kind: Kind) -> u64 {
+        let number = self.stored.mark.number().max(1);
+        match kind {
+            Kind::Fates => self.stored.mark.fates_end,
+            Kind::Records => number,
+            Kind::Input => self.catalog().covering(Kind::Records, number).map_or(number, |it| it.start),
+        }
+    }
+
+    /// The operator's limit. Spans make it needless, except while they have yet to reach what was discarded before.
+    pub(super) fn limit_bytes(&self) -> Option<u64> {
+        let (held, next) = (self.catalog().held(Kind::Input), self.stored.mark.number() + 1);
+        let is_far_ahead = |(_, span_blocks): &(_, u64)| {
+            held.first().is_some_and(|run| run.start > next)
+                && held.last().is_some_and(|run| run.end > next + MOST_SPANS_BEHIND * span_blocks)
+        };
+        self.limit_bytes.filter(|_| !self.is_partial && self.stored.cache.as_ref().is_none_or(is_far_ahead))
+    }
+
+    /// What this node lacks and will not get: it has discarded that, or every peer has denied it.
+    pub fn gone(&self, kind: Kind) -> Ranges {
+        let denied =
+            self.denied.iter().filter(|gap| gap.kind == kind && !self.is_repairing).map(|gap| gap.range());
+        let discarded = self.held(kind).first().filter(|_| self.is_full()).map(|first| 0..first.start);
+        denied.chain(discarded).filter(|range| !range.is_empty()).collect()
+    }
+
+    pub fn on_disk(&self, kind: Kind) -> Ranges {
+        self.local.sound.held(kind) | self.local.damaged.held(kind)
+    }
+
+    /// Removes the pieces that lie within what is `confirmed` to be in the store. It keeps the blocks after the number
+    /// `restart`, and all while a gap may need a replay.
+    pub fn release(&mut self, confirmed: &[Ranges; 3], restart: u64, newest: u64) {
+        if self.gaps(newest).iter().any(|gap| !self.denied.contains(gap)) {
+            return;
+        }
+        // Records rest on their input.
+        for kind in [Kind::Fates, Kind::Records, Kind::Input] {
+            let end = if kind == Kind::Fates { u64::MAX } else { self.stored.mark.number().min(restart + 1) };
+            let may_go = |piece: &Piece| {
+                piece.end <= end
+                    && confirmed[kind as usize].gaps(&piece.range()).next().is_none()
+                    && !(kind == Kind::Input && self.catalog().held(Kind::Records).overlaps(&piece.range()))
+            };
+            let Some(last) = confirmed[kind as usize].last() else { continue };
+            let pieces = [&self.local.sound, &self.local.damaged]
+                .map(|it| it.reaching_into(Piece::new(kind, 0..last.end)));
+            for piece in
+                pieces.into_iter().flatten().map(|(piece, _)| piece).filter(may_go).collect::<Vec<_>>()
+            {
+                self.local.sound.remove(piece);
+                self.local.damaged.remove(piece);
+                self.remove(piece);
+            }
+        }
+    }
+
+    /// Whether this block's input is absent by design.
+    pub fn has_shed(&self, number: u64) -> bool {
+        let is_before_all = self.catalog().held(Kind::Input).first().is_some_and(|run| number < run.start);
+        is_before_all && (self.is_full() || number <= self.stored.checked.number())
+    }
+}

@@ -1,0 +1,194 @@
+//! What each kind of read does, on the reader's thread.
+
+use std::sync::{Arc, Mutex};
+
+use tidewater_archive::Piece;
+use tidewater_engine::FrozenAudit;
+use tidewater_past::{Blocks, Index};
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
+use tidewater_types::block::{Block, OrderRef};
+use tidewater_types::orders::QuoteSlot;
+use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
+use tidewater_types::query::past::{PastAnswer, PastQuery, Which};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Fate, Height, Key, Micros, NodeId, SenderId};
+
+use crate::history::View;
+use crate::transfer::Loans;
+use crate::{Question, certificates, header_at};
+
+const INDEX_STEP_BYTES: usize = 4 << 20;
+
+pub enum ReadJob {
+    /// With what the engine knows of the key that it names.
+    Query(Question, Option<Fate>),
+    Audit(Question, Box<FrozenAudit>),
+    /// With the time at which the gateway will have given up.
+    LookUp(NodeId, Vec<(SenderId, Key)>, Micros),
+    /// With its offset and length, and when it was asked for.
+    Chunk(NodeId, Piece, (u64, u32), Micros),
+    Block(Height),
+    Replay(Height),
+    Index {
+        awaited: u64,
+    },
+}
+
+/// What was read for a stream.
+pub enum Loaded {
+    Block(Height, Result<Block, QueryError>),
+    Replay(Height, Result<Arc<Replay>, QueryError>),
+}
+
+pub enum Done {
+    /// With the size of the message.
+    Send(NodeId, Message, usize),
+    Fates {
+        gateway: NodeId,
+        found: Vec<Notice>,
+        lacking: Vec<(SenderId, Key)>,
+    },
+    Loaded(Loaded),
+    Indexed {
+        last: u64,
+        whole_from: u64,
+        local_from: u64,
+        needs_from: u64,
+        written: u64,
+        has_more: bool,
+    },
+}
+
+impl Done {
+    fn is_unavailable(&self) -> bool {
+        match self {
+            Self::Send(_, Message::Gateway(ToGateway::Answer { answer: Answer::Error(error), .. }), _)
+            | Self::Loaded(Loaded::Block(_, Err(error)) | Loaded::Replay(_, Err(error))) => {
+                matches!(error, QueryError::Unavailable | QueryError::Busy)
+            }
+            Self::Fates { lacking, .. } => !lacking.is_empty(),
+            _ => false,
+        }
+    }
+}
+
+/// A node that does not read the store must not call gone what the others find there.
+fn unless_stored<T>(view: &View, read: Result<T, QueryError>) -> Result<T, QueryError> {
+    read.map_err(|error| {
+        if error == QueryError::TooOld && view.is_stored_elsewhere { QueryError::Unavailable } else { error }
+    })
+}
+
+impl ReadJob {
+    /// It comes back if it may yet succeed.
+    pub fn run(self, view: &View, index: &mut Index, loans: &Mutex<Loans>) -> (Done, Option<Self>) {
+        let send = |to, message: Message| {
+            let bytes = borsh::object_length(&message).unwrap_or(0);
+            Done::Send(to, message, bytes)
+        };
+        let done = match self {
+            Self::Query(Question { gateway, id, asker, ref query, .. }, fate) => {
+                let answer = unless_stored(view, answer(view, index, asker.sender, query.clone(), fate));
+                send(gateway, ToGateway::Answer { id, answer: answer.unwrap_or_else(Answer::Error) }.into())
+            }
+            Self::Audit(Question { gateway, id, .. }, audit) => {
+                let answer = Answer::Audit(audit.gather());
+                return (send(gateway, ToGateway::Answer { id, answer }.into()), None);
+            }
+            Self::LookUp(gateway, ref keys, _) => {
+                let (mut found, mut lacking) = (Vec::new(), Vec::new());
+                for &(sender, key) in keys {
+                    match view.fate(sender, key) {
+                        Ok(fate) => found.push(Notice { sender, key, fate }),
+                        Err(_) => lacking.push((sender, key)),
+                    }
+                }
+                Done::Fates { gateway, found, lacking }
+            }
+            Self::Chunk(peer, piece, chunk @ (offset, _), now_us) => {
+                let (piece, mut loans) = (piece.name(), loans.lock().expect("no job has panicked"));
+                let bytes = loans.read(&*view.sound.files, (peer, &piece), chunk, now_us);
+                send(peer, ToExecutor::Repair(Repair::Chunk { piece, offset, bytes }).into())
+            }
+            Self::Block(height) => {
+                Done::Loaded(Loaded::Block(height, unless_stored(view, view.block(height))))
+            }
+            Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
+            Self::Index { awaited } => {
+                let has_more = index.advance(view, INDEX_STEP_BYTES);
+                index.write_through(awaited);
+                index.give_way(view.newest().height);
+                Done::Indexed {
+                    has_more,
+                    last: index.last(),
+                    whole_from: index.whole_from(),
+                    local_from: index.local_from(),
+                    needs_from: index.needs_from(),
+                    written: index.written(),
+                }
+            }
+        };
+        let again = done.is_unavailable().then_some(self);
+        (done, again)
+    }
+}
+
+fn answer(
+    view: &View,
+    index: &mut Index,
+    asker: SenderId,
+    query: Query,
+    fate: Option<Fate>,
+) -> Result<Answer, QueryError> {
+    match query {
+        Query::Fate { key } => view.fate(asker, key).map(Answer::Fate),
+        Query::Admin(AdminQuery::Fate { sender, key }) => {
+            Ok(Answer::Admin(AdminAnswer::Fate(view.fate(sender, key)?)))
+        }
+        Query::Header { height: Some(height) } => header_at(height, view.header(height)?).map(Answer::Header),
+        Query::Block { height } => {
+            let block = view.block(height)?;
+            header_at(height, block.header).map(|_| Answer::Block(block))
+        }
+        Query::Fills { account, from } => index.fills_from(view, account, from),
+        Query::Past(PastQuery::Certificate { sender, key }) => {
+            let sender = sender.unwrap_or(asker);
+            let fate = fate.map_or_else(|| view.fate(sender, key), Ok)?;
+            Ok(Answer::Past(PastAnswer::Certificate(certificates::of_key(view, sender, key, fate)?)))
+        }
+        Query::Past(PastQuery::Certificates { height }) => {
+            header_at(height, view.replay(height)?.header)?;
+            Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
+        }
+        Query::Past(
+            asked @ (PastQuery::OrderStates { account, which: Which::Named(name), span }
+            | PastQuery::FullOrders { account, which: Which::Named(name), span }),
+        ) => {
+            if QuoteSlot::of(name.key).is_some() {
+                return Err(QueryError::NotFound);
+            }
+            let height = match fate.map_or_else(|| view.fate(name.sender, name.key), Ok)? {
+                Fate::Ran { outcome, .. } if outcome.height <= view.newest().height => Some(outcome.height),
+                Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
+                Fate::Unseen | Fate::NeverRan => None,
+                Fate::TooOld => Some(index.block_of_copied(view, account, name)?.ok_or(QueryError::TooOld)?),
+            };
+            let page = index.orders_in(view, height, (account, Which::Named(name), span))?;
+            Ok(Answer::Past(match asked {
+                PastQuery::FullOrders { .. } => PastAnswer::FullOrders(page),
+                _ => PastAnswer::OrderStates(page.map(|it| it.state)),
+            }))
+        }
+        Query::Details { key } => match fate.map_or_else(|| view.fate(asker, key), Ok)? {
+            Fate::Ran { outcome, .. } => {
+                let details = view.block(outcome.height)?.details(OrderRef { sender: asker, key });
+                details.map(Answer::Details).map_err(|_| QueryError::Unavailable)
+            }
+            Fate::TooOld => Err(QueryError::TooOld),
+            Fate::Committed { .. } | Fate::Unseen | Fate::NeverRan => Err(QueryError::NotFound),
+        },
+        Query::Market(query) => index.market_data(view, query).map(Answer::Market),
+        Query::Past(query) => index.answer(view, query).map(Answer::Past),
+        _ => Err(QueryError::NotFound),
+    }
+}

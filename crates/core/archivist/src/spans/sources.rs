@@ -1,0 +1,126 @@
+//! Finds the store's pieces for a span, and uploads those that it lacks.
+
+use std::cmp::Reverse;
+use std::io;
+
+use tidewater_archive::spans::StoredPiece;
+use tidewater_archive::{Archive, Kind, Piece, Ranges, Store, attempt_prefix, check};
+use tidewater_types::Epoch;
+use tidewater_types::block::BlockHeader;
+
+use super::turn::{Turn, if_sound};
+use crate::epochs::all_stored;
+use crate::repair::{Attempt, header_in, is_off_chain, longest_piece};
+
+pub struct Sources<'a> {
+    turn: &'a Turn,
+    epoch: Epoch,
+    attempt: u32,
+    known: Vec<StoredPiece>,
+    /// All of this history's folders. They are listed only for what is nowhere else.
+    everything: Option<Archive>,
+    /// What may be left out if the store lacks it too.
+    gone: [Ranges; 3],
+}
+
+impl<'a> Sources<'a> {
+    /// `None` until this node knows its folder.
+    pub fn new(turn: &'a Turn, known: Vec<StoredPiece>, gone: [Ranges; 3]) -> Option<Self> {
+        turn.folder.map(|(epoch, attempt)| Self { turn, epoch, attempt, known, everything: None, gone })
+    }
+
+    /// Learns which pieces this history's folder has of `range`.
+    pub fn list(&mut self, range: Piece) -> io::Result<()> {
+        let store = Attempt { store: self.turn.store.clone(), prefix: attempt_prefix(self.attempt) };
+        let [after, before] = [range.start.saturating_sub(longest_piece(range.kind)), range.end]
+            .map(|start| Piece { start, end: 0, ..range }.name());
+        for (name, length) in store.list_between(self.epoch, &after, &before)? {
+            self.known.extend(Piece::parse(&name).map(|piece| self.stored(piece, length)));
+        }
+        Ok(())
+    }
+
+    fn stored(&self, piece: Piece, length: u64) -> StoredPiece {
+        StoredPiece { epoch: self.epoch, attempt: self.attempt, piece, length }
+    }
+
+    /// `None` if the block is gone.
+    pub fn header(&mut self, number: u64) -> io::Result<Option<BlockHeader>> {
+        let mut header = self.turn.local.any_header(number).map_err(io::Error::other)?;
+        for kind in [Kind::Records, Kind::Input] {
+            if header.is_none() {
+                self.list(Piece::new(kind, number..number + 1))?;
+                header = self
+                    .take(kind, number, number)?
+                    .and_then(|(it, file)| header_in(it.piece, &file, number));
+            }
+        }
+        Ok(header)
+    }
+
+    /// A piece that holds `point`, as it has been read from the store. `None` if that is gone. The span ends with block `last`.
+    pub fn take(&mut self, kind: Kind, point: u64, last: u64) -> io::Result<Option<(StoredPiece, Vec<u8>)>> {
+        let (turn, own) = (self.turn, self.turn.local.catalog.covering(kind, point));
+        let read = |archive: &Archive, piece: Piece| archive.files.read(&piece.name(), 0, usize::MAX);
+        let holds = |it: &StoredPiece| it.piece.kind == kind && it.piece.range().contains(&point);
+        let mut copies: Vec<_> = self.known.iter().copied().filter(holds).collect();
+        copies.sort_by_key(|it| Reverse(it.piece.end));
+        // No hash says whose history a piece of fates is of, so only a node's own is beyond doubt.
+        let own_fates = own.filter(|_| kind == Kind::Fates);
+        for stored in copies.into_iter().filter(|it| own_fates.is_none_or(|own| own == it.piece)) {
+            let Some(file) = if_sound(turn.piece(stored, last))? else {
+                self.take_away(stored)?;
+                continue;
+            };
+            if own_fates.map(|own| read(&turn.local, own)).transpose()?.is_none_or(|own| own == file) {
+                return Ok(Some((stored, file)));
+            }
+        }
+        let source = if own.is_some() { &turn.local } else { self.everything()? };
+        let Some(piece) = source.catalog.covering(kind, point) else {
+            let lack =
+                || io::Error::other(format!("no {} piece holds {point}, here or in the store", kind.name()));
+            return if self.gone[kind as usize].contains(&point) { Ok(None) } else { Err(lack()) };
+        };
+        let file = read(source, piece)?;
+        let stored = self.stored(piece, file.len() as u64);
+        turn.check(stored, &file, last)?;
+        turn.put(stored.epoch, &stored.name(), &file)?;
+        Ok(Some((stored, file)))
+    }
+
+    /// Puts a bad copy out of the sight of those who read the folder, if this node can replace all of it.
+    fn take_away(&self, bad: StoredPiece) -> io::Result<()> {
+        let Self { turn: turn @ Turn { store, local, mark, .. }, epoch, .. } = *self;
+        let is_unused =
+            bad == self.stored(bad.piece, bad.length) && bad.piece.start >= mark.end(bad.piece.kind);
+        if is_unused
+            && local.catalog.covers(bad.piece)
+            && let Some(file) = if_sound(store.get(epoch, &bad.name()))?
+        {
+            if check(bad.piece, &file).is_ok() {
+                if !is_off_chain(local, bad.piece, &file, bad.piece.end) {
+                    // Another node has just replaced it.
+                    return Ok(());
+                }
+                turn.put(epoch, &format!("{}abandoned-{}", attempt_prefix(self.attempt), bad.piece), &file)?;
+            }
+            turn.failed_deletes.update(|count| count + u64::from(store.delete(epoch, &bad.name()).is_err()));
+        }
+        Ok(())
+    }
+
+    /// Where the fates that are gone from `place` on end.
+    pub fn after_gone_fates(&mut self, place: u64) -> io::Result<u64> {
+        let end = self.gone[Kind::Fates as usize].get(&place).map_or(place + 1, |gone| gone.end);
+        let stored = self.everything()?.catalog.held(Kind::Fates);
+        Ok(stored.overlapping(place..end).next().map_or(end, |times| times.start))
+    }
+
+    fn everything(&mut self) -> io::Result<&Archive> {
+        let everything = self.everything.take();
+        let everything =
+            everything.map_or_else(|| all_stored(&self.turn.store, self.epoch, self.attempt), Ok)?;
+        Ok(self.everything.insert(everything))
+    }
+}
