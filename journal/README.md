@@ -54,6 +54,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | The first rules against collusion: cover, makers' margin and funding | [money-rules](money-rules.md) |
 | Who bears a deficit: settled values, frozen markets, pledges and sharing | [deficits](deficits.md) |
 | How far the mark may move in a second | [price-guard](price-guard.md) |
+| The median of several oracles | [several-oracles](several-oracles.md) |
 | Who owns the engine's state, and what the asserts cost | [engine-seams](engine-seams.md) |
 | Stopping on an overflow | [overflow-checks](overflow-checks.md) |
 

@@ -1,6 +1,7 @@
 //! The operator's dealings with customers.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::later::Delimited;
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, HolderId, PublicKey, SenderId, admin};
 use utoipa::ToSchema;
@@ -160,8 +161,8 @@ impl Admin {
                 A::FundInsurance { amount: amount.money()?, reference: checked(reference)? }
             }
             Self::Restrict { holder, per_second } => A::Restrict { holder: HolderId(holder), per_second },
-            Self::AddOracle { public_key } => A::AddOracle { public_key: PublicKey(public_key.0) },
-            Self::RemoveOracle { oracle } => A::RemoveOracle { oracle: SenderId(oracle) },
+            Self::AddOracle { public_key } => A::AddOracle(Delimited(PublicKey(public_key.0))),
+            Self::RemoveOracle { oracle } => A::RemoveOracle(Delimited(SenderId(oracle))),
             Self::Disconnect { holder } => A::Disconnect { holder: HolderId(holder) },
         })
     }
@@ -192,8 +193,8 @@ impl From<admin::Admin> for Admin {
                 Self::FundInsurance { amount: amount.into(), reference }
             }
             A::Restrict { holder, per_second } => Self::Restrict { holder: holder.0, per_second },
-            A::AddOracle { public_key } => Self::AddOracle { public_key: Hex(public_key.0) },
-            A::RemoveOracle { oracle } => Self::RemoveOracle { oracle: oracle.0 },
+            A::AddOracle(Delimited(public_key)) => Self::AddOracle { public_key: Hex(public_key.0) },
+            A::RemoveOracle(Delimited(oracle)) => Self::RemoveOracle { oracle: oracle.0 },
             A::Disconnect { holder } => Self::Disconnect { holder: holder.0 },
         }
     }

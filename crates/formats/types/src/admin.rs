@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::later::Delimited;
 use crate::venue::Identity;
 use crate::{AccountId, Fate, Height, HolderId, Key, Money, PublicKey, SenderId, UnixMillis};
 
@@ -34,9 +35,9 @@ pub enum Admin {
     /// Puts money in the insurance fund. It cannot be reversed.
     FundInsurance { amount: Money, reference: String },
     /// Registers a key as one more oracle, of 9 at most. Its holder is [`SenderId::ORACLE`].
-    AddOracle { public_key: PublicKey },
+    AddOracle(Delimited<PublicKey>),
     /// Any but the last.
-    RemoveOracle { oracle: SenderId },
+    RemoveOracle(Delimited<SenderId>),
 }
 
 /// For the operator and the reader.

@@ -62,7 +62,7 @@ class Reader:
         return _present((await self._ask("trades", market=market, span=span)).trades)
 
     async def funding_rates(self, market: str, **span: Unpack[past.Span]) -> past.Page[FundingRateRow]:
-        """One page of the rates that a market has charged, the newest first unless `newest_first` is false."""
+        """One page of a market's past funding rates, the newest first unless `newest_first` is false."""
         return _present((await self._ask("funding_rates", market=market, span=span)).funding_rates)
 
     async def candles(self, market: str, interval: Interval = "1m", **period: Unpack[Period]) -> list[Candle]:

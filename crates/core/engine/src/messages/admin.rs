@@ -3,6 +3,7 @@
 use tidewater_types::admin::{Admin, MAX_REFERENCE_BYTES, Payment};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Removal;
+use tidewater_types::later::Delimited;
 use tidewater_types::{AccountId, Digest, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
 
 use super::claim::Phase;
@@ -26,8 +27,8 @@ pub(super) fn phase(admin: &Admin) -> Option<Phase> {
         Admin::ReplaceKey { .. }
         | Admin::Freeze { .. }
         | Admin::Restrict { .. }
-        | Admin::AddOracle { .. }
-        | Admin::RemoveOracle { .. }
+        | Admin::AddOracle(_)
+        | Admin::RemoveOracle(_)
         | Admin::Disconnect { .. } => None,
     }
 }
@@ -83,12 +84,12 @@ impl Engine {
                 self.access.restrict(holder, per_second, key)?;
                 self.policy.change();
             }
-            Admin::AddOracle { public_key } => {
+            Admin::AddOracle(Delimited(public_key)) => {
                 let sender = self.markets.add_oracle(|| self.access.mint(SenderId::ORACLE, public_key))?;
                 self.books.fit(&self.access, &self.accounts);
                 return Ok(Effect::Registered { sender });
             }
-            Admin::RemoveOracle { oracle } => self.markets.remove_oracle(oracle)?,
+            Admin::RemoveOracle(Delimited(oracle)) => self.markets.remove_oracle(oracle)?,
             Admin::Disconnect { holder } => {
                 self.check_customer(holder)?;
                 self.access.disconnect(holder);

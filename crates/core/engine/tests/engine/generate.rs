@@ -103,7 +103,8 @@ impl Traffic {
         operations.extend(
             (2..SENDERS).map(|sender| Operation::Onboard { public_key: public_key(sender), weight: 1 }),
         );
-        let add = |it: &SenderId| Operation::Admin(admin::Admin::AddOracle { public_key: public_key(it.0) });
+        let add =
+            |it: &SenderId| Operation::Admin(admin::Admin::AddOracle(later::Delimited(public_key(it.0))));
         operations.extend(self.oracles[1..].iter().map(add));
         let terms = Terms { max_open_interest: Some(Money(1 << 90)), ..Terms::default() };
         operations.extend(
@@ -267,7 +268,7 @@ impl Traffic {
     fn oracles_message(&mut self) -> (SenderId, Action) {
         let oracle = self.oracles[self.made.len() % self.oracles.len()];
         if self.oracles.len() > 1 && self.one_in(60) {
-            let remove = Operation::Admin(admin::Admin::RemoveOracle { oracle });
+            let remove = Operation::Admin(admin::Admin::RemoveOracle(later::Delimited(oracle)));
             return (SenderId::OPERATOR, Action::Operate(remove.into()));
         }
         (oracle, self.prices())

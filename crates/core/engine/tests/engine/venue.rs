@@ -194,7 +194,7 @@ impl Venue {
     }
 
     pub fn add_oracle(&mut self) -> SenderId {
-        self.operate(Operation::Admin(admin::Admin::AddOracle { public_key: public_key(self.senders) }));
+        self.operate(Operation::Admin(admin::Admin::AddOracle(later::Delimited(public_key(self.senders)))));
         self.senders += 1;
         SenderId(self.senders - 1)
     }

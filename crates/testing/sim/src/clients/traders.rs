@@ -93,7 +93,7 @@ impl Traders {
 
     pub fn more_oracles(scenario: &Scenario) -> impl Iterator<Item = Operation> + use<> {
         let has_them = scenario.profile == Profile::Storm && scenario.seed % 3 == 1;
-        let add = |place| Operation::Admin(admin::Admin::AddOracle { public_key: public_key(place) });
+        let add = |place| Operation::Admin(admin::Admin::AddOracle(later::Delimited(public_key(place))));
         MORE_ORACLES.filter(move |_| has_them).map(add)
     }
 

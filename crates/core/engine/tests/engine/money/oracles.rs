@@ -90,12 +90,15 @@ fn an_oracle_counts_from_its_first_price_until_it_is_removed() {
     let (a, b) = (SenderId::ORACLE, venue.add_oracle());
     assert_eq!(second(&mut venue, &[(a, 10_010)]), 10_010);
     assert_eq!(second(&mut venue, &[(b, 1), (a, 10_020)]), 10_010);
-    assert_eq!(administer(&mut venue, Admin::RemoveOracle { oracle: b }), Effect::Done);
+    assert_eq!(administer(&mut venue, Admin::RemoveOracle(later::Delimited(b))), Effect::Done);
     assert_eq!(second(&mut venue, &[(a, 10_030)]), 10_030);
     let price = Action::Prices(vec![(A, Price(1))]);
     assert_eq!(venue.run(b, price), Effect::Rejected(Rejection::NotAuthorised));
     for (oracle, cause) in [(b, Rejection::UnknownSender), (a, Rejection::OutOfRange)] {
-        assert_eq!(administer(&mut venue, Admin::RemoveOracle { oracle }), Effect::Rejected(cause));
+        assert_eq!(
+            administer(&mut venue, Admin::RemoveOracle(later::Delimited(oracle))),
+            Effect::Rejected(cause)
+        );
     }
 }
 
@@ -108,7 +111,7 @@ fn only_the_operator_chooses_the_oracles_and_nine_at_most() {
     assert_eq!(venue.run(minted, Action::Prices(vec![(A, Price(1))])), refused);
     assert_eq!(venue.run(a, Action::RetireKey { agent: b }), refused);
     (3..9).for_each(|_| _ = venue.add_oracle());
-    let tenth = Admin::AddOracle { public_key: public_key(99) };
+    let tenth = Admin::AddOracle(later::Delimited(public_key(99)));
     assert_eq!(administer(&mut venue, tenth), Effect::Rejected(Rejection::OutOfRange));
     assert_eq!((faults(&venue).len(), venue.engine.identify(&public_key(99))), (9, None));
 }

@@ -289,12 +289,12 @@ impl Exchange {
                 self.decide(format!("weight {holder}"), key)?;
                 self.weigh(holder, weight);
             }
-            Operation::Admin(admin::Admin::AddOracle { public_key }) => {
+            Operation::Admin(admin::Admin::AddOracle(later::Delimited(public_key))) => {
                 let effect = self.register(public_key, 1)?;
                 self.oracles.insert(SenderId(self.senders.len() as u32 - 1), false);
                 return Ok(effect);
             }
-            Operation::Admin(admin::Admin::RemoveOracle { oracle }) => {
+            Operation::Admin(admin::Admin::RemoveOracle(later::Delimited(oracle))) => {
                 ensure(self.oracles.contains_key(&oracle), UnknownSender)?;
                 ensure(self.oracles.len() > 1, OutOfRange)?;
                 self.oracles.remove(&oracle);
