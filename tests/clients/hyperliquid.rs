@@ -29,7 +29,7 @@ async fn its_sdk_and_ccxt_trade_unmodified() {
     };
 
     let venue = Venue::start().await;
-    for files in ["--ignore test_markets.py", "test_markets.py"] {
+    for files in ["--ignore test_markets.py --ignore test_triggers.py", "test_markets.py test_triggers.py"] {
         let mut pytest = python(&format!("-m pytest -q -p no:cacheprovider --tb short {files}"));
         pytest.env("TIDEWATER_DIR", venue.path()).env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
         tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut pytest))

@@ -10,8 +10,6 @@ import requests
 from hyperliquid.utils.types import Cloid
 from venue import GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, status, statuses
 
-STOP = {"trigger": {"isMarket": True, "triggerPx": "48000", "tpsl": "sl"}}
-
 
 def subscribed(link: Link, subscription: dict[str, str]) -> tuple[Any, Any]:
     socket = link.socket()
@@ -72,19 +70,6 @@ def test_all_metas_are_the_one_meta_and_each_coin_has_its_margin_table(link: Lin
     for coin in meta["universe"]:
         [tier] = dict(meta["marginTables"])[coin["marginTableId"]]["marginTiers"]
         assert tier["maxLeverage"] == coin["maxLeverage"]
-
-
-def test_a_stop_is_rejected_as_an_order_and_takes_only_its_group_with_it(link: Link) -> None:
-    orders = bid(49_000)["orders"] + bid(47_000, STOP)["orders"]
-    for grouping in ("normalTpsl", "positionTpsl"):
-        said = statuses(link.post(link.signed({**bid(0), "orders": orders, "grouping": grouping})).json())
-        assert ["not offered" in it["error"] for it in said] == [True, True] and link.open_prices() == []
-    limit, stop = statuses(link.post(link.signed({**bid(0), "orders": orders})).json())
-    assert "resting" in limit and "not offered" in stop["error"] and link.open_prices() == ["49000"]
-    # freqtrade closes its position on this error, and holds it with no stop on any other.
-    venue = ccxt.hyperliquid(link.ccxt_settings())
-    with pytest.raises(ccxt.InvalidOrder, match="not offered"):
-        venue.create_order("BTC/USDC:USDC", "limit", "sell", 0.001, 47_000, {"stopLossPrice": 48_000})
 
 
 def test_a_frontend_market_order_is_an_ioc(link: Link) -> None:

@@ -205,6 +205,11 @@ impl Ledger {
         self.add_debt(&standing, offer, cost);
     }
 
+    pub fn charge_unsent(&mut self, offer: &Offer, cost: u32) {
+        let standing = self.look_up(offer);
+        self.add_debt(&standing, offer, cost);
+    }
+
     pub fn room(&mut self, offer: &Offer) -> u32 {
         let (standing, class) = (self.look_up(offer), offer.class as usize);
         let venue = &self.venue;

@@ -189,6 +189,13 @@ impl Shares {
         self.ledger.iter_mut().for_each(|ledger| ledger.charge(&offer, cost));
     }
 
+    /// Charges for work that no copy asked for, such as a stop's firing. It does not count as sent, so it leaves the
+    /// holder's floor alone.
+    pub fn charge_unsent(&mut self, offer: Offer, cost: u32) {
+        self.charge_anyone(cost);
+        self.ledger.iter_mut().for_each(|ledger| ledger.charge_unsent(&offer, cost));
+    }
+
     /// Whether any take could now be short of [`room`](Self::room).
     #[inline]
     pub fn may_cut(&mut self) -> bool {

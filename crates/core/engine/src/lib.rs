@@ -17,7 +17,7 @@
 //! | `accounts` | Balances, positions, margin and liquidation prices; the venue's own money | Account |
 //! | `access` | Senders, grants, freezes, dead-man switches and protection | Sender, account |
 //! | `fences` | What cancels leave behind, and the one test of whether an order was stopped | Sender, account |
-//! | `books` | Resting orders, matching and sweeps | Sender; the levels by market |
+//! | `books` | Resting orders, stops, matching and sweeps | Sender; the levels by market |
 //! | `risk` | Funding, liquidation, deleveraging and pledges | |
 //!
 //! An owner's fields are grouped by what they belong to: a holder's sender or account, a market, or the whole venue.
@@ -38,7 +38,7 @@
 //! | Its action becomes the one internal order | `incoming` |
 //! | What it does at its commit, and when it runs | A file in `messages/orders/`, and `messages::claim::Phase` |
 //! | Cancels that came first stop it | It passes `Fences::barrier`, as every order does |
-//! | If it waits off the book, as a stop order would | A table in `books/`, listed in its `sections`, which `sweep_all` and cancels also search |
+//! | If it waits off the book, as `books::stops` do | A table in `books/`, listed in its `sections`, which `sweep_all` and cancels also search |
 //! | If the venue fires it | A line in `seal`'s `run_phases` |
 //! | It is checked, trades and rests | `books::place` |
 //!

@@ -36,6 +36,11 @@ pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
 /// Of one account, and of one sender.
 pub const MAX_OPEN_ORDERS: u32 = sized(100_000, 40) as u32;
 pub const MAX_ORDERS: usize = 64_000_000;
+/// Waiting stops. A holder may have so many for each unit of its weight.
+pub const STOPS_PER_WEIGHT: u32 = 1_000;
+pub const MAX_STOPS_PER_HOLDER: u32 = 100_000;
+pub const MAX_STOPS_PER_POSITION: usize = sized(32, 4);
+pub const MAX_STOPS: usize = 16_000_000;
 /// The agents among whose orders an owner's cancel looks for its key.
 pub const MAX_AGENTS_SEARCHED: usize = sized(256, 3);
 pub const MAX_WEIGHT: u32 = 1_000_000;
@@ -59,6 +64,17 @@ pub const STEPS_PER_ORDER_MET: usize = 4;
 pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
 /// Once a seal's takes have made so many steps, the rest wait for the next seal, in their order.
 pub const STEPS_PER_SEAL: u64 = sized(1 << 20, 24) as u64;
+/// A seal's stops have this many steps, and as many again for those of accounts that are about to be liquidated.
+pub const STOP_STEPS_PER_SEAL: u64 = sized(1 << 16, 80) as u64;
+/// What one firing counts of them, beside the steps that a take would pay for.
+pub const STEPS_PER_STOP: u64 = 32;
+/// A seal finds so many of the stops that the marks have reached. These fire even if the mark then goes back.
+pub const STOPS_FOUND_PER_SEAL: usize = sized(16_384, 4);
+/// A reduce-only stop that could not fill waits for this long, and twice as long each time that it fills nothing.
+pub const STOP_PAUSE_MS: u64 = 100;
+pub const MAX_STOP_PAUSE_DOUBLINGS: u8 = 4;
+/// A sweep of one market takes a step for so many of its sender's stops in others.
+pub const STOPS_PER_SEARCH_STEP: usize = 32;
 /// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
 pub const MAX_LIQUIDATION_STEPS: usize = sized(8192, 16);
 pub const MIN_LIQUIDATION_STEPS: usize = sized(1024, 8);

@@ -54,8 +54,13 @@ fn assert_same<T: PartialEq + std::fmt::Debug>(
 
 fn account_views(engine: &Engine) -> Vec<Option<Answer>> {
     let accounts = (0..audit(engine).accounts.len() as u32).map(AccountId);
-    let queries = accounts
-        .flat_map(|account| [Query::Account { account }, Query::LabelledOrders { account, after: None }]);
+    let queries = accounts.flat_map(|account| {
+        [
+            Query::Account { account },
+            Query::LabelledOrders { account, after: None },
+            Query::Stops { account, after: None },
+        ]
+    });
     queries.map(|query| engine.query(SenderId::OPERATOR, &query)).collect()
 }
 

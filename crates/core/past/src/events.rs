@@ -152,7 +152,7 @@ fn of_message(
     {
         return Some(Event::Ended(OrderRef { sender, key }, market, OrderStatus::Cancelled));
     }
-    let order = *action.order().or(action.stop().map(|stop| &stop.order))?;
+    let order = *action.order_or_stop()?;
     let (filled, resting, status) = match effect {
         Effect::Placed { filled, resting, .. } if resting.0 > 0 => (filled, resting, OrderStatus::Open),
         Effect::Placed { filled, .. } if filled == order.size => (filled, Size(0), OrderStatus::Filled),

@@ -90,6 +90,11 @@ impl From<Stop> for Action {
 }
 
 impl Action {
+    /// The order that it places, at once or when it fires.
+    pub fn order_or_stop(&self) -> Option<&Order> {
+        self.order().or_else(|| self.stop().map(|stop| &stop.order))
+    }
+
     #[inline]
     pub fn stop(&self) -> Option<&Stop> {
         if let Self::PlaceStop(Delimited(stop)) = self { Some(stop) } else { None }

@@ -8,10 +8,10 @@ use serde_json::json;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::label::LabelledOrder;
 use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::stops::Fired;
 use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
 
 use crate::accounts::Account;
@@ -142,6 +142,9 @@ impl Follower {
         let traded = records.iter().filter_map(|record| match *record {
             Record::Ran { effect: Effect::Placed { market, .. }, .. } => Some(market),
             Record::Quoted(Quoted { order, .. }) => Some(order.market),
+            Record::Ran { ref entry, effect: Effect::Done, .. } => {
+                entry.action.stop().map(|it| it.order.market)
+            }
             _ => None,
         });
         self.read_cut_again(height, records).await?;
@@ -195,7 +198,7 @@ impl Follower {
             let pages = self.account.open_pages().await?;
             self.open.0.retain(|name, _| !unsure.contains(name));
             for (as_of, mut orders) in pages {
-                orders.retain(|it| unsure.contains(&it.open.order));
+                orders.retain(|it| unsure.contains(&it.name));
                 self.gap.last = self.gap.last.max(as_of);
                 self.open.read(as_of, orders);
             }
@@ -214,13 +217,14 @@ impl Follower {
         let is_in_gap = height.number() <= self.gap.last.number() + 1;
         for record in records {
             let (name, is_new) = match *record {
-                Record::Ran { ref entry, effect: Effect::Cancelled { size: Size(1..), .. }, .. }
+                Record::Ran { ref entry, effect: Effect::Cancelled { market: Some(_), .. }, .. }
                     if let Action::Cancel { order: key } = entry.action =>
                 {
                     (OrderRef { sender: entry.sender, key }, false)
                 }
                 Record::Ran { ref entry, .. } => (OrderRef { sender: entry.sender, key: entry.key }, true),
                 Record::Quoted(Quoted { name, rejection: None, .. }) => (name, true),
+                Record::Fired(ref fired) => (fired.0.name, false),
                 Record::Removed { order, .. } | Record::Reduced { order, .. } => (order, false),
                 Record::Fill(fill)
                     if fill.maker.account == self.account.id()
@@ -249,7 +253,7 @@ impl Follower {
                 failure.message
             ))
         })?;
-        if states.iter().any(|it| it.order.status == OrderStatus::Open) {
+        if states.iter().any(|it| it.order.status.is_live()) {
             return Err(Failure::unavailable());
         }
         Ok(states.into_iter().map(shown).collect())
@@ -293,8 +297,8 @@ impl Follower {
 }
 
 impl Open {
-    fn read(&mut self, as_of: Height, orders: Vec<LabelledOrder>) {
-        self.0.extend(orders.into_iter().map(|it| (it.open.order, (Standing::of_open(it), as_of))));
+    fn read(&mut self, as_of: Height, orders: Vec<Standing>) {
+        self.0.extend(orders.into_iter().map(|it| (it.name, (it, as_of))));
     }
 
     /// Each change that a block makes to an order.
@@ -311,11 +315,14 @@ impl Open {
                     labelled = Some((order, label));
                     None
                 }
-                Record::Ran { ref entry, effect, .. } if let Some(order) = entry.action.order() => {
+                Record::Ran { ref entry, effect, .. } if let Some(order) = entry.action.order_or_stop() => {
                     let name = OrderRef { sender: entry.sender, key: entry.key };
                     let label = labelled.filter(|(of, _)| *of == name).map(|(_, label)| label);
                     Some(self.place(
-                        Standing::of(name, order, label),
+                        Standing {
+                            trigger: entry.action.stop().map(|it| it.trigger),
+                            ..Standing::of(name, order, label)
+                        },
                         effect,
                         inherited.get(&name).copied().unwrap_or_default(),
                     ))
@@ -342,6 +349,7 @@ impl Open {
                 Record::Fill(fill) => {
                     fill.maker.order.and_then(|name| self.shrink(name, height, fill.size, Size(0)))
                 }
+                Record::Fired(ref fired) => self.fire(&fired.0, height),
                 Record::Reduced { order, size, .. } => self.shrink(order, height, size, size),
                 _ => None,
             });
@@ -360,10 +368,29 @@ impl Open {
                 order.unfilled.0 = order.size.0.saturating_sub(filled.0);
                 if order.unfilled.0 == 0 { OrderStatus::Filled } else { OrderStatus::Lapsed }
             }
+            Effect::Done => {
+                self.0.insert(order.name, (order, Height(0)));
+                OrderStatus::WAITING
+            }
             Effect::Rejected(rejection) => OrderStatus::Rejected(rejection),
             _ => OrderStatus::Lapsed,
         };
         (order, status)
+    }
+
+    fn fire(&mut self, fired: &Fired, height: Height) -> Option<(Standing, OrderStatus)> {
+        let ((order, as_of), (filled, unfilled, status)) = (self.0.get_mut(&fired.name)?, fired.result());
+        (order.trigger, order.is_triggered) = (Some(fired.trigger), status == OrderStatus::Open);
+        if *as_of >= height {
+            return Some((*order, OrderStatus::Open));
+        }
+        let done = (order.size.0 - order.unfilled.0).saturating_add(filled.0);
+        (order.size, order.unfilled) = (Size(done.saturating_add(unfilled.0)), unfilled);
+        if status.is_live() {
+            Some((*order, status))
+        } else {
+            self.0.remove(&fired.name).map(|(it, _)| (it, status))
+        }
     }
 
     /// The order has `less` left, of which `cut` did not fill.

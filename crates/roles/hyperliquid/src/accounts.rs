@@ -136,7 +136,7 @@ impl Account {
     ) -> Result<OrderUpdate<'a>> {
         Ok(OrderUpdate {
             order: coins.of(order.market)?.order(order, self.sender()),
-            status: status(now),
+            status: status(order, now),
             status_timestamp: time,
         })
     }

@@ -1,7 +1,6 @@
 //! The actions that clients sign. A field that is not known here is an error, since its signer meant something by it.
 
 use serde::Deserialize;
-use serde::de::IgnoredAny;
 use tidewater_types::UnixMillis;
 
 use crate::Address;
@@ -102,8 +101,29 @@ pub enum Kind {
     Limit {
         tif: TimeInForce,
     },
-    /// A stop, which is not offered.
-    Trigger(IgnoredAny),
+    #[serde(rename_all = "camelCase")]
+    Trigger {
+        is_market: bool,
+        trigger_px: String,
+        tpsl: Tpsl,
+    },
+}
+
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub enum Tpsl {
+    Tp,
+    Sl,
+}
+
+impl Order {
+    pub fn is_trigger(&self) -> bool {
+        matches!(self.kind, Kind::Trigger { .. })
+    }
+
+    pub fn is_exit(&self) -> bool {
+        self.reduce_only && self.is_trigger()
+    }
 }
 
 #[derive(Clone, Copy, Deserialize)]

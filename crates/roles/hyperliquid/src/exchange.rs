@@ -1,6 +1,5 @@
 //! `POST /exchange`: from a signed request to a status for each of its items.
 
-use std::future::ready;
 use std::sync::Arc;
 
 use futures_util::future::join_all;
@@ -14,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::accounts::Account;
 use crate::actions::{Approval, Grouping, Request};
-use crate::failure::{Failure, Result, phrase};
+use crate::failure::{Failure, Result};
 use crate::http::Caller;
 use crate::links::{AGENTS_FRESH_FOR, Link};
 use crate::names::{Keys, MAX_ITEMS};
@@ -102,13 +101,10 @@ impl Caller {
                 Box::pin(signed.check_none_ran((0..orders.len()).collect())).await?;
                 Err(Failure::invalid(NO_BUILDER_FEE))
             }
-            // Its sender does not want the entry without its stops.
-            Request::Order {
-                orders, grouping: Some(Grouping::NormalTpsl | Grouping::PositionTpsl), ..
-            } => each("order", &orders, |_, _| ready(Err(Failure::declined(phrase::NO_STOPS)))).await,
-            Request::Order { orders, .. } => {
+            Request::Order { orders, grouping, .. } => {
                 let trader = Trader::to_place(&signed, &account, &orders).await?;
-                each("order", &orders, |at, it| trader.place(at, it)).await
+                check_count(&orders)?;
+                statuses("order", trader.place_all(&orders, grouping.unwrap_or(Grouping::Na)).await)
             }
             Request::BatchModify { modifies } => {
                 let trader = Trader::to_modify(&signed, &account, &modifies).await?;
@@ -175,14 +171,22 @@ async fn each<'a, T, F: Future<Output = Result<Status>>>(
     items: &'a [T],
     run: impl Fn(usize, &'a T) -> F,
 ) -> Result<String> {
-    if !(1..=MAX_ITEMS).contains(&items.len()) {
-        return Err(Failure::invalid(format!("a request has 1 to {MAX_ITEMS} items")));
+    check_count(items)?;
+    statuses(kind, join_all(items.iter().enumerate().map(|(at, item)| run(at, item))).await)
+}
+
+fn check_count<T>(items: &[T]) -> Result<()> {
+    match items.len() {
+        1..=MAX_ITEMS => Ok(()),
+        _ => Err(Failure::invalid(format!("a request has 1 to {MAX_ITEMS} items"))),
     }
-    let results = join_all(items.iter().enumerate().map(|(at, item)| run(at, item))).await;
+}
+
+fn statuses(kind: &str, results: Vec<Result<Status>>) -> Result<String> {
     let failures = || results.iter().filter_map(|result| result.as_ref().err());
     // A client takes an item's error as final, so one that is in doubt must fail the whole request.
     let whole = failures().find(|failure| failure.is_in_doubt()).or_else(|| {
-        failures().next().filter(|_| failures().filter(|it| it.is_passing()).count() == items.len())
+        failures().next().filter(|_| failures().filter(|it| it.is_passing()).count() == results.len())
     });
     let whole = whole.cloned();
     let statuses =

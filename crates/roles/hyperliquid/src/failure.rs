@@ -16,7 +16,7 @@ pub mod phrase {
     pub const GONE: &str = "Order was never placed, already canceled, or filled.";
     pub const NO_MATCH: &str = "Order could not immediately match against any resting orders.";
     pub const UNKNOWN_SIGNER: &str = "User or API Wallet ";
-    pub const NO_STOPS: &str = "Invalid TP/SL price. Stop orders are not offered at this venue";
+    pub const BAD_TRIGGER: &str = "Invalid TP/SL price.";
     pub(super) const THROTTLED: &str = "Too many cumulative requests sent";
     pub(super) const OFF_TICK: &str = "Price must be divisible by tick size.";
     pub(super) const BAD_SIZE: &str = "Order has invalid size";
@@ -132,6 +132,7 @@ impl From<Rejection> for Failure {
             Rejection::Margin => phrase::MARGIN,
             Rejection::WouldTake => phrase::WOULD_TAKE,
             Rejection::WouldNotReduce => phrase::WOULD_NOT_REDUCE,
+            Rejection::TriggerReached => phrase::BAD_TRIGGER,
             Rejection::TooSmall => phrase::BAD_SIZE,
             Rejection::OrderGone | Rejection::UnknownOrder => phrase::GONE,
             _ => return Self::declined(rejection),

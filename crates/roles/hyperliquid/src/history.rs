@@ -9,7 +9,7 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
 use tidewater_types::orders::QuoteSlot;
-use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
+use tidewater_types::query::past::{FullOrder, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
 use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
 use crate::accounts::Account;
@@ -29,16 +29,16 @@ const MOST_MODIFIES: usize = 8;
 type Shown = (Standing, OrderStatus, UnixMillis);
 
 /// A modify that came too late carries the cloid of its order, and says nothing of what became of that.
-fn is_missed_modify(state: &OrderState) -> bool {
+fn is_missed_modify(state: &FullOrder) -> bool {
     matches!(state.order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
 }
 
-fn is_rejected(state: &OrderState) -> bool {
+fn is_rejected(state: &FullOrder) -> bool {
     matches!(state.order.status, OrderStatus::Rejected(_))
 }
 
 /// The row of a search. A client that is told of no order may place it again, so a search that was cut short fails.
-fn found(Page { rows, more, incomplete }: Page<OrderState>) -> Result<Option<OrderState>> {
+fn found(Page { rows, more, incomplete }: Page<FullOrder>) -> Result<Option<FullOrder>> {
     match rows.first() {
         None if more => Err(Failure::new(
             StatusCode::SERVICE_UNAVAILABLE,
@@ -61,9 +61,9 @@ fn not_kept() -> Failure {
 }
 
 impl Account {
-    async fn orders(&self, which: Which, span: Span) -> Result<Page<OrderState>> {
-        let page_of = |answer| if let PastAnswer::OrderStates(page) = answer { Some(page) } else { None };
-        self.link.channel.past(PastQuery::OrderStates { account: self.id(), which, span }, page_of).await
+    async fn orders(&self, which: Which, span: Span) -> Result<Page<FullOrder>> {
+        let page_of = |answer| if let PastAnswer::FullOrders(page) = answer { Some(page) } else { None };
+        self.link.channel.past(PastQuery::FullOrders { account: self.id(), which, span }, page_of).await
     }
 
     /// The first order that `is_wanted`.
@@ -71,9 +71,9 @@ impl Account {
         &self,
         which: Which,
         span: Span,
-        is_wanted: impl Fn(&OrderState) -> bool,
-    ) -> Result<Option<OrderState>> {
-        let enough = |rows: &mut Vec<Row<OrderState>>| {
+        is_wanted: impl Fn(&FullOrder) -> bool,
+    ) -> Result<Option<FullOrder>> {
+        let enough = |rows: &mut Vec<Row<FullOrder>>| {
             rows.retain(|row| is_wanted(&row.item));
             !rows.is_empty()
         };
@@ -81,19 +81,19 @@ impl Account {
     }
 
     /// The order with this name, if it has run on the account. It must be no quote.
-    pub async fn order(&self, name: OrderRef) -> Result<Option<OrderState>> {
+    pub async fn order(&self, name: OrderRef) -> Result<Option<FullOrder>> {
         self.search(Which::Named(name), newest_first(), |_| true).await
     }
 
     /// An order that is cancelled while it is queued frees its cloid at once, but is recorded as rejected only at a seal,
     /// perhaps after the next order with that cloid. So a rejected order hides none that has a later key.
-    async fn newest_with(&self, label: Label) -> Result<Option<OrderState>> {
+    async fn newest_with(&self, label: Label) -> Result<Option<FullOrder>> {
         let (which, span) = (
             Which::Labelled { sender: self.sender(), label },
             Span { limit: LABELLED_ROWS, ..newest_first() },
         );
-        let key = |row: &Row<OrderState>| row.item.order.name.key;
-        let enough = |rows: &mut Vec<Row<OrderState>>| {
+        let key = |row: &Row<FullOrder>| row.item.order.name.key;
+        let enough = |rows: &mut Vec<Row<FullOrder>>| {
             let reached = rows.last().map_or(0, |row| row.time);
             rows.retain(|row| !is_missed_modify(&row.item));
             let accepted = rows.iter().position(|row| !is_rejected(&row.item));
@@ -109,7 +109,7 @@ impl Account {
     /// order and the seal that runs its modify, no open order has the cloid.
     pub async fn has_let_go(&self, label: Label) -> Result<bool> {
         Ok(match self.newest_with(label).await?.map(|it| it.order.status) {
-            Some(OrderStatus::Open) => false,
+            Some(status) if status.is_live() => false,
             Some(OrderStatus::Removed(Removal::Replaced { by })) => {
                 let next = self.order(OrderRef { sender: self.sender(), key: by }).await?;
                 next.is_some_and(|next| next.label != Some(label))
@@ -118,10 +118,10 @@ impl Account {
         })
     }
 
-    async fn order_by_cloid(&self, label: Label) -> Result<Option<OrderState>> {
+    async fn order_by_cloid(&self, label: Label) -> Result<Option<FullOrder>> {
         let mut found = self.newest_with(label).await?;
         // A modify that is rejected ends its order, and what that had filled is what the client must hear of.
-        while let Some(OrderState { order, after: Some(old), .. }) = found
+        while let Some((order, Some(old))) = found.map(|it| (it.order, it.after))
             && matches!(order.status, OrderStatus::Rejected(_))
             && let Some(old) = self.order(OrderRef { key: old.key(), ..order.name }).await?
             && old.label == Some(label)
@@ -143,7 +143,7 @@ impl Account {
     }
 
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
-    async fn foreign_order(&self, wanted: u64) -> Result<Option<OrderState>> {
+    async fn foreign_order(&self, wanted: u64) -> Result<Option<FullOrder>> {
         let is_wanted = |name: OrderRef| oid(name, self.sender()) == wanted;
         let fills = pages(
             newest_first(),
@@ -161,7 +161,7 @@ impl Account {
         self.search(Which::All, span, |it| is_wanted(it.order.name)).await
     }
 
-    async fn own_order(&self, key: Key) -> Result<Option<OrderState>> {
+    async fn own_order(&self, key: Key) -> Result<Option<FullOrder>> {
         match self.link.channel.outcome_of(key).await {
             Ok(None) => return Ok(None),
             // The index keeps a link's orders for longer than its keys are kept.
@@ -174,11 +174,11 @@ impl Account {
 
     /// The orders that had these names after block `height`. A look-up by name reads all the orders that were placed at
     /// about the same time, so many are first sought by pages.
-    pub async fn orders_at(&self, names: &[OrderRef], height: Height) -> Result<Vec<OrderState>> {
+    pub async fn orders_at(&self, names: &[OrderRef], height: Height) -> Result<Vec<FullOrder>> {
         let mut found: HashMap<_, _> = names.iter().map(|&name| (name, None)).collect();
         if names.len() > QUERIES_AT_ONCE {
             let (mut missing, mut pages_left) = (found.len(), names.len());
-            let enough = |rows: &mut Vec<Row<OrderState>>| {
+            let enough = |rows: &mut Vec<Row<FullOrder>>| {
                 for Row { item, .. } in rows.drain(..) {
                     if let Some(place @ None) = found.get_mut(&item.order.name) {
                         (*place, missing) = (Some(item), missing - 1);
@@ -198,7 +198,7 @@ impl Account {
     }
 
     /// The order that had this name after block `height`. Quotes pass their names on.
-    async fn order_at(&self, name: OrderRef, height: Height) -> Result<Option<OrderState>> {
+    async fn order_at(&self, name: OrderRef, height: Height) -> Result<Option<FullOrder>> {
         if is_quote(name) {
             self.search(Which::All, back_from(height), |it| it.order.name == name).await
         } else {
@@ -256,7 +256,7 @@ impl Account {
     }
 
     /// The orders that were placed before all of `newest`, and have changed since the first of those, up to this block.
-    async fn changed_since(&self, newest: &[Row<OrderState>], height: Height) -> Result<Vec<OrderState>> {
+    async fn changed_since(&self, newest: &[Row<FullOrder>], height: Height) -> Result<Vec<FullOrder>> {
         let Some(first) = newest.last() else { return Ok(Vec::new()) };
         let mut known: BTreeSet<_> = newest.iter().map(|row| row.item.order.name).collect();
         let page_of = |answer| if let PastAnswer::OrderNames(page) = answer { Some(page) } else { None };
@@ -279,7 +279,7 @@ impl Account {
     }
 
     /// The newest orders that were placed up to this block, newest first, and older ones that have changed since.
-    async fn placed_by(&self, height: Height) -> Result<Vec<OrderState>> {
+    async fn placed_by(&self, height: Height) -> Result<Vec<FullOrder>> {
         self.link.channel.catch_up(height).await?;
         let page = newest(MOST_SHOWN, back_from(height), |span| self.orders(Which::All, span)).await?;
         if page.incomplete {
@@ -297,17 +297,16 @@ impl Account {
         let Working { height, orders: open, .. } = self.working().await?;
         let mut open: BTreeMap<_, _> = open.into_iter().map(|it| (it.name, it)).collect();
         let mut past = self.placed_by(height).await?;
-        let lacks_its_end =
-            |it: &OrderState| it.order.status == OrderStatus::Open && !open.contains_key(&it.order.name);
+        let lacks_its_end = |it: &FullOrder| it.order.status.is_live() && !open.contains_key(&it.order.name);
         if past.iter().any(lacks_its_end) {
             channel.wait_for_block(|header| header.height > height).await?;
             past = self.placed_by(height).await?;
         }
-        let show = |state: OrderState| match (open.remove(&state.order.name), shown(state)) {
+        let show = |state: FullOrder| match (open.remove(&state.order.name), shown(state)) {
             (None, ended) => ended,
-            (Some(order), (Standing { time_in_force, .. }, status, changed)) => {
-                let since = if status == OrderStatus::Open { changed } else { order.name.key.created() };
-                (Standing { time_in_force, ..order }, OrderStatus::Open, since)
+            (Some(order), (Standing { time_in_force, trigger, is_triggered, .. }, status, changed)) => {
+                let since = if status.is_live() { changed } else { order.name.key.created() };
+                (Standing { time_in_force, trigger, is_triggered, ..order }, OrderStatus::Open, since)
             }
         };
         let mut orders: Vec<_> = past.into_iter().map(show).collect();
@@ -323,6 +322,9 @@ fn shown_open(order: Standing) -> Shown {
     (order, OrderStatus::Open, order.name.key.created())
 }
 
-pub fn shown(OrderState { order: past, label, unfilled, changed, inherited, .. }: OrderState) -> Shown {
-    (Standing::of(past.name, &past.order, label).with(past.filled, unfilled, inherited), past.status, changed)
+pub fn shown(FullOrder { state, trigger }: FullOrder) -> Shown {
+    let (past, is_triggered) = (state.order, trigger.is_some() && state.order.status == OrderStatus::Open);
+    let order =
+        Standing::of(past.name, &past.order, state.label).with(past.filled, state.unfilled, state.inherited);
+    (Standing { trigger, is_triggered, ..order }, past.status, state.changed)
 }

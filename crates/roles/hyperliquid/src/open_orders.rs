@@ -3,13 +3,11 @@
 //! A modify ends its old order at its commit, and places the new one at a seal. In between it counts as open, since its
 //! client would otherwise take the order for gone. That holds only within one answer of the engine's.
 
-use tidewater_types::Height;
 use tidewater_types::block::OrderRef;
-use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::{Answer, MOST_WORKING_ORDERS, Query};
+use tidewater_types::{AccountId, Height};
 
 use crate::accounts::Account;
-use crate::channel::unpack;
 use crate::failure::{Failure, Result};
 use crate::shapes::{Standing, text};
 
@@ -23,7 +21,9 @@ pub struct Working {
 }
 
 impl Account {
+    /// The first page has the stops too. They are read first, so one that fires and rests meanwhile is not missed.
     async fn working_after(&self, after: Option<OrderRef>) -> Result<Working> {
+        let stops = if after.is_none() { self.stop_pages().await? } else { Vec::new() };
         let answer =
             self.link.channel.query_patiently(Query::WorkingOrders { account: self.id(), after }).await?;
         let Answer::WorkingOrders { height, orders, more, queued } = answer else {
@@ -31,7 +31,9 @@ impl Account {
         };
         let more_after = orders.last().map(|last| last.open.order).filter(|_| more);
         let mut orders: Vec<_> = orders.into_iter().chain(queued).map(Standing::of_open).collect();
+        orders.extend(stops.into_iter().flat_map(|(_, stops)| stops));
         orders.sort_by_key(|it| it.name);
+        orders.dedup_by_key(|it| it.name);
         Ok(Working { height, orders, more_after })
     }
 
@@ -57,18 +59,34 @@ impl Account {
         }
     }
 
-    /// Each page of the orders that rest, with the last block that it holds in full.
-    pub async fn open_pages(&self) -> Result<Vec<(Height, Vec<LabelledOrder>)>> {
+    /// Each page of the stops that wait, and then of the orders that rest, with the last block that it holds in full.
+    pub async fn open_pages(&self) -> Result<Vec<(Height, Vec<Standing>)>> {
+        let mut pages = self.stop_pages().await?;
+        pages.extend(self.pages_of(|account, after| Query::LabelledOrders { account, after }).await?);
+        Ok(pages)
+    }
+
+    async fn stop_pages(&self) -> Result<Vec<(Height, Vec<Standing>)>> {
+        self.pages_of(|account, after| Query::Stops { account, after }).await
+    }
+
+    async fn pages_of(
+        &self,
+        query: fn(AccountId, Option<OrderRef>) -> Query,
+    ) -> Result<Vec<(Height, Vec<Standing>)>> {
         let (mut pages, mut after) = (Vec::new(), None);
         loop {
-            let answer = self
-                .link
-                .channel
-                .query_patiently(Query::LabelledOrders { account: self.id(), after })
-                .await?;
-            let (height, orders, more) =
-                unpack!(answer, Answer::LabelledOrders { height, orders, more } => (height, orders, more));
-            after = orders.last().map(|last| last.open.order).filter(|_| more);
+            let (height, orders, more): (_, Vec<_>, _) =
+                match self.link.channel.query_patiently(query(self.id(), after)).await? {
+                    Answer::LabelledOrders { height, orders, more } => {
+                        (height, orders.into_iter().map(Standing::of_open).collect(), more)
+                    }
+                    Answer::Stops { height, stops, more } => {
+                        (height, stops.into_iter().map(Standing::of_waiting).collect(), more)
+                    }
+                    _ => return Err(Failure::unavailable()),
+                };
+            after = orders.last().map(|last| last.name).filter(|_| more);
             pages.push((height, orders));
             if after.is_none() {
                 return Ok(pages);

@@ -10,6 +10,7 @@ use tidewater_types::label::{Label, LabelledOrder};
 use tidewater_types::query::OpenOrder;
 use tidewater_types::query::market::{self, Candle, CountedLevel, Depth, Ticker};
 use tidewater_types::query::past::{OrderStatus, PastFill, Row};
+use tidewater_types::stops::{Trigger, TriggerKind, WaitingStop};
 use tidewater_types::units::format_fixed;
 use tidewater_types::{Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce, UnixMillis};
 
@@ -116,6 +117,9 @@ pub struct Standing {
     /// Not kept for an order that rests.
     pub time_in_force: Option<TimeInForce>,
     pub label: Option<Label>,
+    pub trigger: Option<Trigger>,
+    /// It has fired, and joined the book.
+    pub is_triggered: bool,
 }
 
 impl Standing {
@@ -132,21 +136,59 @@ impl Standing {
             reduce_only,
             time_in_force: Some(time_in_force),
             label,
+            trigger: None,
+            is_triggered: false,
         }
+    }
+
+    pub fn of_waiting(WaitingStop { name, order, trigger, label, filled, .. }: WaitingStop) -> Self {
+        Self {
+            trigger: Some(trigger),
+            size: Size(order.size.0.saturating_add(filled.0)),
+            ..Self::of(name, &order, label)
+        }
+    }
+
+    /// A market order has none, unless it is a stop. That one shows its slippage from its trigger.
+    fn limit(&self) -> Price {
+        let trigger = self.trigger.map_or(0, |it| i64::from(it.price.0));
+        let slipped = trigger + self.side.sign() * (trigger * i64::from(self.price.0.min(10_000)) / 10_000);
+        if self.is_market() { Price(slipped.min(u32::MAX.into()) as u32) } else { self.price }
+    }
+
+    fn is_market(&self) -> bool {
+        self.time_in_force == Some(TimeInForce::Market)
     }
 
     /// Clients take the size less what is unfilled for what has filled, so a cut counts as neither. Only a reduce-only
     /// order is cut. An amendment's size includes what it has inherited.
     pub fn with(self, filled: Size, unfilled: Size, inherited: Size) -> Self {
         let uncut = Size(filled.0.saturating_add(unfilled.0).saturating_add(inherited.0));
-        let size = if self.reduce_only { uncut.min(self.size) } else { self.size };
+        let size = match self.size {
+            // A stop for the whole position.
+            Size(0) => uncut,
+            size if self.reduce_only => uncut.min(size),
+            size => size,
+        };
         Self { size, unfilled, ..self }
     }
 
     pub fn of_open(LabelledOrder { open, label, filled }: LabelledOrder) -> Self {
         let OpenOrder { order: name, market, side, price, remaining: unfilled, reduce_only } = open;
         let size = Size(unfilled.0.saturating_add(filled.0));
-        Self { name, market, side, price, size, unfilled, reduce_only, time_in_force: None, label }
+        Self {
+            name,
+            market,
+            side,
+            price,
+            size,
+            unfilled,
+            reduce_only,
+            time_in_force: None,
+            label,
+            trigger: None,
+            is_triggered: false,
+        }
     }
 }
 
@@ -165,8 +207,13 @@ pub struct ShownOrder<'a> {
     order_type: &'static str,
     tif: Option<&'static str>,
     is_trigger: bool,
-    trigger_px: &'static str,
-    trigger_condition: &'static str,
+    trigger_px: String,
+    trigger_condition: String,
+    /// NautilusTrader tells a trigger order's type by these two.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    tpsl: Option<&'static str>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    is_market: Option<bool>,
     is_position_tpsl: bool,
     children: [(); 0],
 }
@@ -179,12 +226,14 @@ pub struct OrderUpdate<'a> {
     pub status_timestamp: UnixMillis,
 }
 
-pub fn status(status: OrderStatus) -> &'static str {
+pub fn status(order: &Standing, status: OrderStatus) -> &'static str {
     match status {
+        OrderStatus::Open if order.is_triggered => "triggered",
         OrderStatus::Open | OrderStatus::Waiting(_) => "open",
         OrderStatus::Filled => "filled",
         OrderStatus::Rejected(_) => "rejected",
         OrderStatus::Removed(Removal::DeadMan) => "scheduledCancel",
+        OrderStatus::Removed(Removal::Pair(_)) => "siblingFilledCanceled",
         OrderStatus::Removed(Removal::Margin) => "marginCanceled",
         OrderStatus::Removed(Removal::SelfTrade) => "selfTradeCanceled",
         OrderStatus::Removed(Removal::ReduceOnly) => "reduceOnlyCanceled",
@@ -277,27 +326,38 @@ impl Coin {
     }
 
     pub fn order(&self, order: &Standing, own: SenderId) -> ShownOrder<'_> {
-        let is_market = order.time_in_force == Some(TimeInForce::Market);
+        let (is_market, trigger, price) = (order.is_market(), order.trigger, |it| self.spec.format_price(it));
+        let way = |it: Trigger| if it.awaits_rise(order.side) { "above" } else { "below" };
         ShownOrder {
             coin: &self.name,
             side: side(order.side),
-            limit_px: self.spec.format_price(if is_market { Price(0) } else { order.price }),
+            limit_px: price(order.limit()),
             sz: self.spec.format_lots(order.unfilled.0),
             orig_sz: self.spec.format_lots(order.size.0),
             oid: oid(order.name, own),
             cloid: cloid(order.label),
             timestamp: order.name.key.created(),
             reduce_only: order.reduce_only,
-            order_type: if is_market { "Market" } else { "Limit" },
+            order_type: match (trigger.map(|it| it.kind), is_market) {
+                (None, true) => "Market",
+                (None, false) => "Limit",
+                (Some(TriggerKind::Stop), true) => "Stop Market",
+                (Some(TriggerKind::Stop), false) => "Stop Limit",
+                (Some(TriggerKind::TakeProfit), true) => "Take Profit Market",
+                (Some(TriggerKind::TakeProfit), false) => "Take Profit Limit",
+            },
             tif: order.time_in_force.map(|it| match it {
                 TimeInForce::GoodTillCancelled => "Gtc",
                 TimeInForce::PostOnly => "Alo",
                 TimeInForce::ImmediateOrCancel | TimeInForce::FillOrKill | TimeInForce::Market => "Ioc",
             }),
-            is_trigger: false,
-            trigger_px: "0",
-            trigger_condition: "N/A",
-            is_position_tpsl: false,
+            is_trigger: trigger.is_some(),
+            trigger_px: price(trigger.map_or(Price(0), |it| it.price)),
+            trigger_condition: trigger
+                .map_or("N/A".into(), |it| format!("Price {} {}", way(it), price(it.price))),
+            tpsl: trigger.map(|it| if it.kind == TriggerKind::Stop { "sl" } else { "tp" }),
+            is_market: trigger.map(|_| is_market),
+            is_position_tpsl: trigger.is_some_and(|it| it.whole_position),
             children: [],
         }
     }

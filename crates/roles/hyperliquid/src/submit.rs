@@ -62,6 +62,7 @@ impl Signed<'_> {
         let send = || self.channel.submit(key, action.clone(), terms);
         let label = match action {
             Action::PlaceLabelled(order) => Some(order.label),
+            Action::PlaceStop(stop) if stop.0.label.is_some() => stop.0.label,
             // It inherits any cloid that its order has.
             _ if action.predecessor().is_some() => None,
             _ => return send().await,

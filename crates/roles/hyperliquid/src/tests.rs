@@ -19,7 +19,7 @@ use tidewater_types::label::LabelledOrder;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
-    Cursor, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
+    Cursor, FullOrder, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
 use tidewater_types::query::{Answer, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
@@ -76,7 +76,7 @@ fn catching_up(
                     },
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
                     Event::SubmittedForLink { id, entry, .. } => reply(Request::Submit { id, entry }),
-                    Event::Request(request @ Request::Query { .. }) => reply(request),
+                    Event::Request(request @ Request::Query { .. }) => without_stops(request, &mut reply),
                     Event::CatchUp(height) => {
                         least.fetch_max(height.0, Relaxed);
                         return;
@@ -192,6 +192,29 @@ pub fn spec(symbol: &str, tick: &str, lot: &str) -> MarketSpec {
         maker_fee_ppm: 0,
         taker_fee_ppm: 0,
         price: Price(1_000),
+    }
+}
+
+/// Answers for an account that has never had a stop.
+fn without_stops(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> Reply {
+    match request {
+        Request::Query { id, query: Query::Stops { .. }, .. } => {
+            Reply::Answer { id, answer: Answer::Stops { height: Height(0), stops: Vec::new(), more: false } }
+        }
+        Request::Query { id, asker, query: Query::Past(PastQuery::FullOrders { account, which, span }) } => {
+            match reply(Request::Query {
+                id,
+                asker,
+                query: Query::Past(PastQuery::OrderStates { account, which, span }),
+            }) {
+                Reply::Answer { id, answer: Answer::Past(PastAnswer::OrderStates(page)) } => {
+                    let page = page.map(|state| FullOrder { state, trigger: None });
+                    Reply::Answer { id, answer: Answer::Past(PastAnswer::FullOrders(page)) }
+                }
+                other => other,
+            }
+        }
+        request => reply(request),
     }
 }
 
@@ -458,7 +481,13 @@ async fn an_order_that_is_no_longer_offered_is_not_called_refused_if_it_may_have
         .await;
         let order = r#"{"a":0,"b":true,"p":"1","s":"4","r":false,"t":{"limit":{"tif":"Gtc"}}}"#;
         let (order, signed) = (serde_json::from_str(order).unwrap(), signed(&account.link.channel, None));
-        let placing = async { Trader::to_place(&signed, &account, [&order]).await?.place(0, &order).await };
+        let placing = async {
+            Trader::to_place(&signed, &account, [&order])
+                .await?
+                .place_all(std::slice::from_ref(&order), crate::actions::Grouping::Na)
+                .await
+                .remove(0)
+        };
         assert!(placing.await.is_err_and(|failure| failure.message.contains(told)));
     }
 }

@@ -1,5 +1,7 @@
 //! One order, modification or cancel of a signed request.
 
+mod triggers;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 
@@ -14,6 +16,7 @@ use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
+use self::triggers::Ties;
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::{QUERIES_AT_ONCE, unpack};
@@ -62,8 +65,8 @@ type Labelled = HashMap<Label, Key>;
 
 async fn labelled(account: &Account) -> Result<Labelled> {
     let resting = account.open_pages().await?.into_iter().flat_map(|(_, orders)| orders);
-    let own = resting.filter(|it| it.open.order.sender == account.sender());
-    Ok(own.filter_map(|it| Some((it.label?, it.open.order.key))).collect())
+    let own = resting.filter(|it| it.name.sender == account.sender());
+    Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
 }
 
 fn gone() -> Failure {
@@ -111,7 +114,8 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Alo } => TimeInForce::PostOnly,
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
-            Kind::Trigger(_) => return Err(Failure::of_terms(phrase::NO_STOPS)),
+            Kind::Trigger { is_market: true, .. } => TimeInForce::ImmediateOrCancel,
+            Kind::Trigger { is_market: false, .. } => TimeInForce::GoodTillCancelled,
         };
         Ok(Order {
             account: self.account.link.token.account,
@@ -127,14 +131,18 @@ impl<'a> Trader<'a> {
 
     /// A request must give the same action in every release, or be refused. A copy with other content would be taken for
     /// another request, and run again.
-    fn action(&self, asked: &actions::Order, old: Option<Key>) -> Result<Action> {
-        let (after, deadline) = (old.map(Predecessor::Replace), Some(self.signed.keys.tag()));
-        Ok(Placement { order: self.order(asked)?, after, deadline }.labelled(asked.cloid.map(|it| it.0)))
+    fn action(&self, asked: &actions::Order, ties: Ties) -> Result<Action> {
+        let order = self.order(asked)?;
+        if let Some(stop) = self.stop(asked, order, ties)? {
+            return Ok(stop.into());
+        }
+        let (after, deadline) = (ties.replaces.map(Predecessor::Replace), Some(self.signed.keys.tag()));
+        Ok(Placement { order, after, deadline }.labelled(asked.cloid.map(|it| it.0)))
     }
 
-    async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
+    async fn send(&self, item: usize, asked: &actions::Order, ties: Ties) -> Result<Status> {
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, &self.action(asked, old)?).await?, asked).await
+        self.status(self.signed.send(keys, &self.action(asked, ties)?).await?, asked).await
     }
 
     async fn status(
@@ -152,7 +160,7 @@ impl<'a> Trader<'a> {
             details = Box::pin(self.details(key)).await.unwrap_or_default();
         }
         match effect {
-            Effect::Placed { resting: Size(1..), .. } => Ok(Status::Resting { oid, cloid }),
+            Effect::Placed { resting: Size(1..), .. } | Effect::Done => Ok(Status::Resting { oid, cloid }),
             Effect::Placed { filled: filled @ Size(1..), .. } => {
                 let spec = &self.coins.asset(asked.asset)?.spec;
                 let avg_px = details.iter().find_map(|detail| match detail {
@@ -184,23 +192,20 @@ impl<'a> Trader<'a> {
         )
     }
 
-    pub async fn place(&self, item: usize, order: &actions::Order) -> Result<Status> {
-        self.send(item, order, None).await
-    }
-
-    /// The old order is cancelled also if the new one is turned down, whether by the engine or on the way there.
+    /// The old order is cancelled also if the new one is turned down, whether by the engine or on the way there. But a
+    /// trigger order that is turned down changes nothing.
     pub async fn modify(&self, item: usize, Modify { oid, order }: &Modify) -> Result<Status> {
         let (status, cancel) = match *oid {
             OrderName::Oid(oid) => {
                 let old = own_key(oid)?;
-                (self.send(item, order, Some(old)).await, Action::Cancel { order: old })
+                (self.send(item, order, Ties::replacing(old)).await, Action::Cancel { order: old })
             }
             OrderName::Cloid(Cloid(label)) => (
                 Box::pin(self.modify_labelled(item, label, order)).await,
                 Action::CancelLabelled(Box::new(label)),
             ),
         };
-        if status.as_ref().is_err_and(|failure| failure.is_of_terms) {
+        if !order.is_trigger() && status.as_ref().is_err_and(|failure| failure.is_of_terms) {
             Box::pin(self.signed.effect(item, cancel)).await?;
         }
         status
@@ -212,7 +217,7 @@ impl<'a> Trader<'a> {
         let key = self.signed.keys.of_order(item, 0);
         self.order(asked)?;
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
-            Some(old) => self.signed.claim(key, &self.action(asked, Some(old))?).await?.map(Some),
+            Some(old) => self.signed.claim(key, &self.action(asked, Ties::replacing(old))?).await?.map(Some),
             None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
         };
         let ran = match ran {
@@ -243,7 +248,9 @@ impl<'a> Trader<'a> {
         };
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
-        if old.is_some() && self.action(asked, old)?.fingerprint() == content {
+        if let Some(old) = old
+            && self.action(asked, Ties::replacing(old))?.fingerprint() == content
+        {
             return Ok(Some(Ran { key, effect: outcome.effect, details: Vec::new(), is_retry: true }));
         }
         // One that came too late is in no account's history.
@@ -282,7 +289,7 @@ impl<'a> Trader<'a> {
 
 pub async fn cancel(signed: &Signed<'_>, item: usize, oid: u64) -> Result<Status> {
     match signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
-        Effect::Cancelled { size: Size(1..), .. } => Ok(Status::Success),
+        Effect::Cancelled { market: Some(_), .. } => Ok(Status::Success),
         // The venue took it for an order on its way. If it is a queued modify, that has now ended too.
         _ => Err(gone()),
     }

@@ -169,6 +169,8 @@ pub(crate) type Position = u64;
 /// One piece of evidence about a key.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Evidence {
+    /// It is a stop, and was accepted.
+    Waited,
     Copy(Transmission),
     LookedUp {
         at_us: Micros,

@@ -30,6 +30,7 @@ from .actions import (
     Revoke,
     SetLeverage,
     Transfer,
+    Trigger,
 )
 from .errors import (
     Expired,
@@ -78,6 +79,7 @@ __all__ = [
     "Subscription",
     "TidewaterError",
     "Transfer",
+    "Trigger",
     "Unreachable",
     "actions",
     "market",

@@ -12,7 +12,7 @@ from uuid import UUID
 
 from .actions import Action, Cancel, CancelMany, OrderName
 from .errors import Failure, FateUnknown
-from .outcomes import Outcome, Placed, Rejected, Unknown
+from .outcomes import Done, Outcome, Placed, Rejected, Unknown
 
 # Links that are remembered after they have failed to replace their order. The oldest are forgotten first.
 _MOST_FAILED = 1 << 16
@@ -78,7 +78,8 @@ class Chains:
 
     def settle(self, key: UUID, fate: Outcome | Failure) -> None:
         link = self._unsettled.pop(key, None)
-        if link and link.predecessor and not (isinstance(fate, Outcome) and isinstance(fate.effect, Placed)):
+        is_placed = isinstance(fate, Outcome) and isinstance(fate.effect, Placed | Done)
+        if link and link.predecessor and not is_placed:
             self._failed[key] = self._live_from(link.predecessor) + [key] * _is_unclear(fate)
             if len(self._failed) > _MOST_FAILED:
                 self._failed.popitem(last=False)

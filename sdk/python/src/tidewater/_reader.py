@@ -95,6 +95,15 @@ class Reader:
             if not page.more:
                 return orders
 
+    async def stops(self, account: int) -> list[views.WaitingStop]:
+        """Every stop of an account's that has yet to fire."""
+        stops: list[views.WaitingStop] = []
+        while True:
+            page = await self._ask("stops", account=account, after=stops[-1].name if stops else None)
+            stops += _present(page.stops)
+            if not page.more:
+                return stops
+
     async def fills(self, account: int, start: int) -> tuple[list[views.FillAt], int]:
         """One page of an account's fills from block `start` on, and the block to ask from next."""
         page = await self._ask("fills", account=account, **{"from": start})

@@ -36,6 +36,7 @@ class AnswerBody(Plain):
     account: views.Account | None = None
     margin: views.Margin | None = None
     orders: list[views.OpenOrder] | None = None
+    stops: list[views.WaitingStop] | None = None
     more: bool = False
     fills: list[views.FillAt] | None = None
     next: int | None = None

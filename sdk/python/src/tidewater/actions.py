@@ -31,6 +31,23 @@ def _plain(value: Decimal) -> Decimal:
     return _Tiny(plain) if "E" in str(plain) else plain
 
 
+class Trigger(Plain):
+    """An order that has one waits off the book until the mark reaches `price`."""
+
+    kind: Literal["stop", "take_profit"]
+    """A stop to sell fires when the mark falls, and a take-profit when it rises. A buy is the reverse."""
+    price: Decimal
+    entry: UUID | None = None
+    """It cannot fire before this order's first fill, and ends if that order ends with none."""
+    pair: UUID | None = None
+    """Another stop, or an order. Once either has filled, the other is removed."""
+    whole_position: bool = False
+    """Its size is that of the position when it fires. The order's own size must be 0."""
+
+    def __post_init__(self) -> None:
+        self.price = _plain(self.price)
+
+
 class Order(Plain):
     account: int
     market: str
@@ -46,6 +63,8 @@ class Order(Plain):
     """If it has not run by this time, by the venue's clock, it is rejected. Once it rests, it stays."""
     label: str | None = None
     """Your own name for it, of up to 36 bytes. Left out, it is that of the order which this one replaces."""
+    trigger: Trigger | UnsetType | None = UNSET
+    """Makes it a stop or a take-profit, whose effect is `Done`."""
 
     def __post_init__(self) -> None:
         self.size = _plain(self.size)

@@ -51,7 +51,7 @@ class FillRow(Plain):
 
 class OrderState(Plain):
     type: str
-    """One of "open", "filled", "cancelled", "removed", "lapsed" and "rejected"."""
+    """One of "waiting", "open", "filled", "cancelled", "removed", "lapsed" and "rejected"."""
     cause: Cause | None = None
     reason: str | None = None
 

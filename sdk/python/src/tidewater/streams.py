@@ -141,6 +141,16 @@ class Quoted(Tagged):
     rejection: str | None
 
 
+class Fired(Tagged):
+    """A stop fired, and ran as `order`. Its fills come before this."""
+
+    name: views.OrderName
+    order: Order
+    effect: Effect
+    waits_again: bool
+    """What it has not filled is a waiting stop again."""
+
+
 class Labelled(Tagged):
     """An order's label, its own or inherited. Its `Ran` follows."""
 
@@ -158,7 +168,7 @@ class Detail(Tagged):
 
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin
+    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin | Fired
 )  # fmt: skip
 
 

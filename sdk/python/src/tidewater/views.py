@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from ._tagged import Plain
-from .actions import MarketSpec, PerClass, Side, Tier
+from .actions import MarketSpec, Order, PerClass, Side, Tier
 from .actions import OrderName as OrderName
 
 
@@ -100,6 +100,15 @@ class OpenOrder(Plain):
     remaining: Decimal
     reduce_only: bool
     label: str | None = None
+
+
+class WaitingStop(Plain):
+    name: OrderName
+    order: Order
+    """With the size that is left."""
+    awaits_entry: bool
+    filled: Decimal
+    """By earlier firings."""
 
 
 class AccountSummary(Plain):

@@ -32,7 +32,7 @@ pub async fn placing(session: &Session, order: OrderRef, cancel: &Ran) -> Result
     let own = past::find(session, order).await?;
     if own.is_err() && order.sender == cancel.entry.sender {
         for ran in past::find_all(session, order.key).await?.0 {
-            if let Some(placed) = ran.entry.action.order()
+            if let Some(placed) = ran.entry.action.order_or_stop()
                 && !matches!(
                     ran.effect,
                     Effect::Rejected(Rejection::NotAuthorised | Rejection::UnknownAccount)
@@ -115,7 +115,7 @@ pub async fn takes(session: &Session, order: Key, placed: &Ran, last: Height) ->
     let account = if let Action::Quote(ladder) = action {
         Some(ladder.account)
     } else {
-        action.order().map(|it| it.account)
+        action.order_or_stop().map(|it| it.account)
     };
     let Some(account) = account else { return Ok(takes) };
     let name = OrderRef { sender: placed.entry.sender, key: order };

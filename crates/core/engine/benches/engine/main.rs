@@ -5,6 +5,7 @@
 //! Figures include duplicate checks, margin, records, notices and both hashes, but not decoding.
 
 mod load;
+mod stops;
 mod upgrade;
 
 use std::hint::black_box;
@@ -30,7 +31,7 @@ const SKEW: f64 = 1.1;
 /// The scenarios that need gigabytes.
 const LARGE: [&str; 8] =
     ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot", "upgrade"];
-const SCENARIOS: [(&str, fn()); 15] = [
+const SCENARIOS: [(&str, fn()); 16] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -43,6 +44,7 @@ const SCENARIOS: [(&str, fn()); 15] = [
     ("large-sweeps", large_sweeps),
     ("many-sweeps", || [0, 500].into_iter().for_each(many_sweeps)),
     ("crash", || [4_000, 40_000].into_iter().for_each(crash)),
+    ("stops", stops::stops),
     ("snapshot", snapshot),
     ("upgrade", upgrade::copy_ahead),
     ("queries", queries),

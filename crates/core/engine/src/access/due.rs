@@ -69,7 +69,7 @@ impl Access {
         self.senders.overdue_switch(sender).filter(|&at| at < self.overdue_before)
     }
 
-    fn is_grant_overdue(&self, account: AccountId, agent: SenderId) -> bool {
+    pub fn is_grant_overdue(&self, account: AccountId, agent: SenderId) -> bool {
         self.grants.expiry(account, agent).is_some_and(|at| at < self.overdue_before)
     }
 

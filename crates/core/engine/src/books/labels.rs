@@ -105,9 +105,9 @@ impl Books {
         self.labels.table.insert(Tag { order, label });
     }
 
-    /// The order has its outcome, and keeps its label only if it rests.
+    /// The order has its outcome, and keeps its label only if it rests, or waits as a stop.
     pub fn conclude_label(&mut self, order: OrderRef) {
-        if !self.mark_noted(order) {
+        if !self.mark_noted(order) && self.stops.get(order).is_none() {
             self.labels.forget(order);
         }
     }

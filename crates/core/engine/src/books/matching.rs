@@ -146,10 +146,15 @@ impl Trading<'_> {
             .settle(fill, maker, taker, kind);
         self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
         self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
+        if self.books.stops.any() {
+            self.books.stops.note_fill(fill.maker, fill.market, fill.size);
+            self.books.stops.note_fill(fill.taker, fill.market, fill.size);
+        }
     }
 
     /// Call when an incoming order, or the liquidation of a position, has done all its trades.
     pub fn follow_trades(&mut self) {
+        self.follow_fills();
         for sender in self.access.take_tripped() {
             self.sweep_all(Scope::of_sender(sender), Removal::Protection);
         }

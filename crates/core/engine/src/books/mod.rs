@@ -22,6 +22,7 @@ mod reduce_only;
 mod restore;
 mod scope_index;
 mod stakes;
+mod stops;
 mod sweeps;
 mod ticks;
 mod views;
@@ -43,6 +44,8 @@ pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
 use self::stakes::Stakes;
+use self::stops::Stops;
+pub use self::stops::{Stage, Waiting};
 use self::sweeps::Sweeps;
 pub use self::ticks::Priority;
 use self::ticks::Ticks;
@@ -62,6 +65,7 @@ pub struct Books {
     orders: Table<Resting>,
     notes: Table<Note>,
     labels: Labels,
+    stops: Stops,
 
     // State, of the whole venue.
     ticks: Ticks,

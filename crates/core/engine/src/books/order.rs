@@ -176,3 +176,7 @@ pub type OrderId = (u128, SenderId);
 pub fn order_id(sender: SenderId, key: Key) -> OrderId {
     name_id(sender, key)
 }
+
+pub fn name_of_id((key, sender): OrderId) -> OrderRef {
+    OrderRef { sender, key: Key(key.to_le_bytes()) }
+}

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, Size};
 
-use super::order::{Location, OrderId, Resting};
+use super::order::{Location, OrderId, Resting, name_of_id};
 use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::GrantTerms;
@@ -67,10 +67,12 @@ impl Trading<'_> {
         order
     }
 
-    /// Takes the order with this id off the books. `None` if it was not there, or dead.
+    /// Takes the order with this id off the books, or ends the stop. `None` if it was not there, or dead.
     #[inline(always)]
     pub fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
-        let (found, order) = self.books.orders.locate(id, sighting)?;
+        let Some((found, order)) = self.books.orders.locate(id, sighting) else {
+            return if self.books.stops.any() { self.books.take_stop(name_of_id(id)) } else { None };
+        };
         if self.books.is_dead(order) {
             self.aside().bury(found);
             return None;
@@ -125,7 +127,7 @@ impl Trading<'_> {
             }
         }
         orders.iter().for_each(|&order| _ = self.remove(order, Removal::Delisted));
-        orders.len()
+        orders.len() + self.clear_stops(market, most - orders.len())
     }
 
     /// The markets that `terms` leave out and in which the agent has orders.
@@ -139,7 +141,9 @@ impl Trading<'_> {
             return BTreeSet::new();
         }
         let stakes = self.books.stakes.in_scope(Scope::of_agent(account, agent)).into_iter();
-        stakes.map(|((.., market), _)| market).filter(|&market| !terms.covers(market)).collect()
+        let stops =
+            self.books.stops_in(Scope::of_agent(account, agent)).0.into_iter().map(|it| it.order.market);
+        stakes.map(|((.., market), _)| market).chain(stops).filter(|&market| !terms.covers(market)).collect()
     }
 
     #[inline(always)]
@@ -155,6 +159,7 @@ impl Books {
         if order.is_noted() {
             self.notes.take(order.name());
             self.labels.forget(order.name());
+            self.stops.note_end(order.name());
         }
     }
 }

@@ -10,7 +10,7 @@ use foldhash::HashSet;
 use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, Key, SenderId, UnixMillis};
 
-use super::order::{OrderId, Resting, order_id};
+use super::order::{OrderId, Resting, name_of_id, order_id};
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::limits::SMALL_SWEEP;
@@ -80,7 +80,7 @@ impl Trading<'_> {
     #[inline]
     pub fn fire_overdue_of(&mut self, id: OrderId) {
         if self.access.any_overdue()
-            && let Some(&Resting { account, sender, .. }) = self.books.orders.by_id(id)
+            && let Some(Resting { account, sender, .. }) = self.books.order_or_stop(name_of_id(id))
         {
             self.fire_overdue(Some(account), sender);
         }
@@ -92,8 +92,16 @@ impl Trading<'_> {
             return false;
         }
         let stakes = self.books.stakes.in_scope(scope).into_iter().map(|(id, _)| id);
-        let overdue: BTreeSet<_> =
-            stakes.filter(|&(account, sender, _)| self.access.is_overdue(account, sender)).collect();
+        let stops = self
+            .books
+            .stops_in(scope)
+            .0
+            .into_iter()
+            .map(|it| (it.order.account, it.name.sender, it.order.market));
+        let overdue: BTreeSet<_> = stakes
+            .chain(stops)
+            .filter(|&(account, sender, _)| self.access.is_overdue(account, sender))
+            .collect();
         overdue.iter().for_each(|&(account, sender, _)| self.fire_overdue(Some(account), sender));
         !overdue.is_empty()
     }

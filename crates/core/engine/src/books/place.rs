@@ -164,7 +164,7 @@ impl Trading<'_> {
 
     /// The checks that overdue orders can make fail, and never pass.
     #[inline]
-    fn check_limits(
+    pub(super) fn check_limits(
         &mut self,
         sender: SenderId,
         order: &Order,

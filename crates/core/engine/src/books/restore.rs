@@ -69,6 +69,7 @@ impl Books {
         visit("labels", &mut self.labels.table);
         visit("ticks", &mut Whole(&mut self.ticks));
         visit("sweeps", &mut self.sweeps);
+        self.stops.sections(visit);
     }
 }
 
@@ -104,6 +105,7 @@ impl Trading<'_> {
             .map(|note| note.order)
             .chain(books.labels.table.sorted().map(|tag| tag.order));
         Vec::from_iter(noted).into_iter().for_each(|name| _ = books.mark_noted(name));
+        books.derive_stops();
         self.pass_again();
         self.books.levels.take_changes().for_each(drop);
     }

@@ -19,11 +19,16 @@ use crate::scope::Scope;
 use crate::store::{Keyed, Slot};
 
 impl Trading<'_> {
-    /// Ends every order that rests in `scope`, and returns how many were alive.
+    /// Ends the orders and the stops in `scope`, and returns how many were alive.
     pub fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
         if !matches!(cause, Removal::DeadMan | Removal::GrantExpired) {
             self.fire_overdue_in(scope);
         }
+        let stops = if self.books.stops.any() { self.sweep_stops(scope, cause) } else { 0 };
+        stops + self.sweep_orders(scope, cause)
+    }
+
+    fn sweep_orders(&mut self, scope: Scope, cause: Removal) -> usize {
         let most = self.books.stakes.most_in(scope) as usize;
         if most == 0 {
             return 0;

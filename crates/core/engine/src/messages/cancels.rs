@@ -107,8 +107,10 @@ impl Engine {
     fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
         let id = order_id(name.sender, name.key);
         self.trading().fire_overdue_of(id);
-        let order =
-            *self.books.order(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
+        let order = self
+            .books
+            .order_or_stop(name)
+            .filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
         self.trading().remove(id, cause).then_some(order)
     }
 

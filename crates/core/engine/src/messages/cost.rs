@@ -22,7 +22,7 @@ pub(super) fn arrival(routed: &Routed) -> Stamp {
 impl Engine {
     /// `None` for a message that draws on no share.
     #[inline]
-    pub(super) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
+    pub(crate) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
         let (class, holder) = (entry.action.class()?, self.access.senders().holder(entry.sender)?);
         Some(Offer {
             holder,

@@ -106,6 +106,9 @@ impl Engine {
         self.check_uncancelled(Candidate { name, account, market, label: None, ticket: None, committed })
             .ok()?;
         self.access.check_unprotected(name.sender).ok()?;
+        if self.books.stops().awaits(name) {
+            return None;
+        }
         self.trading().surely_rests(terms, stake)
     }
 }

@@ -151,6 +151,9 @@ impl Engine {
             Action::Place(_) | Action::Replace { .. } | Action::PlaceWith(_) | Action::PlaceLabelled(_) => {
                 unreachable!("it is an order")
             }
+            Action::PlaceStop(ref it) => {
+                (Some(it.0.order.account), self.place_stop(name_of(entry), &it.0, claim))
+            }
             _ if let Some(rejection) = claim.veto => (None, Err(rejection)),
             // Its cancel was told that it would never run. A mass quote still pulls the old quotes.
             _ if self.keys.is_cancelled(claim.ticket) && !matches!(action, Action::Quote(_)) => {
@@ -206,7 +209,6 @@ impl Engine {
                 (None, self.take_prices(entry, claim.gateway, prices))
             }
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
-            Action::PlaceStop(_) => (None, Err(Rejection::OutOfRange)),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }
     }

@@ -35,6 +35,9 @@ impl Engine {
         if self.books.labels().any() {
             self.conclude_label(entry, account);
         }
+        if self.books.stops().awaits(name_of(entry)) {
+            self.books.conclude_watched(name_of(entry));
+        }
         self.block.ran(entry, account, effect);
         Fate::Ran { content: claim.content, outcome }
     }

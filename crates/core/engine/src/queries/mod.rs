@@ -14,7 +14,7 @@ use tidewater_types::query::{
     OpenOrder, PositionView, Query, QueryError,
 };
 use tidewater_types::venue::Policy;
-use tidewater_types::{AccountId, MarketId, Money, Order, SenderId, Side, Size};
+use tidewater_types::{AccountId, Fate, MarketId, Money, Order, SenderId, Side, Size};
 
 pub use self::audit::FrozenAudit;
 use crate::Engine;
@@ -55,6 +55,13 @@ impl Engine {
                 }
                 Ok(Answer::WorkingOrders { height: self.block.parent().height, orders, more, queued })
             }),
+            Query::Stops { account, after } => self.check_reader(asker, account).map(|()| {
+                let may_still_run = |it: OrderRef| {
+                    matches!(self.fate(it.sender, it.key), Fate::Unseen | Fate::Committed { .. })
+                };
+                let (stops, more) = self.books.waiting_stops(&self.access, account, after, may_still_run);
+                Answer::Stops { height, stops, more }
+            }),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Admin(ref query) if asker.reads_all() => {
@@ -79,7 +86,6 @@ impl Engine {
             | Query::Market(_)
             | Query::Details { .. }
             | Query::Usage
-            | Query::Stops { .. }
             | Query::Fills { .. }
             | Query::Past(_)
             | Query::Share

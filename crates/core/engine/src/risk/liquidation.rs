@@ -39,6 +39,14 @@ pub struct Distressed {
     budget: usize,
 }
 
+impl Distressed {
+    /// Asks by account number. The others wait for a later block.
+    pub fn retain(&mut self, mut is_ready: impl FnMut(Pool) -> bool) {
+        self.pools.sort_unstable();
+        self.pools.retain(|&pool| is_ready(pool));
+    }
+}
+
 /// What a block's turns share, and leave for later in it.
 struct Sequel {
     dealer: Dealer,

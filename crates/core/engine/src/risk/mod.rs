@@ -16,6 +16,7 @@ use tidewater_types::{MarketId, UnixMillis};
 
 use self::distress::Turns;
 use self::liquidation::CutAccounts;
+pub use self::liquidation::Distressed;
 pub use self::pledges::Pledge;
 use self::pledges::Pledges;
 use self::settling_budget::SettlingBudget;

@@ -1,5 +1,6 @@
 //! The life of a block: commits move the clock, and a seal runs all that waited for it, phase by phase.
 
+mod stops;
 mod takes;
 
 use std::mem;
@@ -56,6 +57,7 @@ impl Engine {
         self.answer_echoes(notify);
 
         self.trading().end_block(&terms);
+        self.trading().drop_ended_links();
         self.keys.retire(self.clock.now());
         self.fences.forget(self.clock.now());
         self.access.forget(self.clock.now());
@@ -81,8 +83,9 @@ impl Engine {
         self.queues.of(Phase::Makes).sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
         let messages = self.block.executed() as usize + self.queues.len();
-        let distressed = self.risk_pass().appraise(messages);
+        let mut distressed = self.risk_pass().appraise(messages);
         self.run_ready_transfers(notify);
+        self.fire_stops(&mut distressed);
         self.risk_pass().liquidate(distressed, terms.draw);
         self.trading().follow_trades();
         self.run_takes(terms, notify);

@@ -36,6 +36,7 @@ fn kind(record: &Record) -> String {
     match record {
         Record::Ran { effect: Effect::Rejected(rejection), .. } => variant(rejection),
         Record::Ran { effect, .. } => variant(effect),
+        Record::Fired(it) => format!("Fired{}", variant(it.0.result().2)),
         Record::Removed { cause, .. } => format!("Removed{}", variant(cause)),
         Record::Fill(fill) if fill.maker.order.is_none() => "Deleveraged".into(),
         Record::Fill(fill) if fill.taker.order.is_none() => "Liquidated".into(),
@@ -114,7 +115,10 @@ impl Trial {
         let (seed, mut notices) = (self.seed, Vec::new());
         let seal = self.traffic.seal();
         let block = self.engine.seal(seal, &mut |gateway, notice| notices.push((gateway, notice)));
-        let (expected_notices, expected) = self.reference.seal(seal, cuts(&block));
+        let fired = block
+            .records()
+            .filter_map(|it| if let Ok(Record::Fired(it)) = it { Some(it.0.name) } else { None });
+        let (expected_notices, expected) = self.reference.seal(seal, cuts(&block), &fired.collect());
         let mut expected = expected.into_iter();
         for record in block.records().map(Result::unwrap) {
             self.seen.insert(kind(&record));
@@ -230,7 +234,8 @@ fn the_engine_agrees_with_the_reference_model() {
         RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
         BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin \
-        Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded";
+        Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded \
+        FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry TriggerReached NotLinkable";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

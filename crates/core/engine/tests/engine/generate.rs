@@ -12,6 +12,7 @@ use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecess
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
+use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::{Budgets, MarketSpec};
 use tidewater_types::*;
 
@@ -379,6 +380,48 @@ impl Traffic {
         )
     }
 
+    /// Mostly an exit from a recent order, or a change or a pair of a recent stop.
+    fn stop(&mut self, trader: SenderId, account: AccountId) -> (SenderId, Action) {
+        use TimeInForce::*;
+        let mut order = self.order(account);
+        let terms = |it: &Entry| it.action.order().or(it.action.stop().map(|stop| &stop.order)).copied();
+        let like =
+            (0..4).map(|_| self.recent()).find_map(|it| Some((terms(&it)?, it))).filter(|_| !self.one_in(8));
+        let (sender, key) = like.as_ref().map_or((trader, None), |(_, it)| (it.sender, Some(it.key)));
+        let [mut entry, mut pair, mut replaces] =
+            [(); 3].map(|()| self.one_in(25).then(|| self.recent().key));
+        if let Some((its, like)) = like {
+            let side =
+                if like.action.stop().is_some() || self.one_in(6) { its.side } else { its.side.opposite() };
+            order = Order { account: its.account, market: its.market, side, ..order };
+            match (side == its.side, self.rng.random_range(0..3)) {
+                (false, 1..) => entry = key,
+                (true, 1) => replaces = key,
+                (true, 2) => (pair, entry) = (key, like.action.stop().and_then(|it| it.trigger.entry)),
+                _ => {}
+            }
+        }
+        let kind = self.pick(&[TriggerKind::Stop, TriggerKind::Stop, TriggerKind::TakeProfit]);
+        let mut trigger = Trigger { kind, price: Price(0), entry, pair, whole_position: self.one_in(4) };
+        let mark = i64::from(self.marks[usize::from(order.market.0 % MARKETS)]);
+        let off = |thousandths: i64| Price((mark + mark * thousandths / 1000).min(u32::MAX.into()) as u32);
+        trigger.price =
+            off(self.pick(&[-2, 1, 3, 10, 30]) * if trigger.awaits_rise(order.side) { 1 } else { -1 });
+        if !self.one_in(20) {
+            let limit = off(order.side.sign() * self.pick(&[-20, 0, 30, 400]));
+            (order.time_in_force, order.price) = self.pick(&[
+                (Market, Price(100)),
+                (Market, Price(5000)),
+                (GoodTillCancelled, limit),
+                (ImmediateOrCancel, limit),
+            ]);
+            order.reduce_only = entry.is_some() || trigger.whole_position || self.one_in(2);
+            order.size.0 *= u32::from(!trigger.whole_position);
+        }
+        let (label, deadline) = (self.one_in(5).then(|| self.label()), self.one_in(10).then(|| self.time()));
+        (sender, Stop { order, trigger, replaces, deadline, label }.into())
+    }
+
     /// Its quotes are of few kinds, so that many stay as they were.
     fn ladder(&mut self, account: AccountId) -> Ladder {
         let market = self.market();
@@ -433,6 +476,7 @@ impl Traffic {
             _ if self.has_leverage && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
                 self.leverage(trader, account)
             }
+            _ if !self.made.is_empty() && self.one_in(6) => self.stop(trader, account),
             125..128 => {
                 let placement = Placement { order: self.order(account), after: None, deadline: None };
                 (trader, placement.labelled(Some(self.label())))

@@ -20,6 +20,7 @@ mod scale;
 mod script;
 mod set_back;
 mod snapshots;
+mod stops;
 mod sweeps;
 mod timers;
 mod venue;

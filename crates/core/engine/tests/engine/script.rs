@@ -14,6 +14,7 @@ use tidewater_types::orders::{
 };
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::seal::Seal;
+use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::venue::{Venue, audit, order};
@@ -153,7 +154,7 @@ impl Script {
                 let mut order = order(
                     account,
                     side,
-                    size.parse().unwrap(),
+                    if size == "all" { 0 } else { size.parse().unwrap() },
                     scaled(price.trim_end_matches('%'), 2) as u32,
                 );
                 order.reduce_only = has("reduce-only");
@@ -167,7 +168,16 @@ impl Script {
                 let replaced = after("replacing").map(|old| Predecessor::Replace(self.key(old)));
                 let amended = after("amending").map(|old| Predecessor::Amend(self.key(old)));
                 let deadline = after("for-up-to").map(|time| now + millis(time));
-                Placement { order, after: replaced.or(amended), deadline }.into()
+                let price = |word| after(word).map(|price| Price(scaled(price, 2) as u32));
+                match price("stop").map(Trigger::stop).or(price("take-profit").map(Trigger::take_profit)) {
+                    None => Placement { order, after: replaced.or(amended), deadline }.into(),
+                    Some(trigger) => {
+                        let [entry, pair, replaces] =
+                            ["entry", "pair", "replacing"].map(|word| after(word).map(|it| self.key(it)));
+                        let trigger = Trigger { entry, pair, whole_position: size == "all", ..trigger };
+                        Stop { order, trigger, replaces, deadline, label: None }.into()
+                    }
+                }
             }
             _ => panic!("unknown command {words:?}"),
         };
@@ -221,6 +231,15 @@ impl Script {
                 format!("{} {verb} {} at {price} {to} {}", party(fill.taker), fill.size, party(fill.maker))
             }
             Record::Reduced { order, size, .. } => format!("{}: cut by {size}", label(order.key)),
+            Record::Fired(ref it) => {
+                let ((filled, left, status), limit) =
+                    (it.0.result(), Decimal::new(it.0.order.price.0.into(), 2).normalize());
+                let status = if it.0.waits_again { "Waiting".into() } else { format!("{status:?}") };
+                format!(
+                    "{}: fired with limit {limit}, filled {filled}, left {left}, {status}",
+                    label(it.0.name.key)
+                )
+            }
             Record::Sweep(sweep) => format!("{} removals pending", sweep.pending),
             Record::Quoted(Quoted { name, order: Order { size, price, .. }, rejection }) => {
                 let fate = rejection.map_or("rests".into(), |why| format!("rejected, {why:?}"));

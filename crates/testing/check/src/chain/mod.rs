@@ -15,7 +15,7 @@ use std::io;
 use std::ops::RangeInclusive;
 
 use tidewater_types::action::Operation;
-use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
+use tidewater_types::block::{Block, BlockHeader, OrderRef, Record, Removal};
 use tidewater_types::{Action, Digest, Effect, Entry, Height, Outcome, Rejection, TimeInForce, UnixMillis};
 
 pub(crate) use bills::Bills;
@@ -124,6 +124,10 @@ pub(crate) fn index(
             found: None,
             trading,
         };
+        // A stop's fill is never stale, since it was not sent to take what it met.
+        let fired =
+            records.iter().filter_map(|it| if let Record::Fired(it) = it { Some(it.0.name) } else { None });
+        let fired = foldhash::HashSet::from_iter(fired);
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => {
@@ -142,7 +146,9 @@ pub(crate) fn index(
                 Record::Capacity { per_s } => summary.found = Some(per_s),
                 Record::Detail { message, detail } => chain.bills.note_detail(message, detail),
                 Record::Fill(fill) => {
-                    if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order) {
+                    if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order)
+                        && !fired.contains(&taker)
+                    {
                         by_key.file(maker, Evidence::Made { fill: chain.fills })?;
                         by_key.file(taker, Evidence::Took { fill: chain.fills })?;
                         chain.fills += 1;
@@ -185,7 +191,7 @@ fn check_body(block: &Block, findings: &mut Findings) {
 
 fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
     let takes = |record: &Record| match record {
-        Record::Fill(_) => true,
+        Record::Fill(_) | Record::Fired(_) => true,
         Record::Ran { entry, effect: Effect::Placed { .. }, .. } => {
             entry.action.order().is_some_and(|order| order.time_in_force != TimeInForce::PostOnly)
         }
@@ -198,10 +204,23 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
                 Action::Cancel { .. }
                     | Action::CancelMany { .. }
                     | Action::CancelAll { .. }
+                    | Action::CancelLabelled(_)
                     | Action::Revoke { .. }
             )
         {
             findings.add(Promise::BlockOrder, || format!("block {height} runs {entry:?} after a take"));
+        }
+    }
+    let liquidates = |record: &Record| match record {
+        Record::Fill(fill) => fill.taker.order.is_none(),
+        Record::Removed { cause, .. } => *cause == Removal::Liquidation,
+        _ => false,
+    };
+    for record in records.iter().skip_while(|record| !liquidates(record)) {
+        if let Record::Fired(fired) = record {
+            findings.add(Promise::BlockOrder, || {
+                format!("block {height} fires {:?} after a liquidation", fired.0.name)
+            });
         }
     }
 }

@@ -44,6 +44,7 @@ struct Case<'a> {
     cancelled: Option<Position>,
     /// When the last cancel-all that it outlived was sent.
     outlived_us: Option<Micros>,
+    has_waited: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -105,6 +106,7 @@ impl<'a> Case<'a> {
             executions: Vec::new(),
             cancelled: None,
             outlived_us: None,
+            has_waited: false,
         }
     }
 
@@ -112,7 +114,7 @@ impl<'a> Case<'a> {
         self.copies.clear();
         self.lookups.clear();
         self.executions.clear();
-        (self.cancelled, self.outlived_us) = (None, None);
+        (self.cancelled, self.outlived_us, self.has_waited) = (None, None, false);
         for &(name, evidence) in records {
             self.name = name;
             match evidence {
@@ -124,6 +126,7 @@ impl<'a> Case<'a> {
                 Evidence::CancelledUnseen { position } => {
                     self.cancelled = self.cancelled.into_iter().chain([position]).min()
                 }
+                Evidence::Waited => self.has_waited = true,
                 Evidence::Outlived { cancel_all } => {
                     self.outlived_us = self.outlived_us.max(cancel_alls.get(&cancel_all).copied())
                 }

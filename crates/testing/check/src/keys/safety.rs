@@ -90,6 +90,7 @@ impl Case<'_> {
         }
         let cancelled = self.cancelled?;
         let live = matches!(ran.outcome.effect, Effect::Placed { filled, resting, .. } if filled.0 > 0 || resting.0 > 0);
-        (live && ran.position > cancelled).then_some("rested or filled after its cancel succeeded")
+        ((live || self.has_waited) && ran.position > cancelled)
+            .then_some("rested or filled after its cancel succeeded")
     }
 }

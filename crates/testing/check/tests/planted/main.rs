@@ -11,5 +11,6 @@ mod report;
 mod safety;
 mod script;
 mod service;
+mod stops;
 mod sweeps;
 mod timing;

@@ -7,6 +7,7 @@ use tidewater_check::history::{Expect, Group, Sender};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -248,6 +249,7 @@ impl Traders {
                     !self.profile.judges_service(),
                 )
             }
+            ..70 if key.0[15].is_multiple_of(5) => (trader, self.stop((trader, key), account).into()),
             ..70 => {
                 self.orders.push((trader, key));
                 let resting =
@@ -268,6 +270,27 @@ impl Traders {
                 (SenderId::ORACLE, Action::Prices(prices.collect()))
             }
         }
+    }
+
+    /// Its trigger is near the mark. It may name its sender's newest order, which is often still on its way.
+    fn stop(&mut self, name @ (sender, _): (SenderId, Key), account: u32) -> Stop {
+        let newest = self.orders.iter().rfind(|it| it.0 == sender).map(|it| it.1);
+        self.orders.push(name);
+        let (tie, time_in_force) = (
+            self.random.random_range(0..5),
+            pick(&mut self.random, &[TimeInForce::Market, TimeInForce::GoodTillCancelled]),
+        );
+        let ([entry, pair, replaces], mut order) =
+            ([0, 1, 2].map(|it| newest.filter(|_| it == tie)), self.order(account, time_in_force));
+        let (kind, whole_position) = (
+            pick(&mut self.random, &[TriggerKind::Stop, TriggerKind::TakeProfit]),
+            self.random.random_ratio(1, 5),
+        );
+        let price =
+            Price(pick(&mut self.random, &[FIRST_PRICE, self.price]) + self.random.random_range(0..9) - 4);
+        order.reduce_only = whole_position || entry.is_some() || self.random.random_ratio(1, 3);
+        order.size.0 *= u32::from(!whole_position);
+        Stop { replaces, ..Stop::new(order, Trigger { kind, price, entry, pair, whole_position }) }
     }
 
     /// A message that trades nothing, from an owner with money to spare. Cancels remove the quotes.

@@ -6,6 +6,7 @@ use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{AccountId, Entry, Rejection};
 
 use crate::Engine;
+use crate::block::name_of;
 use crate::fences::{Barrier, Candidate};
 use crate::incoming::Incoming;
 use crate::messages::claim::Claim;
@@ -56,8 +57,12 @@ impl Engine {
 
     /// The message has its outcome. Its label is recorded, and kept only if an order rests under it.
     pub(in crate::messages) fn conclude_label(&mut self, entry: &Entry, account: Option<AccountId>) {
-        let labelled = Incoming::of(entry).filter(|order| order.label.is_some() || order.after.is_some());
-        let Some(Incoming { name: order, .. }) = labelled else { return };
+        let may_have_one =
+            Incoming::of(entry).is_some_and(|order| order.label.is_some() || order.after.is_some());
+        if !may_have_one && entry.action.stop().is_none() {
+            return;
+        }
+        let order = name_of(entry);
         let Some(label) = self.books.labels().of(order) else { return };
         if let Some(account) = account {
             self.block.record(&Record::Labelled { order, account, label });

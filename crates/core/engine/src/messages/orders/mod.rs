@@ -6,6 +6,7 @@
 mod labels;
 mod quotes;
 mod replace;
+mod stops;
 
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;

@@ -6,7 +6,7 @@ use tidewater_types::{Key, Order, Rejection, SenderId, Size};
 use crate::Engine;
 use crate::books::{Priority, order_id};
 use crate::incoming::{Incoming, may_rest};
-use crate::limits::MAX_AGENTS_SEARCHED;
+use crate::limits::{MAX_AGENTS_SEARCHED, STEPS_PER_ORDER_MET};
 use crate::messages::claim::Claim;
 use crate::store::Sighting;
 
@@ -37,6 +37,9 @@ impl Engine {
                 }
             }
         };
+        if ended.is_ok() && self.books.stops().watching(own).is_some() {
+            self.block.meter.steps += STEPS_PER_ORDER_MET * self.books.pass_on_links(own, order);
+        }
         match ended {
             Ok(Some(old))
                 if old.has_all_of(order.terms, Size(order.terms.size.0.saturating_sub(claim.filled.0))) =>
@@ -67,8 +70,7 @@ impl Engine {
     /// The order that the sender names by this key: its own, or else one on an account that it owns.
     pub(super) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
         let is_senders = |name: &OrderRef| {
-            let order = self.books.order(order_id(name.sender, key));
-            let order = order.filter(|order| !self.books.is_ended(&self.access, order));
+            let order = self.books.live_order_or_stop(&self.access, *name);
             order.is_some_and(|order| {
                 name.sender == sender || self.accounts.owner(order.account) == Ok(sender)
             })

@@ -7,6 +7,7 @@ mod leverage;
 mod paths;
 mod plants;
 mod scenarios;
+mod stops;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;

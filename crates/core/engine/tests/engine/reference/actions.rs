@@ -56,10 +56,11 @@ impl Exchange {
     }
 
     pub fn sweep(&mut self, cause: Removal, is_swept: impl Fn(&Open) -> bool) -> Effect {
+        let stops = self.sweep_stops(cause, &is_swept);
         let mut swept: Vec<Open> = self.open.extract_if(.., |open| is_swept(open)).collect();
         swept.sort_by_key(|open| (open.order.account, open.name.sender, open.order.market, open.name.key));
         swept.iter().for_each(|open| self.note_removal(open, cause));
-        Effect::Swept { orders: swept.len() as u32 }
+        Effect::Swept { orders: (stops + swept.len()) as u32 }
     }
 
     pub fn run_timers(&mut self) {
@@ -156,11 +157,13 @@ impl Exchange {
                 *latest = key;
                 markets.sort();
                 markets.dedup();
-                self.sweep(Removal::Revoked, |Open { name, order }| {
-                    (order.account, name.sender) == (account, agent)
-                        && !markets.is_empty()
-                        && !markets.contains(&order.market)
-                });
+                for left_out in
+                    self.market_ids().into_iter().filter(|it| !markets.is_empty() && !markets.contains(it))
+                {
+                    self.sweep(Removal::Revoked, |Open { name, order }| {
+                        (order.account, name.sender, order.market) == (account, agent, left_out)
+                    });
+                }
                 self.limits.remove(&(account, agent));
                 self.grants.insert((account, agent), (markets, expires));
             }

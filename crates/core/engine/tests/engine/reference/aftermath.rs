@@ -46,6 +46,7 @@ impl Exchange {
     }
 
     pub fn follow_trades(&mut self) {
+        self.follow_fills();
         for sender in self.guards.keys().copied().collect::<Vec<_>>() {
             if std::mem::take(&mut self.guards.get_mut(&sender).unwrap().is_unswept) {
                 self.sweep(Removal::Protection, |open| open.name.sender == sender);
@@ -96,6 +97,7 @@ impl Exchange {
     }
 
     pub fn remove(&mut self, name: OrderRef, cause: Removal) {
-        self.drop_order(self.open.iter().position(|open| open.name == name).unwrap(), cause);
+        let open = self.take_out(name).unwrap();
+        self.note_removal(&open, cause);
     }
 }

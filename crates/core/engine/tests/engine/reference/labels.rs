@@ -9,20 +9,24 @@ use super::{Reference, name};
 
 impl Reference {
     fn is_open(&self, name: OrderRef) -> bool {
-        self.exchange.open.iter().any(|open| open.name == name)
+        self.exchange.find(name).is_some()
     }
 
     /// Call it before the order that this one replaces is cancelled.
     pub fn label_for(&self, entry: &Entry) -> Option<Label> {
         let inherited = entry.action.predecessor().and_then(|old| {
             let own = OrderRef { sender: entry.sender, key: old.key() };
-            let owned = self.exchange.open.iter().filter(|open| {
+            let owned = self.exchange.orders_and_stops().into_iter().filter(|open| {
                 open.name.key == own.key && self.exchange.owner(open.order.account) == Ok(own.sender)
             });
             let is_own = self.is_open(own) || self.is_queued(own) && own != name(entry);
             self.labels.get(&if is_own { own } else { owned.map(|open| open.name).min()? }).copied()
         });
-        if let Action::PlaceLabelled(it) = &entry.action { Some(it.label) } else { inherited }
+        if let Action::PlaceLabelled(it) = &entry.action {
+            Some(it.label)
+        } else {
+            entry.action.stop().and_then(|stop| stop.label).or(inherited)
+        }
     }
 
     pub fn attach(&mut self, name: OrderRef, label: Label) {

@@ -14,6 +14,7 @@ mod oracles;
 mod orders;
 mod pledges;
 mod risk;
+mod stops;
 mod trading;
 mod views;
 
@@ -59,6 +60,9 @@ struct Exchange {
     markets: Vec<Market>,
     accounts: Vec<Account>,
     open: Vec<Open>,
+    stops: Vec<stops::Waiting>,
+    /// The fills that stops have yet to follow.
+    unfollowed: Vec<block::Fill>,
     arrivals: Arrivals,
     grants: BTreeMap<(AccountId, SenderId), (Vec<MarketId>, Option<u64>)>,
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
@@ -128,7 +132,7 @@ fn name(entry: &Entry) -> OrderRef {
 }
 
 fn order_of(entry: &Entry) -> Order {
-    *entry.action.order().unwrap()
+    *entry.action.order().or(entry.action.stop().map(|stop| &stop.order)).unwrap()
 }
 
 /// The step of the seal in which an action runs, or 0 if it runs at once.
@@ -225,7 +229,12 @@ impl Reference {
     }
 
     /// The records lack the levels, which tests compare through the books.
-    pub fn seal(&mut self, seal: Seal, cut_at: BTreeMap<OrderRef, u32>) -> (Notices, Vec<Record>) {
+    pub fn seal(
+        &mut self,
+        seal: Seal,
+        cut_at: BTreeMap<OrderRef, u32>,
+        fired: &BTreeSet<OrderRef>,
+    ) -> (Notices, Vec<Record>) {
         self.exchange.cut_at = cut_at;
         let mut notices = Vec::new();
         self.exchange.begin_seal(seal);
@@ -242,6 +251,7 @@ impl Reference {
                     let distressed = self.exchange.distressed();
                     self.exchange.settle_markets();
                     self.run_ready_transfers(&mut notices);
+                    self.fire_stops(&distressed, fired);
                     self.exchange.liquidate(distressed);
                     self.exchange.follow_trades();
                 }
@@ -265,6 +275,7 @@ impl Reference {
         let is_done = |(_, name): &mut (_, OrderRef)| matches!(self.fates[name], Fate::Ran { .. });
         let echoes: Vec<_> = self.echoes.extract_if(.., is_done).collect();
         notices.extend(echoes.into_iter().map(|(gateway, name)| self.notice(gateway, name)));
+        self.drop_ended_links();
         self.exchange.arrivals.seal(seal, self.exchange.now);
         self.height += 1;
         self.sealed_at = self.exchange.now;
@@ -291,6 +302,10 @@ impl Reference {
         let name = name(entry);
         let mut account = None;
         let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
+            Action::PlaceStop(ref stop) => {
+                account = Some(stop.0.order.account);
+                self.place_stop(entry, &stop.0)
+            }
             _ if self.cancelled_early.contains(&name)
                 && entry.action.order().is_none()
                 && !matches!(entry.action, Action::Quote(_)) =>

@@ -51,8 +51,8 @@ impl Reference {
         cause: Removal,
     ) -> Result<Option<Open>, Rejection> {
         let (owner, target) = (by.sender, OrderRef { sender: by.sender, key });
-        if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
-            return Ok(Some(self.exchange.open.remove(at)));
+        if let Some(open) = self.exchange.take_out(target) {
+            return Ok(Some(open));
         }
         if owner == SenderId::OPERATOR && !self.is_queued(target) {
             self.check_cancellable(by.key, key)?;
@@ -60,7 +60,7 @@ impl Reference {
             return Err(Ambiguous);
         }
         let agents = if target == by || self.is_queued(target) { Vec::new() } else { self.agents(owner) };
-        let mut named = self.exchange.open.clone();
+        let mut named = self.exchange.orders_and_stops();
         named.retain(|open| open.name.key == key && self.exchange.owner(open.order.account) == Ok(owner));
         named.retain(|_| !agents.is_empty());
         named.sort_by_key(|open| open.name);
@@ -88,7 +88,7 @@ impl Reference {
         }
         let mut orders = 0;
         for &name in names {
-            let open = self.exchange.open.iter().find(|open| open.name == name);
+            let open = self.exchange.find(name);
             if open.is_some_and(|open| name.sender == by.sender || self.rules(by.sender, open.order.account))
             {
                 self.exchange.remove(name, Removal::Cancelled);
@@ -106,6 +106,7 @@ impl Reference {
     pub fn succeed(&mut self, entry: &Entry, after: Predecessor) {
         let (name, order, cause) = (name(entry), order_of(entry), Removal::Replaced { by: entry.key });
         let own = OrderRef { sender: name.sender, key: after.key() };
+        let had_place = self.exchange.open.clone();
         let was_queued = self.is_queued(own);
         let queued = self.queued(own).and_then(|entry| entry.action.order().copied());
         let was_stopped = self.exchange.check_sender(own.sender).is_ok()
@@ -121,6 +122,7 @@ impl Reference {
                 return;
             }
         };
+        self.exchange.pass_on_links(own, name, &order);
         if let Predecessor::Amend(_) = after {
             let filled = self.exchange.filled(old.as_ref().map_or(own, |old| old.name));
             self.exchange.filled.insert(name, filled);
@@ -135,7 +137,7 @@ impl Reference {
             if old.name == own {
                 self.exchange.note_removal(&old, cause);
             }
-            if is_smaller(old.order, old.order.size.0) {
+            if is_smaller(old.order, old.order.size.0) && had_place.iter().any(|it| it.name == old.name) {
                 self.exchange.arrivals.inherit(name, old.name);
                 self.heirs.extend((order.time_in_force != TimeInForce::PostOnly).then_some(name));
             }
@@ -223,7 +225,7 @@ impl Reference {
     }
 
     /// The checks that depend on neither the market nor the account's money.
-    fn check_standing(&self, entry: &Entry) -> Result<(), Rejection> {
+    pub fn check_standing(&self, entry: &Entry) -> Result<(), Rejection> {
         let (name, order) = (name(entry), order_of(entry));
         self.exchange.check_sender(entry.sender)?;
         self.exchange.check_trader(entry.sender, &order)?;
@@ -234,6 +236,7 @@ impl Reference {
             Protected,
         )?;
         let deadline = entry.action.placement().and_then(|placement| placement.deadline);
+        let deadline = deadline.or(entry.action.stop().and_then(|stop| stop.deadline));
         ensure(self.exchange.now <= deadline.unwrap_or(u64::MAX), Late)
     }
 

@@ -332,6 +332,7 @@ impl Exchange {
                 self.drop_order(at, Removal::Delisted);
             }
         }
+        self.clear_stops(market);
         while self.liquidates_in(market)
             && !self.market(market).is_unsettled
             && let Some(&long) = self.holders(market, 1).first()

@@ -89,6 +89,30 @@ impl Exchange {
         Ok(limit)
     }
 
+    pub fn check_grant(&self, sender: SenderId, order: &Order, limit: i128) -> Result<(), Rejection> {
+        let (&Order { account, market, side, .. }, size) = (order, i128::from(order.size.0));
+        let (mark, sign) = (self.market(market).mark, direction(side));
+        let against = -sign * self.size(self.holder(account, market), market);
+        let limits = self.limits.get(&(account, sender)).copied().unwrap_or_default();
+        let fits = |lots: i128, most: Option<Money>| {
+            lots * self.market(market).lot() <= most.map_or(i128::MAX, |most| most.0)
+        };
+        let reached = self.open_size(account, market, side) + size - against;
+        ensure(fits(size, limits.max_order_value), GrantLimit)?;
+        let is_opening = |it: &&Open| {
+            (it.order.account, it.order.market, it.order.side) == (account, market, side)
+                && !it.order.reduce_only
+        };
+        let opening: i128 =
+            self.open.iter().filter(is_opening).map(|open| i128::from(open.order.size.0)).sum();
+        let reached = if order.reduce_only { reached.min(opening - against.min(0)) } else { reached };
+        ensure(fits(reached, limits.max_position_value), GrantLimit)?;
+        ensure(
+            sign * (limit - mark) * 10_000 <= mark * i128::from(limits.max_distance_bps.unwrap_or(u16::MAX)),
+            GrantLimit,
+        )
+    }
+
     pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, self_trade, .. } = order;
         let inherited = self.filled(name);
@@ -96,8 +120,7 @@ impl Exchange {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
         let limit = self.afforded(&order, self.limit_price(&order)?);
-        let (spec, mark, sign) =
-            (self.market(market).spec.clone(), self.market(market).mark, direction(side));
+        let (spec, sign) = (self.market(market).spec.clone(), direction(side));
 
         ensure(order.size.0 != 0 && (order.reduce_only || order.size >= spec.min_size), TooSmall)?;
         let against = -sign * self.size(self.holder(account, market), market);
@@ -110,24 +133,7 @@ impl Exchange {
         }
         order.size = Size(size as u32);
 
-        let limits = self.limits.get(&(account, name.sender)).copied().unwrap_or_default();
-        let fits = |lots: i128, most: Option<Money>| {
-            lots * self.market(market).lot() <= most.map_or(i128::MAX, |most| most.0)
-        };
-        let reached = self.open_size(account, market, side) + size - against;
-        ensure(fits(size, limits.max_order_value), GrantLimit)?;
-        let is_opening = |it: &&Open| {
-            (it.order.account, it.order.market, it.order.side) == (account, market, side)
-                && !it.order.reduce_only
-        };
-        let opening: i128 =
-            self.open.iter().filter(is_opening).map(|open| i128::from(open.order.size.0)).sum();
-        let reached = if order.reduce_only { reached.min(opening) } else { reached };
-        ensure(fits(reached, limits.max_position_value), GrantLimit)?;
-        ensure(
-            sign * (limit - mark) * 10_000 <= mark * i128::from(limits.max_distance_bps.unwrap_or(u16::MAX)),
-            GrantLimit,
-        )?;
+        self.check_grant(name.sender, &order, limit)?;
 
         self.check_margin(name, order, limit)?;
 
@@ -263,6 +269,7 @@ impl Exchange {
     /// `kinds` are the maker's and the taker's.
     pub fn fill(&mut self, fill: Fill, kinds: [FillKind; 2]) {
         self.records.push(Record::Fill(fill));
+        self.unfollowed.push(fill);
         let value = i128::from(fill.price.0) * self.market(fill.market).tick();
         let bought = direction(fill.taker_side) * i128::from(fill.size.0);
         let mut followed = Vec::new();

@@ -37,6 +37,11 @@ impl Reference {
             answers.push((Query::Account { account }, if_allowed(Answer::Account(self.account(account)))));
             let margin = Answer::Margin(exchange.margin_view(account, Height(self.height)));
             answers.push((Query::Margin { account }, if_allowed(margin)));
+            let (height, stops) = (Height(self.height), self.stops_of(account));
+            answers.push((
+                Query::Stops { account, after: None },
+                if_allowed(Answer::Stops { height, stops, more: false }),
+            ));
             let after = exchange.open.first().map(|open| open.name);
             for after in [None, after] {
                 let mut orders = self.orders(account);

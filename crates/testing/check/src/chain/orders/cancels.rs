@@ -15,7 +15,7 @@ impl Orders<'_> {
     pub(super) fn check_cancel(&mut self, entry: &Entry, effect: Effect) -> io::Result<()> {
         let (sender, position) = (entry.sender, self.position);
         match (&entry.action, effect) {
-            (&Action::Cancel { order: key }, Effect::Cancelled { size, .. }) => {
+            (&Action::Cancel { order: key }, Effect::Cancelled { market, size }) => {
                 let order = OrderRef { sender, key };
                 match self.remove(order)? {
                     Some(resting) if resting.size != size.0 => {
@@ -29,7 +29,7 @@ impl Orders<'_> {
                         })
                     }
                     Some(_) => {}
-                    None if size.0 > 0 && self.last_removed.is_some_and(|it| it.key == key) => {}
+                    None if market.is_some() && self.last_removed.is_some_and(|it| it.key == key) => {}
                     None => {
                         self.check_agents_order_is_gone(sender, key);
                         self.overtook(sender, order)?;
@@ -61,7 +61,7 @@ impl Orders<'_> {
                     self.sweeps.cancel_all((agent, account, market), name(entry), position, self.height);
                 }
             }
-            (action, Effect::Placed { .. }) if let Some(old) = action.predecessor() => {
+            (action, Effect::Placed { .. } | Effect::Done) if let Some(old) = action.predecessor() => {
                 self.check_gone(sender, OrderRef { sender, key: old.key() });
             }
             _ => {}

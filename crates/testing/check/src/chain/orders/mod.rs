@@ -1,6 +1,7 @@
 //! Follows every resting order through the blocks, for `cancel_missed` and `revocation`.
 
 mod cancels;
+mod stops;
 mod sweeps;
 
 use std::io;
@@ -34,6 +35,8 @@ struct Resting {
     placed: Position,
     /// The key of the message that placed it, which for a mass quote is not the order's own.
     message: Key,
+    /// It waits for its trigger. No record of a large sweep stands for it.
+    is_stop: bool,
 }
 
 struct Orders<'a> {
@@ -94,6 +97,7 @@ impl Orders<'_> {
                     self.remove(order)?;
                     self.last_removed = Some(order);
                 }
+                Record::Fired(ref fired) => self.stop_fired(&fired.0)?,
                 Record::Reduced { order, size, .. } => {
                     self.resting.entry(order).and_modify(|it| it.size = it.size.saturating_sub(size.0));
                 }
@@ -138,7 +142,8 @@ impl Orders<'_> {
     fn ran(&mut self, entry: &Entry, effect: Effect) -> io::Result<()> {
         self.check_cancel(entry, effect)?;
         self.last_removed = None;
-        match (entry.action.order(), effect) {
+        match (entry.action.order_or_stop(), effect) {
+            (Some(order), Effect::Done) => self.stop_placed(name(entry), order)?,
             (Some(order), Effect::Placed { filled, resting, .. }) => {
                 self.placed(name(entry), entry.key, order, filled, resting)?
             }
@@ -173,6 +178,17 @@ impl Orders<'_> {
         if filled.0 == 0 && size.0 == 0 {
             return Ok(());
         }
+        self.check_not_cancelled_by_owner(name, account);
+        let resting =
+            Resting { account, market, size: size.0, placed: self.position, message, is_stop: false };
+        if size.0 == 0 {
+            return self.check_life(name, resting);
+        }
+        self.resting.insert(name, resting);
+        Ok(())
+    }
+
+    fn check_not_cancelled_by_owner(&mut self, name: OrderRef, account: AccountId) {
         let owner = (!self.cancelled_by_owner.is_empty()).then(|| self.authority.owner(account)).flatten();
         if owner
             .is_some_and(|owner| owner != name.sender && self.cancelled_by_owner.contains(&(owner, name.key)))
@@ -185,12 +201,6 @@ impl Orders<'_> {
                 )
             });
         }
-        let resting = Resting { account, market, size: size.0, placed: self.position, message };
-        if size.0 == 0 {
-            return self.check_life(name, resting);
-        }
-        self.resting.insert(name, resting);
-        Ok(())
     }
 
     fn filled(&mut self, order: OrderRef, account: AccountId, size: Size) -> io::Result<()> {
@@ -215,7 +225,9 @@ impl Orders<'_> {
     }
 
     fn killer(&self, order: OrderRef, resting: Resting) -> Option<Kill> {
-        self.sweeps.killer((order.sender, resting.account, resting.market), resting.placed)
+        self.sweeps
+            .killer((order.sender, resting.account, resting.market), resting.placed)
+            .filter(|_| !resting.is_stop)
     }
 
     fn remove(&mut self, order: OrderRef) -> io::Result<Option<Resting>> {

@@ -10,7 +10,7 @@ use super::{FEW, Search, Verdict, assert_nothing_found};
 use crate::desk::Trader;
 
 impl Search {
-    fn run_with_leverage(&mut self) -> Verdict {
+    pub(super) fn isolate_some(&mut self) {
         let mut positions = Vec::new();
         for &(_, account) in &self.gang {
             positions.extend((0..self.moving).map(|market| (account, MarketId(market))));
@@ -20,6 +20,10 @@ impl Search {
         positions.sort();
         self.watch.expect_isolated(&self.venue.engine, positions.clone());
         positions.into_iter().for_each(|it| self.choose(it, true));
+    }
+
+    fn run_with_leverage(&mut self) -> Verdict {
+        self.isolate_some();
         (0..self.pick(&[0, 3, 9])).for_each(|_| self.set_tiers());
         self.block(20)?;
         let courses = [

@@ -1,0 +1,211 @@
+//! From a passed trigger to an order.
+//!
+//! A seal reads only the nearest trigger of each market, each way. Those that the mark has reached become *due*, and fire in
+//! rounds, in each of which a holder has one turn.
+//!
+//! A reduce-only stop is there to get its account out. So it is not rejected for a limit that it cannot afford, and a market
+//! one does not lapse for a thin book.
+
+use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::later::Delimited;
+use tidewater_types::stamp::Stamp;
+use tidewater_types::stops::{Fired, Trigger};
+use tidewater_types::{
+    Effect, GatewayId, Key, MarketId, Order, Price, Rejection, SenderId, Size, TimeInForce,
+};
+
+use super::{Stage, Stops, Waiting, rank};
+use crate::accounts::Pool;
+use crate::books::{Guesses, Trading, order_id};
+use crate::incoming::Incoming;
+use crate::limits::{MAX_STOP_PAUSE_DOUBLINGS, STOP_PAUSE_MS, STOPS_FOUND_PER_SEAL};
+use crate::markets::reaches;
+use crate::store::{NONE, Slot};
+
+impl Stops {
+    fn nearest_reached(&self, market: MarketId, rises: bool, mark: Price) -> Option<Slot> {
+        let (&(nearest, _), &slot) =
+            self.armed[usize::from(market.0)][usize::from(rises)].first_key_value()?;
+        (nearest <= rank(rises, mark)).then_some(slot)
+    }
+
+    fn make_due(&mut self, slot: Slot) {
+        let current = self.due.first_key_value().map_or(0, |(&(round, _), _)| round);
+        let round = current + u64::from(self.counts(self.table[slot].holder).due);
+        self.set_stage(slot, Stage::Due { round });
+    }
+
+    pub fn next_due(&self) -> Option<OrderRef> {
+        self.due.first_key_value().map(|(_, &slot)| self.table[slot].name)
+    }
+}
+
+impl Trading<'_> {
+    /// Stops wait exactly as long as liquidations do. So makers have had time to fill the book, and stops still go first.
+    fn fires_in(&self, market: MarketId) -> bool {
+        let market = &self.markets[market];
+        self.controls.is_liquidating(self.now)
+            && market.check_trading(self.now).is_ok()
+            && self.now >= market.liquidates_from
+    }
+
+    /// Ends pauses, and finds the stops that the marks have reached. Markets share the work equally.
+    pub fn find_due_stops(&mut self) {
+        let stops = &mut self.books.stops;
+        let rested = stops.paused.range(..=(self.now, u64::MAX)).take(STOPS_FOUND_PER_SEAL / 2);
+        for slot in Vec::from_iter(rested.map(|(_, &slot)| slot)) {
+            match stops.table[slot].misses {
+                0 => stops.make_due(slot),
+                _ => stops.set_stage(slot, Stage::Armed),
+            }
+        }
+        let lines =
+            self.markets.ids().take(stops.armed.len()).flat_map(|market| [(market, false), (market, true)]);
+        let reached = |trading: &Self, (market, rises)| {
+            trading.books.stops.nearest_reached(market, rises, trading.markets.terms(market).mark)
+        };
+        let lines =
+            Vec::from_iter(lines.filter(|&line| reached(self, line).is_some() && self.fires_in(line.0)));
+        for &line in &lines {
+            let mut left = STOPS_FOUND_PER_SEAL.div_ceil(lines.len());
+            while left > 0
+                && let Some(slot) = reached(self, line)
+            {
+                self.fire_overdue_around(&{ self.books.stops.table[slot].order });
+                if self.books.stops.table.get(slot).is_some() {
+                    self.books.stops.make_due(slot);
+                    left -= 1;
+                }
+            }
+        }
+    }
+
+    /// The pool's reduce-only stops that the mark has reached, whatever their turns, and whether each has had a try. Of those
+    /// that have, it gives one for each position.
+    pub fn reached_stops(&mut self, pool: Pool) -> Vec<(OrderRef, bool)> {
+        let (stops, mut tried_in) = (&self.books.stops, None);
+        let reached =
+            stops.on(pool.account, pool.isolated).map(|slot| &stops.table[slot]).filter_map(|stop| {
+                let (market, is_tried) =
+                    (stop.order.market, stop.misses > 0 || matches!(stop.stage, Stage::Paused { .. }));
+                let is_ready = stop.order.reduce_only
+                    && stop.stage != Stage::AwaitsEntry
+                    && stop.is_reached_by(self.markets[market].mark)
+                    && self.fires_in(market)
+                    && self.accounts.pool_of(pool.account, market) == pool
+                    && !self.books.has_stop_ended(self.access, stop);
+                (is_ready && (!is_tried || tried_in.replace(market) != Some(market)))
+                    .then_some((stop.name, is_tried))
+            });
+        reached.collect()
+    }
+
+    /// Unless it has had a try, it is due again afterwards, wherever the mark then is.
+    fn put_off(&mut self, slot: Slot, ms: u64) {
+        self.books.stops.set_stage(slot, Stage::Paused { until: self.now.saturating_add(ms) });
+    }
+
+    /// Gives a stop its turn, and says whether it traded.
+    pub fn fire_stop(&mut self, name: OrderRef, has_share: bool) -> bool {
+        let slot = self.books.stops.table.find(name).expect("it waits");
+        let Order { market, side, reduce_only, .. } = self.books.stops.table[slot].order;
+        let is_losers = reduce_only && self.markets[market].winners() == Some(side);
+        if !self.fires_in(market) {
+            self.books.stops.set_stage(slot, Stage::Armed);
+        } else if self.markets[market].is_unsettled && !is_losers {
+            // A winner must not leave with profit in doubt just before it is asked for its share of a deficit.
+            self.put_off(slot, 1);
+        } else if !has_share {
+            self.put_off(slot, STOP_PAUSE_MS);
+        } else {
+            let stop = self.books.stops.remove(slot);
+            return self.place_stop(stop);
+        }
+        false
+    }
+
+    fn place_stop(&mut self, stop @ Waiting { name, order: asked, trigger, .. }: Waiting) -> bool {
+        let pair = trigger.pair.filter(|&key| self.books.stops.get(OrderRef { key, ..name }).is_some());
+        self.end_linked(&stop, trigger.entry, Removal::ENTRY);
+        self.end_linked(&stop, trigger.pair.xor(pair), Removal::PAIR);
+
+        let (mut order, is_market) =
+            (Order { size: self.size_of_stop(&stop), ..asked }, asked.time_in_force == TimeInForce::Market);
+        let limit =
+            self.markets[order.market].limit(order.side, if is_market { order.price.0 } else { u32::MAX });
+        if is_market {
+            (order.time_in_force, order.price) = (TimeInForce::ImmediateOrCancel, limit);
+        } else if !reaches(order.side, limit, order.price) {
+            order.price = limit;
+        }
+        let result = self.authorise(name.sender, order.account, order.market, NONE).and_then(|stake| {
+            if order.reduce_only {
+                order.price = self.allowed_limit(name.sender, &order, stake);
+            }
+            let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
+            self.place(&Incoming::plain(name, &order), Guesses { stake, level: NONE }, priority, Size(0))
+        });
+
+        let filled = if let Ok(Effect::Placed { filled, .. }) = result { filled.0 } else { 0 };
+        let mut rest = Waiting { trigger: Trigger { entry: None, pair, ..trigger }, ..stop };
+        if filled > 0 {
+            (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
+            rest.order.size.0 = if trigger.whole_position { 0 } else { order.size.0 - filled };
+        }
+        let waits_again = order.reduce_only
+            && self.size_of_stop(&rest).0 > 0
+            && result
+                .map_or_else(|why| matches!(why, Rejection::Margin | Rejection::OpenInterest), |_| is_market);
+        if waits_again {
+            let until = self.now.saturating_add(STOP_PAUSE_MS << rest.misses.min(MAX_STOP_PAUSE_DOUBLINGS));
+            // Its own fills may have ended its pair.
+            rest.trigger.pair = pair.filter(|&key| self.books.stops.get(OrderRef { key, ..name }).is_some());
+            self.books.insert_stop(Waiting {
+                stage: Stage::Paused { until },
+                misses: rest.misses.saturating_add(1),
+                ..rest
+            });
+        }
+        if filled > 0 || !waits_again {
+            let (label, effect) = (self.books.labels.of(name), result.unwrap_or_else(Effect::Rejected));
+            let trigger = Trigger { entry: None, pair: None, ..trigger };
+            self.block.record(&Record::Fired(Delimited(Box::new(Fired {
+                name,
+                order,
+                trigger,
+                label,
+                effect,
+                waits_again,
+            }))));
+        }
+        self.books.conclude_label(name);
+        self.books.conclude_watched(name);
+        filled > 0
+    }
+
+    /// A stop that fires ends its entry, and its pair unless that is a stop that waits. Either may have yet to run.
+    fn end_linked(&mut self, stop: &Waiting, key: Option<Key>, cause: Removal) {
+        if let Some(key) = key
+            && !self.remove(order_id(stop.name.sender, key), cause)
+            && key.deadline() >= self.block.parent().time
+            && let Ok(owner) = self.accounts.owner(stop.order.account)
+        {
+            self.fences.cancel_for_owner(owner, key);
+        }
+    }
+
+    /// The worst price up to the order's own at which its margin and its grant let it run. If none does, the mark.
+    fn allowed_limit(&mut self, sender: SenderId, order: &Order, stake: Slot) -> Price {
+        let mark = self.markets[order.market].mark;
+        let mut allows = |price| self.check_limits(sender, order, stake, Price(price), order.size).is_ok();
+        if reaches(order.side, mark, order.price) || allows(order.price.0) {
+            return order.price;
+        }
+        let (mut allowed, mut refused) = (mark.0, if allows(mark.0) { order.price.0 } else { mark.0 });
+        while allowed.abs_diff(refused) > 1 {
+            let middle = allowed.midpoint(refused);
+            *if allows(middle) { &mut allowed } else { &mut refused } = middle;
+        }
+        Price(allowed)
+    }
+}

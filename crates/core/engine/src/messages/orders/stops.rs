@@ -1,0 +1,131 @@
+//! Placing a stop. It runs at its commit, so that one which replaces another leaves no block without either.
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::{Effect, Fate, Key, Rejection};
+
+use crate::Engine;
+use crate::books::{Resting, Stage, Waiting, order_id};
+use crate::incoming::Incoming;
+use crate::limits::in_range;
+use crate::messages::claim::Claim;
+
+/// What has become of an order that a stop names.
+enum Linked {
+    Live(Resting),
+    OnItsWay,
+    Ended,
+}
+
+impl Engine {
+    /// Unlike other orders, a stop that is rejected leaves the one that it was to replace: a position must not lose its
+    /// protection by a slip. Only a cancel that names the new one ends both.
+    #[inline(never)]
+    pub(in crate::messages) fn place_stop(
+        &mut self,
+        name: OrderRef,
+        stop: &Stop,
+        mut claim: Claim,
+    ) -> Result<Effect, Rejection> {
+        let (after, deadline, label) = (stop.replaces.as_ref(), stop.deadline.as_ref(), stop.label.as_ref());
+        let order = Incoming { after, deadline, label, ..Incoming::plain(name, &stop.order) };
+        if let Some(label) = self.label_for(&order) {
+            self.attach_label(order, label, &mut claim);
+        }
+        let checked = self.check_stop(&order, stop, claim);
+        if let Some(&old) = after.filter(|_| checked.is_ok() || self.keys.is_cancelled(claim.ticket)) {
+            self.succeed(&order, old, self.books.sight(order_id(name.sender, old)), &mut claim);
+        }
+        let waiting = checked?;
+        claim.veto.map_or(Ok(()), Err)?;
+        self.books.add_stop(waiting);
+        Ok(Effect::Done)
+    }
+
+    fn check_stop(&mut self, order: &Incoming, stop: &Stop, claim: Claim) -> Result<Waiting, Rejection> {
+        let (name, stake) = (order.name, self.check_standing(order, claim, Some(claim.ticket)).map(drop));
+        stake.and(in_range(stop.fault(name.key).is_none()))?;
+        self.trading().fire_overdue_around(&stop.order);
+        let holder = self.access.senders().holder(name.sender).expect("the sender was checked");
+        let old = stop.replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..name })).copied();
+        let mut waiting = Waiting::new(name, holder, stop.order, stop.trigger, Stage::Armed);
+        self.link(&mut waiting, stop.replaces)?;
+        old.inspect(|old| self.inherit_links(&mut waiting, old));
+        // The timers that have just fired may have closed the stake.
+        let stake = self.check_standing(order, claim, Some(claim.ticket))?;
+        let weight = self.policy().weight(holder);
+        self.trading().check_stop(&waiting, stake, stop.trigger.entry.is_some())?;
+        self.trading().check_room_for_stop(&waiting, weight, old.as_ref()).map(|()| waiting)
+    }
+
+    fn linked(&self, stop: &Waiting, key: Key) -> Linked {
+        let is_near =
+            key.created().saturating_sub(KEY_FUTURE_MS) <= self.clock.now().max(stop.name.key.created());
+        match self.books.live_order_or_stop(&self.access, OrderRef { key, ..stop.name }) {
+            Some(order) => Linked::Live(order),
+            None => match self.fate(stop.name.sender, key) {
+                Fate::Committed { .. } => Linked::OnItsWay,
+                Fate::Unseen if is_near => Linked::OnItsWay,
+                _ => Linked::Ended,
+            },
+        }
+    }
+
+    /// Likewise, if the stop may name it.
+    fn check_link(&self, stop: &Waiting, key: Key) -> Result<Linked, Rejection> {
+        let linked = self.linked(stop, key);
+        let its = if let Linked::Live(order) = &linked { Some((order.account, order.market)) } else { None };
+        let mut positions = its.into_iter().chain(self.books.stops().watching(OrderRef { key, ..stop.name }));
+        let is_near = matches!(linked, Linked::Ended) || positions.all(|it| it == stop.position());
+        if is_near { Ok(linked) } else { Err(Rejection::NotLinkable) }
+    }
+
+    /// Checks the entry and the pair that the message names. An entry may have filled before its stop arrived.
+    fn link(&self, stop: &mut Waiting, replaces: Option<Key>) -> Result<(), Rejection> {
+        if let Some(key) = stop.trigger.entry {
+            let position = self.accounts.positions().by_id(stop.position());
+            let has_opened = self.books.filled(OrderRef { key, ..stop.name }).0 > 0
+                && position.is_some_and(|it| it.lots * stop.order.side.sign() < 0);
+            match self.check_link(stop, key)? {
+                Linked::Live(entry) if entry.side == stop.order.side => return Err(Rejection::NotLinkable),
+                Linked::Live(_) if has_opened => {}
+                Linked::Live(_) | Linked::OnItsWay => stop.stage = Stage::AwaitsEntry,
+                Linked::Ended => stop.trigger.entry = None,
+            }
+        }
+        if let Some(key) = stop.trigger.pair {
+            let its_pair =
+                self.books.stops().get(OrderRef { key, ..stop.name }).and_then(|it| it.trigger.pair);
+            let is_another = |key| key != stop.name.key && Some(key) != replaces && self.is_open(stop, key);
+            if matches!(self.check_link(stop, key)?, Linked::Ended) || its_pair.is_some_and(is_another) {
+                return Err(Rejection::NotLinkable);
+            }
+        }
+        Ok(())
+    }
+
+    fn is_open(&self, stop: &Waiting, key: Key) -> bool {
+        !matches!(self.linked(stop, key), Linked::Ended)
+    }
+
+    /// A replacement keeps the entry and the pair that it leaves out.
+    fn inherit_links(&self, stop: &mut Waiting, old: &Waiting) {
+        let Trigger { entry, pair, .. } = stop.trigger;
+        let is_kept = |&key: &Key| {
+            old.position() == stop.position()
+                && ![Some(stop.name.key), entry, pair].contains(&Some(key))
+                && self.is_open(stop, key)
+        };
+        let (old_entry, old_pair) = (old.trigger.entry.filter(is_kept), old.trigger.pair.filter(is_kept));
+        stop.trigger.pair = pair.or(old_pair);
+        if entry.is_none()
+            && old_entry.is_some()
+            && stop.order.reduce_only
+            && old.order.side == stop.order.side
+        {
+            stop.trigger.entry = old_entry;
+            stop.stage = if old.stage == Stage::AwaitsEntry { old.stage } else { Stage::Armed };
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! What stops promise. The reference model has their details.
+
+use tidewater_engine::limits::{
+    MAX_STOPS_PER_POSITION, STEPS_PER_STOP, STOP_STEPS_PER_SEAL, STOPS_PER_WEIGHT,
+};
+use tidewater_types::Side::{Buy, Sell};
+use tidewater_types::action::Operation;
+use tidewater_types::block::Record;
+use tidewater_types::orders::{LimitedGrant, Limits, Protection};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::risk::Control;
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::*;
+
+use crate::desk::{A, Trader};
+use crate::venue::{DOLLAR, Venue, fills, order, post_only};
+
+const RICH: i128 = 1_000_000_000 * DOLLAR;
+const FIRED_PER_SEAL: usize = (STOP_STEPS_PER_SEAL / STEPS_PER_STOP) as usize;
+
+/// Ann has 1,000, and is long 90 at 100 against Bob.
+fn long() -> (Venue, Trader, Trader) {
+    let mut venue = Venue::new();
+    let (ann, bob) = (venue.open(1_000 * DOLLAR), venue.open(RICH));
+    venue.seal();
+    venue.trade(A, ann, bob, 90);
+    (venue, ann, bob)
+}
+
+fn stop_loss((_, account): Trader, lots: u32, cents: u32) -> Stop {
+    let order =
+        Order { time_in_force: TimeInForce::Market, reduce_only: true, ..order(account, Sell, lots, 1_000) };
+    Stop::new(order, Trigger::stop(Price(cents)))
+}
+
+fn opening(trader: Trader, market: u16, cents: u32) -> Stop {
+    let stop = stop_loss(trader, 1, cents);
+    Stop { order: Order { reduce_only: false, market: MarketId(market), ..stop.order }, ..stop }
+}
+
+fn waiting(venue: &Venue, (owner, account): Trader) -> Vec<Key> {
+    let Some(Answer::Stops { stops, .. }) = venue.engine.query(owner, &Query::Stops { account, after: None })
+    else {
+        panic!()
+    };
+    stops.iter().map(|stop| stop.name.key).collect()
+}
+
+fn fired(records: &[Record]) -> Vec<SenderId> {
+    records
+        .iter()
+        .filter_map(|it| if let Record::Fired(it) = it { Some(it.0.name.sender) } else { None })
+        .collect()
+}
+
+#[test]
+fn after_a_reopening_a_halt_or_a_stop_of_trading_a_stop_goes_before_liquidation() {
+    let pauses = [
+        [Control::Reopen { in_ms: 60_000 }, Control::Reopen { in_ms: 0 }].map(Operation::Control),
+        [Operation::Halt { market: A }, Operation::Resume { market: A }],
+        [Control::StopTrading, Control::StartTrading].map(Operation::Control),
+    ];
+    for [pause, resume] in pauses {
+        let (mut venue, ann, bob) = long();
+        venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 90, 9_150)));
+        let key = venue.send(ann.0, stop_loss(ann, 90, 9_900).into());
+        venue.operate(pause);
+        assert_eq!(fills(&venue.move_marks(&[(A, 9_150)])), []);
+        assert!(venue.account(ann).equity < venue.account(ann).maintenance_margin);
+        venue.operate(resume);
+        let mut takers = Vec::new();
+        for _ in 0..3 {
+            takers.extend(fills(&venue.seal()).iter().map(|fill| fill.taker.order.map(|it| it.key)));
+            venue.wait(1_000);
+        }
+        assert_eq!((takers, venue.lots(ann, A)), (vec![Some(key)], 0));
+    }
+}
+
+#[test]
+fn a_stop_that_is_rejected_names_its_cause_and_leaves_the_one_it_was_to_replace() {
+    let (mut venue, ann, _) = long();
+    let old = venue.send(ann.0, stop_loss(ann, 90, 9_900).into());
+    let ask = venue.send(ann.0, Action::Place(post_only(ann.1, Sell, 1, 10_500)));
+    let changes: [(Rejection, &dyn Fn(&mut Stop)); 8] = [
+        (Rejection::TriggerReached, &|it| it.trigger.price = Price(10_000)),
+        (Rejection::TriggerReached, &|it| it.trigger = Trigger::take_profit(Price(9_999))),
+        (Rejection::OutOfRange, &|it| it.trigger.price = Price(0)),
+        (Rejection::OutOfRange, &|it| it.order.time_in_force = TimeInForce::FillOrKill),
+        (Rejection::WouldNotReduce, &|it| (it.order.side, it.trigger.price) = (Buy, Price(10_100))),
+        (Rejection::NotLinkable, &|it| it.trigger.entry = Some(ask)),
+        (Rejection::NotLinkable, &|it| it.trigger.pair = Some(Key::new(1, 1))),
+        (Rejection::UnknownMarket, &|it| it.order.market = MarketId(7)),
+    ];
+    for (rejection, change) in changes {
+        let mut stop = Stop { replaces: Some(old), ..stop_loss(ann, 90, 9_950) };
+        change(&mut stop);
+        assert_eq!(
+            (venue.run(ann.0, stop.into()), waiting(&venue, ann)),
+            (Effect::Rejected(rejection), vec![old])
+        );
+    }
+}
+
+#[test]
+fn what_ends_authority_ends_all_stops_and_what_cuts_risk_leaves_those_that_protect() {
+    for (ending, protects) in [
+        ("dead-man", true),
+        ("protection", true),
+        ("cancel-all", false),
+        ("label", false),
+        ("revocation", false),
+        ("expiry", false),
+    ] {
+        let (mut venue, ann, bob) = long();
+        let (agent, account, label) = (venue.onboard(), ann.1, "exit".parse().ok());
+        let expires = (ending == "expiry").then_some(venue.now + 10);
+        venue.run(ann.0, Action::Grant { account, agent, markets: Vec::new(), expires });
+        let keys = [stop_loss(ann, 90, 9_900), opening(ann, 0, 9_800)]
+            .map(|it| venue.send(agent, Stop { label, ..it }.into()));
+        assert_eq!(waiting(&venue, ann), keys);
+        match ending {
+            "dead-man" => venue.send(agent, Action::DeadMan { at: Some(venue.now + 10) }),
+            "protection" => {
+                venue.send(
+                    agent,
+                    Action::Protect(Some(Protection { limit: Money(1), window_ms: 100 }.into())),
+                );
+                venue.send(agent, Action::Place(post_only(account, Sell, 1, 10_000)));
+                venue.send(bob.0, Action::Place(order(bob.1, Buy, 1, 10_000)))
+            }
+            "cancel-all" => {
+                venue.send(ann.0, Action::CancelAll { account: Some(account), market: None, agent: None })
+            }
+            "label" => venue.send(agent, Action::CancelLabelled(label.unwrap().into())),
+            "revocation" => venue.send(ann.0, Action::Revoke { account, agent }),
+            _ => Key::default(),
+        };
+        venue.wait(20);
+        venue.seal();
+        assert_eq!(waiting(&venue, ann), keys[..protects.into()], "{ending}");
+    }
+}
+
+#[test]
+fn a_grants_limits_bind_a_stop_when_it_is_placed_and_when_it_fires() {
+    let (mut venue, ann, bob) = long();
+    let agent = venue.onboard();
+    let limits = Limits {
+        max_order_value: Some(Money(5_000 * DOLLAR)),
+        max_distance_bps: Some(100),
+        ..Limits::default()
+    };
+    venue.run(
+        ann.0,
+        Action::GrantWithin(
+            LimitedGrant { account: ann.1, agent, markets: Vec::new(), expires: None, limits }.into(),
+        ),
+    );
+    assert_eq!(venue.run(agent, stop_loss(ann, 51, 9_900).into()), Effect::Rejected(Rejection::GrantLimit));
+    assert_eq!(venue.run(agent, stop_loss(ann, 50, 9_900).into()), Effect::Done);
+    [9_801, 9_800]
+        .into_iter()
+        .for_each(|cents| _ = venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 10, cents))));
+    venue.move_marks(&[(A, 9_900)]);
+    assert_eq!(venue.lots(ann, A), 80);
+}
+
+#[test]
+fn a_position_and_a_holder_have_only_so_many_stops() {
+    let (mut venue, ann, _) = long();
+    (1..64).for_each(|market| venue.list(&format!("M{market}")));
+    let minted = venue.mint(ann.0);
+    venue.seal();
+    venue.run(ann.0, Action::Grant { account: ann.1, agent: minted, markets: Vec::new(), expires: None });
+    let accepted = |venue: &mut Venue, sender, markets: u16| {
+        let keys = Vec::from_iter(
+            (0..markets * 40).map(|at| venue.send(sender, opening(ann, at % markets, 9_000).into())),
+        );
+        assert_eq!(venue.effect(sender, keys[keys.len() - 1]), Effect::Rejected(Rejection::TooManyStops));
+        keys.iter().filter(|&&key| venue.effect(sender, key) == Effect::Done).count()
+    };
+    assert_eq!(accepted(&mut venue, ann.0, 1), MAX_STOPS_PER_POSITION);
+    assert_eq!(accepted(&mut venue, minted, 64), STOPS_PER_WEIGHT as usize - MAX_STOPS_PER_POSITION);
+    let replaces = Some(waiting(&venue, ann)[0]);
+    assert_eq!(venue.run(ann.0, Stop { replaces, ..opening(ann, 0, 8_000) }.into()), Effect::Done);
+    venue.operate(Operation::SetWeight { holder: HolderId(ann.0.0), weight: 2 });
+    assert_eq!(accepted(&mut venue, minted, 64), STOPS_PER_WEIGHT as usize);
+}
+
+#[test]
+fn stops_that_others_have_saved_up_delay_no_holders_first() {
+    let (mut venue, ann, bob) = long();
+    (1..32).for_each(|market| venue.list(&format!("M{market}")));
+    let hoarders = [(); 5].map(|()| venue.open(RICH));
+    venue.seal();
+    for (hoarder, at) in hoarders.into_iter().flat_map(|it| (0..1_000).map(move |at| (it, at))) {
+        venue.send(hoarder.0, opening(hoarder, at % 32, 9_990).into());
+    }
+    venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 1_000, 9_800)));
+    venue.send(ann.0, stop_loss(ann, 90, 9_900).into());
+    let prices = |cents| Action::Prices((0..32).map(|market| (MarketId(market), Price(cents))).collect());
+    venue.send(SenderId::ORACLE, prices(9_900));
+    let first = fired(&venue.seal());
+    assert_eq!((first.len(), first[hoarders.len()]), (FIRED_PER_SEAL, ann.0));
+    // The mark has reached the rest, so they fire although it goes back.
+    venue.send(SenderId::ORACLE, prices(10_000));
+    assert_eq!((0..3).map(|_| fired(&venue.seal()).len()).sum::<usize>(), 5_001 - FIRED_PER_SEAL);
+}
+
+#[test]
+fn nobody_is_liquidated_while_its_stop_waits_for_its_turn() {
+    let mut venue = Venue::new();
+    let bob = venue.open(RICH);
+    let longs = Vec::from_iter(
+        (0..4 * FIRED_PER_SEAL).map(|at| venue.open((1_200 - at as i128 / 100) * DOLLAR / 10)),
+    );
+    venue.seal();
+    longs.iter().for_each(|&long| venue.cross(A, long, bob, 10));
+    venue.seal();
+    // Those that are nearest to liquidation come last.
+    longs.iter().for_each(|&long| _ = venue.send(long.0, stop_loss(long, 10, 9_900).into()));
+    venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 1_000_000, 9_100)));
+    let mut all = fills(&venue.move_marks(&[(A, 9_100)]));
+    assert!((FIRED_PER_SEAL + 1..=2 * FIRED_PER_SEAL).contains(&all.len()), "{}", all.len());
+    (0..3).for_each(|_| all.extend(fills(&venue.seal())));
+    assert_eq!(all.iter().filter(|fill| fill.taker.order.is_some()).count(), longs.len());
+}

@@ -1,0 +1,123 @@
+"""Trigger orders and their groups. Each test lists a market of its own, whose mark it moves."""
+
+import json
+import secrets
+import time
+from collections.abc import Callable
+from typing import Any
+
+import ccxt
+import pytest
+from hyperliquid.utils.types import Cloid
+from venue import GTC, IOC, PATIENCE_S, Link, now_ms, status, statuses, tidewater
+
+
+def until(is_so: Callable[[], object]) -> None:
+    end = time.monotonic() + PATIENCE_S
+    while not is_so():
+        assert time.monotonic() < end
+        time.sleep(0.02)
+
+
+class Desk:
+    """A new market at 100, in which `other` offers 2 at 100 and bids for 2 at 98.5."""
+
+    def __init__(self, link: Link, other: Link) -> None:
+        self.link, self.coin = link, f"S{secrets.token_hex(3).upper()}"
+        self.symbol = f"{self.coin}/USDC:USDC"
+        tidewater("operator", "list-market", f"{self.coin}-PERP", 100, "--tick", "0.01", "--lot", "0.1")
+        until(lambda: any(it["name"] == self.coin for it in link.info.meta()["universe"]))
+        self.sdk, maker = link.sdk(link.key), other.sdk(other.key)
+        self.mark("100")
+        maker.order(self.coin, False, 2, 100, GTC)
+        maker.order(self.coin, True, 2, 98.5, GTC)
+
+    def mark(self, price: str) -> None:
+        tidewater("operator", "price", f"{self.coin}-PERP", price)
+
+    def exit(self, tpsl: str, trigger: float, size: float = 2, limit: float | None = None) -> Any:
+        kind = {"trigger": {"triggerPx": trigger, "isMarket": limit is None, "tpsl": tpsl}}
+        order = {"coin": self.coin, "is_buy": False, "sz": size, "limit_px": limit or trigger}
+        return {**order, "order_type": kind, "reduce_only": True}
+
+    def entry(self, price: float, tif: Any) -> Any:
+        return {"coin": self.coin, "is_buy": True, "sz": 2, "limit_px": price, "order_type": tif, "reduce_only": False}
+
+    def open(self) -> Any:
+        return self.link.info.frontend_open_orders(self.link.address)
+
+    def state(self, oid: int) -> Any:
+        return self.link.info.query_order_by_oid(self.link.address, oid)["order"]["status"]
+
+
+@pytest.fixture
+def desk(link: Link, other: Link) -> Desk:
+    return Desk(link, other)
+
+
+def test_ccxt_places_moves_and_follows_a_stop_limit_as_freqtrade_does(desk: Desk) -> None:
+    venue = ccxt.hyperliquid(desk.link.ccxt_settings())
+    venue.create_order(desk.symbol, "limit", "buy", 2, 100)
+    first = venue.create_order(desk.symbol, "limit", "sell", 2, 96, {"stopLossPrice": 97, "reduceOnly": True})
+    # freqtrade closes its position on this error, and holds it with no stop on any other.
+    with pytest.raises(ccxt.InvalidOrder, match="already reached"):
+        venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 101, "reduceOnly": True})
+    with pytest.raises(ccxt.InvalidOrder, match="tick"):
+        venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 99.001})
+    moved = venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 99, "reduceOnly": True})
+    [shown] = venue.fetch_open_orders(desk.symbol)
+    assert [shown[it] for it in ("id", "type", "stopLossPrice", "price")] == [moved["id"], "limit", 99, 98]
+    assert [venue.fetch_order(it["id"], desk.symbol)["status"] for it in (first, moved)] == ["canceled", "open"]
+    desk.mark("99")
+    until(lambda: venue.fetch_order(moved["id"], desk.symbol)["status"] == "closed")
+    assert venue.fetch_order(moved["id"], desk.symbol)["filled"] == 2
+    assert [it["price"] for it in venue.fetch_my_trades(desk.symbol) if it["order"] == moved["id"]] == [98.5]
+
+
+def test_a_bracket_is_placed_whole_or_not_at_all_and_its_stop_ends_its_take_profit(desk: Desk) -> None:
+    def bracket(*orders: Any) -> list[Any]:
+        return statuses(desk.sdk.bulk_orders(list(orders), grouping="normalTpsl"))
+
+    for orders, why in [
+        ((desk.entry(99.5, IOC), desk.exit("tp", 105), desk.exit("sl", 99)), "could not immediately match"),
+        ((desk.entry(100, GTC), desk.exit("tp", 105), desk.exit("sl", 101)), "Invalid TP/SL price"),
+        ((desk.entry(100, GTC), desk.exit("tp", 105), desk.exit("sl", 0)), "above 0"),
+        ((desk.entry(100, GTC), desk.entry(99, GTC)), "reduce-only trigger order"),
+    ]:
+        assert [why in it["error"] for it in bracket(*orders)] == [True] * len(orders)
+        assert desk.open() == [] and desk.link.info.user_fills(desk.link.address) == []
+
+    socket = desk.link.socket()
+    socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": desk.link.address}}))
+    socket.recv()
+    desk.mark("100")
+    entry, *exits = bracket(desk.entry(100, GTC), desk.exit("tp", 105), desk.exit("sl", 99))
+    profit, loss = (it["resting"]["oid"] for it in exits)
+    assert "filled" in entry
+    assert sorted(it["orderType"] for it in desk.open()) == ["Stop Market", "Take Profit Market"]
+    desk.mark("99")
+    told: dict[int, list[str]] = {}
+    while sum(map(len, told.values())) < 5:
+        for it in json.loads(socket.recv())["data"]:
+            if it["order"]["oid"] in (entry["filled"]["oid"], profit, loss):
+                told.setdefault(it["order"]["oid"], []).append(it["status"])
+    assert (told[profit], told[loss]) == (["open", "siblingFilledCanceled"], ["open", "filled"])
+    until(lambda: (desk.state(profit), desk.state(loss), desk.open()) == ("siblingFilledCanceled", "filled", []))
+
+
+def test_a_positions_stops_follow_its_size_and_outlive_a_scheduled_cancel(desk: Desk) -> None:
+    desk.sdk.order(desk.coin, True, 0.5, 100, IOC)
+    cloid, pair = Cloid.from_int(7), [desk.exit("tp", 101, 0, limit=102), desk.exit("sl", 95, 0)]
+    said = statuses(desk.sdk.bulk_orders([pair[0], {**pair[1], "cloid": cloid}], grouping="positionTpsl"))
+    desk.sdk.order(desk.coin, True, 1.5, 100, IOC)
+    desk.sdk.order(desk.coin, True, 1, 97, GTC)
+    status(desk.sdk.bulk_modify_orders_new([{"oid": cloid, "order": {**desk.exit("sl", 96, 0), "cloid": cloid}}]))
+    nonce = now_ms()
+    desk.link.post(desk.link.signed({"type": "scheduleCancel", "time": nonce + 1}, nonce))
+    until(lambda: len(desk.open()) == 2)
+    shown = sorted((it["triggerCondition"], it["isPositionTpsl"]) for it in desk.open())
+    assert shown == [("Price above 101", True), ("Price below 96", True)]
+    desk.mark("101")
+    until(lambda: desk.state(said[0]["resting"]["oid"]) == "triggered")
+    assert status(desk.sdk.cancel_by_cloid(desk.coin, cloid)) == "success"
+    assert [(it["limitPx"], it["sz"]) for it in desk.open()] == [("102", "2")]
