@@ -113,6 +113,11 @@ impl Body {
 }
 
 impl Index {
+    /// Whether every record could be read.
+    pub(crate) fn is_complete(&self) -> bool {
+        self.offsets.last() == Some(&(self.of.body.len() as u32))
+    }
+
     /// Without the body.
     pub(crate) fn size_bytes(&self) -> usize {
         let lists = size_of_val(&self.offsets[..]) + size_of_val(&self.accounts[..]);

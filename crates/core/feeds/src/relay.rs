@@ -82,7 +82,16 @@ impl Machine for Relay {
         if gap_us > 3 * TICK_US {
             supply.excuse(gap_us);
         }
-        jobs.drain(..).for_each(|job| supply.indexed(job.index()));
+        for index in jobs.drain(..).map(Body::index) {
+            // Only replicas shut an old release out, and most relays link to none.
+            if !index.is_complete() {
+                let height = index.of.height;
+                return Err(Halt::Unsafe(format!(
+                    "block {height} has a record of a later release. Start that release"
+                )));
+            }
+            supply.indexed(index);
+        }
 
         self.published = self.published.max(supply.reached());
         if let Some(newest) = supply.blocks.newest_streamed().filter(|&newest| newest > self.reached.0) {

@@ -253,3 +253,12 @@ fn a_block_that_was_cut_before_a_topic_was_followed_is_fetched_again() {
     assert_eq!(*index.levels(market), [(Side::Buy, Price(9), height.0)]);
     assert_eq!(venue.queries.len(), 1, "the relay has the block");
 }
+
+#[test]
+#[should_panic = "has a record of a later release"]
+fn a_relay_stops_rather_than_cut_a_block_that_it_cannot_read() {
+    let mut venue = Venue::new(1);
+    let later = Block { body: vec![250; 9].into(), ..block(Height(venue.height().0 + 1)) };
+    venue.send(relay(0), relay(2), ToGateway::Block(later).into());
+    venue.run_ms(5);
+}

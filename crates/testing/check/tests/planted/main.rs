@@ -5,6 +5,7 @@ mod certificates;
 mod cuts;
 mod excuses;
 mod fairness;
+mod feeds;
 mod isolation;
 mod refusals;
 mod report;
