@@ -71,6 +71,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | What a login signs, and when it fails for good | [logins](logins.md) |
 | How the SDKs give a key one fate | [one-fate-per-key](one-fate-per-key.md) |
 | Naming the market in an outcome | [sizes-in-outcomes](sizes-in-outcomes.md) |
+| Relays, and books at the gateway | [relays](relays.md) |
 | Market data, labels and details | [market-data](market-data.md) |
 | Keys, idempotency and privacy for Hyperliquid's clients | [hyperliquid](hyperliquid.md) |
 | Hyperliquid's fills and funding, worked back from the present | [fills-and-funding-from-the-present](fills-and-funding-from-the-present.md) |

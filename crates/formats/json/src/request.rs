@@ -440,6 +440,7 @@ impl Topic {
                 Self::Tickers { market: describe_any(market, catalog)? }
             }
             T::Book(market) => Self::Book { market: catalog.symbol(market)? },
+            T::Depth(depth) if !depth.is_offered() => return Err(Invalid::Shape(client::Depth::CHOICES)),
             T::Depth(client::Depth { market, levels, interval_ms }) => Self::Depth {
                 market: catalog.symbol(market)?,
                 levels: Some(levels),
