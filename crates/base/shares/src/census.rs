@@ -3,6 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 const PERIOD_MS: u64 = 500;
+/// A short period comes round again after 48 days. One that is taken for a later one leaves a holder uncounted once.
+const SHORT_PERIODS: u64 = 1 << 23;
 
 /// Half a second. The default is long ago.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -12,6 +14,17 @@ impl Period {
     #[inline]
     pub fn at(now_ms: u64) -> Self {
         Self(now_ms / PERIOD_MS + 4)
+    }
+
+    #[inline]
+    pub fn short(self) -> u32 {
+        (self.0 % SHORT_PERIODS) as u32
+    }
+
+    /// The last period up to this one that is so [short](Self::short).
+    #[inline]
+    pub fn back_to(self, short: u32) -> Self {
+        Self(self.0.saturating_sub(self.0.wrapping_sub(short.into()) % SHORT_PERIODS))
     }
 
     #[inline]

@@ -35,6 +35,11 @@ impl Counts {
         }
     }
 
+    /// All that is remembered.
+    pub fn total(&self) -> u64 {
+        self.costs.iter().copied().map(u64::from).sum()
+    }
+
     /// How much more a rate allows at that time, in whole messages. It is negative if the rate has been passed.
     #[inline]
     pub fn room(&self, at_ms: u64, per_ms: Amount) -> i64 {

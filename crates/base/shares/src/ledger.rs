@@ -1,7 +1,7 @@
 //! The ledger while it is awake: its rows, and its verdicts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Class, HolderId, codec};
+use tidewater_types::{Class, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::census::{Census, Period};
@@ -10,7 +10,7 @@ use crate::history::{History, MEMORY_MS};
 use crate::keys::{KeyRow, Part, Rivals};
 use crate::payment::{ALLOWANCE_MS, Debt, MOST_SPARE_MS, idle_figures, most_owed};
 use crate::table::{Id, Place, Table};
-use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, price};
+use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, price, quiet};
 
 /// An older copy does not put its holder in the crowd, where it would stay for longer than the contract counts it.
 const CROWD_MS: u64 = 900;
@@ -33,7 +33,7 @@ pub struct Row {
     /// [`Figures::paid`] when it last owed nothing. It has left no later payment unused.
     clear_at: Amount,
     pub seen: Period,
-    counts: Counts,
+    pub counts: Counts,
     rivals: Rivals,
 }
 
@@ -62,13 +62,19 @@ pub struct Venue {
     pub history: History,
     /// When it last had cause to be awake.
     pub busy_ms: u64,
-    /// To light copies while the arrears have room, and to heavy ones while some capacity has gone unused.
-    pub gives_credit: [bool; 2],
+    /// The arrears have room.
+    pub gives_credit: bool,
     /// The `excess` is so small that it may be only a stall on the way in.
     pub has_room: bool,
 
-    // Sums, which no verdict reads.
+    // Sums.
     pub owed: [Amount; 4],
+    /// The part of that which is in no row.
+    pub quiet_owed: [Amount; 4],
+    /// What the class drew on credit, less what its budget would have paid since.
+    pub drawn: [Amount; 4],
+    /// What ran only for its floor, fading over a second.
+    pub floored: [Amount; 4],
     pub crowds: [Census; 4],
     /// What copies have drawn on payments from before they were judged, less the capacity that went unused lately.
     pub arrears: Amount,
@@ -116,13 +122,19 @@ impl Venue {
         self.now_ms - self.arrived_ms(offer)
     }
 
+    #[inline]
+    fn is_of_the_crowd(&self, offer: &Offer) -> bool {
+        !offer.is_pull && self.age_ms(offer) < CROWD_MS
+    }
+
     /// What its holder could have been paid while it waited for longer than is usual. The heavy lanes also wait
     /// because the machines are full, and such a backlog is just what must be refused.
     #[inline]
     fn credit(&self, offer: &Offer) -> Amount {
         match self.age_ms(offer).min(MEMORY_MS).saturating_sub(self.terms.stall_ms() / 5) {
             0 => 0,
-            _ if !self.gives_credit[usize::from(offer.is_heavy)] => 0,
+            _ if !self.gives_credit => 0,
+            _ if offer.is_heavy && self.arrears >= 0 => 0,
             late_ms => self.history.paid_since(offer.class, self.now_ms - late_ms),
         }
     }
@@ -136,14 +148,14 @@ impl Venue {
     }
 
     #[inline]
-    fn floor_room(&self, row: &Row, offer: &Offer, crowd: u64) -> i64 {
+    fn floor_room(&self, counts: &Counts, offer: &Offer, crowd: u64) -> i64 {
         if offer.is_pull {
             return -1;
         }
         let capacity_per_ms = self.history.capacity_per_ms(self.arrived_ms(offer));
         let guarantee = self.terms.guarantee_of(offer.class, capacity_per_ms) as u64;
         let weight = u64::from(offer.weight);
-        row.counts.room(self.stamp_ms(offer), (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount)
+        counts.room(self.stamp_ms(offer), (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount)
     }
 }
 
@@ -156,10 +168,13 @@ impl Ledger {
             figures: idle_figures(&terms),
             history: History::new(now_ms, terms.capacity_per_ms()),
             busy_ms: now_ms,
-            gives_credit: [true; 2],
+            gives_credit: true,
             has_room: true,
             excess: 0,
             owed,
+            quiet_owed: [0; 4],
+            drawn: [0; 4],
+            floored: [0; 4],
             crowds,
             arrears: -terms.capacity_per_ms() * MOST_SPARE_MS,
         };
@@ -175,19 +190,25 @@ impl Ledger {
     }
 
     pub fn judge(&mut self, offer: &Offer) -> Result<(), Throttle> {
+        if self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer) {
+            return Ok(());
+        }
         let standing = self.look_up(offer);
         let uncounted = if offer.is_repeat { offer.cost } else { 0 };
         self.count(&standing, offer, offer.cost - uncounted);
         let (venue, room) = (&self.venue, self.share_room(&standing, offer));
         let figures = &venue.figures[offer.class as usize];
-        if room > 0
+        let runs = room > 0
             || venue.has_room
                 && standing.debt
                     < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
             || offer.cost == 1 && standing.key.is_some_and(|(_, part)| part.is_clear_owner)
-            || venue.is_too_old_to_refuse(offer)
-            || venue.floor_room(&self.holders[standing.place], offer, figures.crowd) >= uncounted.into()
+            || venue.is_too_old_to_refuse(offer);
+        if runs
+            || venue.floor_room(&self.holders[standing.place].counts, offer, figures.crowd)
+                >= uncounted.into()
         {
+            self.venue.floored[offer.class as usize] += if runs { 0 } else { price(offer.cost, 1) };
             self.count(&standing, offer, uncounted);
             self.add_debt(&standing, offer, offer.cost);
             return Ok(());
@@ -211,16 +232,21 @@ impl Ledger {
     }
 
     pub fn room(&mut self, offer: &Offer) -> u32 {
-        let (standing, class) = (self.look_up(offer), offer.class as usize);
-        let venue = &self.venue;
+        let class = offer.class as usize;
+        let standing =
+            self.holders.get(Id::new(offer.holder.0, offer.class)).is_some().then(|| self.look_up(offer));
+        let (venue, figures) = (&self.venue, &self.venue.figures[class]);
+        let (room, counts) = match standing {
+            Some(standing) => (self.share_room(&standing, offer), self.holders[standing.place].counts),
+            None => (figures.allowance + price(1, offer.weight) + venue.credit(offer), Counts::default()),
+        };
         // Until the next payment, each of a crowd that comes at once has the allowance of a holder that is alone.
-        let left = most_owed(&venue.terms, offer.class, venue.figures[class].budget_per_ms)
+        let left = most_owed(&venue.terms, offer.class, figures.budget_per_ms)
             - venue.owed[class]
-            - venue.arrears.max(0);
-        let share = self.share_room(&standing, offer).saturating_mul(offer.weight.into()).min(left) / UNIT;
+            - venue.arrears.clamp(0, venue.drawn[class]);
+        let share = room.saturating_mul(offer.weight.into()).min(left) / UNIT;
         let crowd = venue.crowds[class].total(Period::at(venue.now_ms));
-        share.max(venue.floor_room(&self.holders[standing.place], offer, crowd)).clamp(0, u32::MAX.into())
-            as u32
+        share.max(venue.floor_room(&counts, offer, crowd)).clamp(0, u32::MAX.into()) as u32
     }
 
     /// Finds the copy's rows, and notes that its holder and its key have been seen.
@@ -228,8 +254,10 @@ impl Ledger {
     fn look_up(&mut self, offer: &Offer) -> Standing {
         let Self { venue, holders, keys, .. } = self;
         let (figures, now) = (&venue.figures[offer.class as usize], Period::at(venue.now_ms));
-        let place = holders.find_or_add(Id::new(offer.holder.0, offer.class), venue.now_ms, || {
-            let (seen, counts, rivals) = Default::default();
+        let id = Id::new(offer.holder.0, offer.class);
+        let note = holders.note(id);
+        let place = holders.find_or_add(id, venue.now_ms, || {
+            let (seen, (counts, rivals)) = (quiet::last_seen(note.unwrap_or(0), now), Default::default());
             let (due, weight) = (figures.paid, offer.weight);
             Row {
                 due,
@@ -250,7 +278,7 @@ impl Ledger {
             row.due = figures.paid.wrapping_add(owed.div_ceil(offer.weight.into()) as Amount);
             row.weight = offer.weight;
         }
-        if !offer.is_pull && venue.age_ms(offer) < CROWD_MS {
+        if venue.is_of_the_crowd(offer) {
             venue.crowds[offer.class as usize].note(now, &mut row.seen, offer.weight);
         }
         let (debt, unused) = (row.debt(figures).max(0), -row.debt(figures).min(0));
@@ -300,6 +328,7 @@ impl Ledger {
         (row.due, row.drawn) = (row.due.wrapping_add(price - drawn), row.drawn + drawn);
         venue.owed[class] += (price - drawn) * Amount::from(offer.weight);
         venue.arrears += drawn * Amount::from(offer.weight);
+        venue.drawn[class] += drawn * Amount::from(offer.weight);
         venue.excess -= drawn * Amount::from(offer.weight);
         if debt == 0 && price > drawn {
             self.debtors[class].push(place);
@@ -315,17 +344,6 @@ impl Ledger {
         if let Some((at, part)) = key {
             self.keys[at].charge(price, part, figures);
         }
-    }
-
-    pub fn keeps_to(&self, offer: &Offer, per_ms: Amount) -> bool {
-        let per_ms = per_ms.saturating_mul(offer.weight.into()).min(Amount::MAX / 2_000);
-        let row = self.holders.get(Id::new(offer.holder.0, offer.class));
-        row.is_none_or(|row| row.counts.room(self.venue.stamp_ms(offer), per_ms) >= 0)
-    }
-
-    pub fn debt(&self, holder: HolderId, class: Class) -> Amount {
-        let row = self.holders.get(Id::new(holder.0, class));
-        row.map_or(0, |row| row.debt(&self.venue.figures[class as usize]).max(0))
     }
 
     pub fn figures(&self) -> [Figures; 4] {

@@ -12,8 +12,9 @@
 //! | Its key has had less than its part of the holder's share | No key starves another | `keys` |
 //! | It is a cancel or an exit, and too old for a refusal to help | A maker learns in time that it must cancel again | `ledger` |
 //!
-//! A verdict reads only its holder's rows and the [`Figures`], which change only in [`Shares::advance`]. Rows exist for the
-//! holders of the last two seconds. While the venue is far from its capacity there are none: the ledger *sleeps*, and keeps one sum.
+//! A verdict reads its holder's rows, the [`Figures`], which change only in [`Shares::advance`], and whether two common sums have
+//! run out: that of `quiet` holders, who have no rows, and the capacity that went unused. While the venue is far from its capacity
+//! the ledger *sleeps*, and keeps one sum.
 
 mod census;
 mod counts;
@@ -21,6 +22,7 @@ mod history;
 mod keys;
 mod ledger;
 mod payment;
+mod quiet;
 mod table;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -209,16 +211,6 @@ impl Shares {
     pub fn room(&mut self, offer: Offer) -> u32 {
         self.may_cut();
         self.ledger.as_mut().map_or(u32::MAX, |ledger| ledger.room(&offer))
-    }
-
-    /// Whether a copy that has been judged would be within a floor of so much for each unit of weight.
-    pub fn keeps_to(&self, offer: Offer, per_ms: Amount) -> bool {
-        self.ledger.as_ref().is_none_or(|ledger| ledger.keeps_to(&offer, per_ms))
-    }
-
-    /// For each unit of its weight.
-    pub fn debt(&self, holder: HolderId, class: Class) -> Amount {
-        self.ledger.as_ref().map_or(0, |ledger| ledger.debt(holder, class))
     }
 
     /// By class.

@@ -9,16 +9,19 @@ use crate::census::Period;
 use crate::history::MEMORY_MS;
 use crate::keys::OWNERS_STEPS;
 use crate::ledger::Ledger;
-use crate::{Amount, Figures, Terms, UNIT, price};
+use crate::{Amount, Figures, Terms, UNIT, price, quiet};
 
 /// A holder may owe so much of the level.
 pub const ALLOWANCE_MS: u64 = 100;
 const LONGEST_WAIT_MS: u64 = 50;
 /// A class's budget follows what the others leave over about this time.
 const BUDGET_MS: i64 = 25;
+const FLOORED_MS: i64 = 1_000;
 /// Arrears are paid over about this time, and unused capacity is forgotten over it.
 const ARREARS_MS: i64 = 500;
-/// More are forgiven, so that over half of the capacity is always left for the debts.
+/// They take one in so many parts of the capacity at most, or the level would fall on holders that had drawn nothing.
+const INSTALMENT_PARTS: i64 = 12;
+/// More are forgiven.
 const MOST_ARREARS_MS: i64 = ARREARS_MS * 2 / 5;
 pub const MOST_SPARE_MS: i64 = 1_000;
 /// Until so much more than the capacity has been offered, or this time's worth if that is less, each holder has the allowance
@@ -81,23 +84,34 @@ impl Ledger {
         if span_ms >= LONGEST_WAIT_MS || per_ms * span_ms as i64 > debtors * UNIT / 4 {
             self.pay(span_ms as i64);
         }
-        self.venue.gives_credit = [MOST_ARREARS_MS * 3 / 4, -1].map(|ms| self.venue.arrears < per_ms * ms);
+        self.venue.gives_credit = self.venue.arrears < per_ms * MOST_ARREARS_MS / 4 * 3;
         let figures = &self.venue.figures;
         self.holders.forget(now_ms, |id, row| {
-            now.since(row.seen) >= IDLE_PERIODS && row.debt(&figures[id.class()]) <= 0
+            let (figures, is_idle) = (&figures[id.class()], now.since(row.seen) >= IDLE_PERIODS);
+            let is_quiet = is_idle || row.counts.total() < quiet::most_cost(figures).into();
+            (is_quiet && row.debt(figures) <= 0).then(|| if is_idle { 0 } else { quiet::note(row.seen, 0) })
         });
-        self.keys.forget(now_ms, |_, key| now.since(key.seen) >= IDLE_PERIODS);
+        self.keys.forget(now_ms, |_, key| (now.since(key.seen) >= IDLE_PERIODS).then_some(0));
     }
 
     fn pay(&mut self, span_ms: i64) {
         let venue = &mut self.venue;
         let (per_ms, owed) = (venue.terms.capacity_per_ms(), venue.owed);
         venue.arrears = venue.arrears.clamp(-per_ms * MOST_SPARE_MS, per_ms * MOST_ARREARS_MS);
-        let instalment = venue.arrears / ARREARS_MS * span_ms.min(ARREARS_MS);
+        let owed_in_all = owed.iter().sum::<Amount>();
+        let instalment =
+            (venue.arrears / ARREARS_MS).min(per_ms / INSTALMENT_PARTS) * span_ms.min(ARREARS_MS);
         let pot = per_ms * span_ms - instalment.max(0);
-        venue.arrears -= instalment + (pot - owed.iter().sum::<Amount>()).max(0);
+        // Unused capacity is forgotten no faster than capacity is used, so a stall's is all there at its end.
+        venue.arrears -= instalment.max(-owed_in_all) + (pot - owed_in_all).max(0);
+        // The floors of a large crowd can come to more than their class's guarantee. The other classes must then make room.
+        let percents = std::array::from_fn(|class| {
+            let floored = &mut venue.floored[class];
+            *floored -= *floored / FLOORED_MS * span_ms.min(FLOORED_MS);
+            (*floored / (per_ms * (FLOORED_MS / 100))).clamp(1, 100).max(venue.terms.budgets.0[class].into())
+        });
         for class in Class::ALL {
-            self.pay_class(class, span_ms, left_by_others(&self.venue.terms, class, pot, owed));
+            self.pay_class(class, span_ms, left_by_others(percents, class, pot, owed));
         }
         let venue = &mut self.venue;
         venue.history.note_payment(venue.now_ms, venue.figures.map(|figures| figures.paid));
@@ -110,7 +124,10 @@ impl Ledger {
         debts.extend(
             debtors.iter().map(|&place| (holders[place].debt(figures), holders[place].weight.into())),
         );
-        let (each, allowance_ms) = (fill(supply, debts), allowance_ms(&venue.terms, class) as i64);
+        let first = venue.quiet_owed[class as usize].min(supply);
+        venue.quiet_owed[class as usize] -= first;
+        venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
+        let (each, allowance_ms) = (fill(supply - first, debts), allowance_ms(&venue.terms, class) as i64);
         figures.is_limiting = debts.iter().any(|&(debt, _)| debt >= figures.allowance);
         figures.budget_per_ms +=
             (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
@@ -120,13 +137,13 @@ impl Ledger {
         let mark = fill(most_owed(&venue.terms, class, figures.budget_per_ms), debts);
         let lately = venue.history.paid_since(class, venue.now_ms.saturating_sub(allowance_ms as u64))
             + each / span_ms * span_ms.min(allowance_ms);
-        figures.allowance = lately.min(mark);
+        figures.allowance = lately.min(fill(figures.budget_per_ms * allowance_ms, debts));
         figures.level_per_ms = (figures.allowance / allowance_ms).max(1);
         let kept =
             mark.clamp(figures.allowance + OWNERS_STEPS * (figures.allowance / 10), 2 * figures.allowance);
 
         figures.paid = figures.paid.wrapping_add(each);
-        let (mut debts, mut owed) = (debts.iter(), 0);
+        let (mut debts, mut owed) = (debts.iter(), venue.quiet_owed[class as usize]);
         debtors.retain(|&place| {
             let &(mut debt, weight) = debts.next().expect("each debtor has a debt");
             if debt > kept {
@@ -146,14 +163,13 @@ impl Ledger {
 }
 
 /// What a class could have of the pot, if each of the others takes no more than it owes.
-fn left_by_others(terms: &Terms, class: Class, mut pot: Amount, owed: [Amount; 4]) -> Amount {
-    let percent = |class: usize| i64::from(terms.budgets.0[class].max(1));
+fn left_by_others(percents: [i64; 4], class: Class, mut pot: Amount, owed: [Amount; 4]) -> Amount {
     let mut others = [1, 2, 3].map(|step| (class as usize + step) % 4);
-    others.sort_by_key(|&other| owed[other] / percent(other));
-    let mut claims: i64 = (0..4).map(percent).sum();
+    others.sort_by_key(|&other| owed[other] / percents[other]);
+    let mut claims: i64 = percents.iter().sum();
     for other in others {
-        pot -= owed[other].min(pot / claims * percent(other));
-        claims -= percent(other);
+        pot -= owed[other].min(pot / claims * percents[other]);
+        claims -= percents[other];
     }
     pot
 }

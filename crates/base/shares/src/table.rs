@@ -1,4 +1,6 @@
 //! Rows that are forgotten when they fall idle, with a running checksum. Their places reach neither it nor any result.
+//!
+//! An id with no row has a *note* of 31 bits, which begins as 0, and lies in the index where its place would.
 
 use std::collections::VecDeque;
 use std::io;
@@ -17,7 +19,7 @@ const PAGE: usize = 4_096;
 const AHEAD: usize = 8;
 
 /// A holder or a sender, in a class.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize)]
 pub struct Id(u64);
 
 impl Id {
@@ -39,7 +41,14 @@ impl Id {
 #[derive(Clone, Copy)]
 pub struct Place(u32);
 
-const NOWHERE: Place = Place(u32::MAX);
+/// Added to a note in the index.
+const NOTE: u32 = 1 << 31;
+
+/// A note's part of the checksum.
+#[inline]
+fn hash_note(id: Id, note: u32) -> u64 {
+    if note == 0 { 0 } else { xxh3_64(&(u128::from(id.0) << 32 | u128::from(note)).to_le_bytes()) }
+}
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Slot<R> {
@@ -67,6 +76,11 @@ pub struct Table<R> {
 /// What a free slot has for its time of review.
 const FREE: u64 = u64::MAX;
 
+#[cold]
+fn empty_page() -> Box<[Place; PAGE]> {
+    Box::new([Place(NOTE); PAGE])
+}
+
 impl<R> Default for Table<R> {
     fn default() -> Self {
         let (slots, free, places, reviews, changed) = Default::default();
@@ -85,15 +99,39 @@ impl<R> Table<R> {
         Some(&self.places.get(page)?.as_ref()?[at])
     }
 
+    #[inline]
     fn set_place(&mut self, id: Id, place: Place) {
         let (page, at) = id.page();
-        self.places.resize(self.places.len().max(page + 1), None);
-        self.places[page].get_or_insert_with(|| Box::new([NOWHERE; PAGE]))[at] = place;
+        if page >= self.places.len() {
+            self.places.resize(page + 1, None);
+        }
+        let cell = &mut self.places[page].get_or_insert_with(empty_page)[at];
+        let hash = |cell: Place| hash_note(id, cell.0.saturating_sub(NOTE));
+        self.checksum = self.checksum.wrapping_sub(hash(*cell)).wrapping_add(hash(place));
+        *cell = place;
+    }
+
+    /// `None` if it has a row.
+    #[inline]
+    pub fn note(&self, id: Id) -> Option<u32> {
+        self.cell(id).map_or(Some(0), |cell| cell.0.checked_sub(NOTE))
+    }
+
+    /// For an id that has no row.
+    #[inline]
+    pub fn set_note(&mut self, id: Id, note: u32) {
+        self.set_place(id, Place(NOTE + note));
+    }
+
+    fn notes(&self) -> impl Iterator<Item = (Id, u32)> {
+        let pages = (0..).step_by(PAGE).zip(&self.places);
+        let cells = pages.flat_map(|(first, page)| (first..).zip(page.iter().flat_map(|it| it.iter())));
+        cells.filter(|(_, cell)| cell.0 > NOTE).map(|(id, cell)| (Id(id), cell.0 - NOTE))
     }
 
     #[inline]
     fn find(&self, id: Id) -> Option<Place> {
-        self.cell(id).copied().filter(|place| place.0 != NOWHERE.0)
+        self.cell(id).copied().filter(|place| place.0 < NOTE)
     }
 
     #[inline]
@@ -146,17 +184,17 @@ impl<R> Table<R> {
         slot
     }
 
-    /// Reviews the rows that are due.
-    pub fn forget(&mut self, now_ms: u64, is_idle: impl Fn(Id, &R) -> bool) {
+    /// Reviews the rows that are due, and replaces those for which a note will do.
+    pub fn forget(&mut self, now_ms: u64, note_for: impl Fn(Id, &R) -> Option<u32>) {
         while let Some(place) =
             self.reviews.pop_front_if(|it| now_ms - self.slots[it.0 as usize].reviewed_ms >= REVIEW_MS)
         {
             self.prefetch(self.reviews.get(AHEAD));
             let slot = self.change(place);
             let id = slot.id;
-            if is_idle(id, &slot.row) {
+            if let Some(note) = note_for(id, &slot.row) {
                 slot.reviewed_ms = FREE;
-                self.set_place(id, NOWHERE);
+                self.set_note(id, note);
                 self.free.push(place);
             } else {
                 slot.reviewed_ms = now_ms.min(FREE - 1);
@@ -208,7 +246,8 @@ impl<R> IndexMut<Place> for Table<R> {
 impl<R: BorshSerialize> BorshSerialize for Table<R> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.reviews.len() as u32).serialize(writer)?;
-        self.reviews.iter().try_for_each(|place| self.slots[place.0 as usize].serialize(writer))
+        self.reviews.iter().try_for_each(|place| self.slots[place.0 as usize].serialize(writer))?;
+        Vec::from_iter(self.notes()).serialize(writer)
     }
 }
 
@@ -217,14 +256,25 @@ impl<R: BorshDeserialize> BorshDeserialize for Table<R> {
         let mut table = Self::default();
         for _ in 0..u32::deserialize_reader(reader)? {
             let Slot { id, reviewed_ms, row, .. } = Slot::deserialize_reader(reader)?;
-            if id.0 / 4 > u32::MAX.into() {
-                return Err(io::Error::new(
-                    io::ErrorKind::InvalidData,
-                    "a row of the ledger names no sender",
-                ));
-            }
             table.find_or_add(id, reviewed_ms, || row);
+        }
+        for (id, note) in Vec::<(Id, u32)>::deserialize_reader(reader)? {
+            if !(1..NOTE).contains(&note) || table.note(id) != Some(0) {
+                return Err(invalid("a note of the ledger is out of place"));
+            }
+            table.set_note(id, note);
         }
         Ok(table)
     }
+}
+
+impl BorshDeserialize for Id {
+    fn deserialize_reader<S: io::Read>(reader: &mut S) -> io::Result<Self> {
+        let id = u64::deserialize_reader(reader)?;
+        u32::try_from(id / 4).map(|_| Self(id)).map_err(|_| invalid("a row of the ledger names no sender"))
+    }
+}
+
+fn invalid(cause: &'static str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, cause)
 }

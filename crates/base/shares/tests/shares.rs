@@ -139,6 +139,44 @@ fn a_crowd_that_joins_does_not_get_the_old_level() {
 }
 
 #[test]
+fn other_classes_make_room_for_a_crowd_whose_floors_exceed_its_guarantee() {
+    let exit = |holder: u32| Flow {
+        from_ms: holder.into(),
+        ..flow(Offer { class: Class::Exit, ..cancel(holder) }, 1)
+    };
+    let got = run(1_000, &Vec::from_iter((10..910).step_by(3).map(exit).chain([flow(cancel(2), 3_000)])));
+    let per_s: f64 = got.iter().map(|it| it.per_s).sum();
+    assert!((950.0..1_050.0).contains(&per_s), "{per_s}");
+}
+
+#[test]
+fn quiet_holders_have_no_rows_in_an_overload_and_still_use_capacity() {
+    let (mut shares, mut quiet, mut flooded) = (Shares::default(), (10..600_000).cycle(), 0);
+    for ms in (0..4_000).step_by(COMMIT_MS as usize) {
+        shares.advance(START_MS + ms, terms(500_000));
+        let mut runs = |holder| shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(holder) }).is_ok();
+        assert!(quiet.by_ref().take(600).all(&mut runs));
+        flooded += (0..1_000).filter(|_| runs(2) && ms >= 2_000).count();
+    }
+    assert_eq!(shares.rows(), 1);
+    assert!((396_000..404_000).contains(&flooded), "{flooded}");
+    assert!(shares.figures()[Class::Cancel as usize].crowd >= 150_000);
+}
+
+#[test]
+fn arrears_of_other_classes_cut_no_quiet_holders_take() {
+    let mut shares = Shares::default();
+    for ms in (0..2_000).step_by(COMMIT_MS as usize) {
+        shares.advance(START_MS + ms, terms(100_000));
+        (0..400).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(2) }));
+    }
+    (0..15_000).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + 1_200, ..quote(3) }));
+    let take = Offer { class: Class::Take, stamp_ms: START_MS + 1_990, ..cancel(4) };
+    (4..1_000).for_each(|it| _ = shares.judge(Offer { holder: HolderId(it), sender: SenderId(it), ..take }));
+    assert!(shares.room(take) > 1_000, "{}", shares.room(take));
+}
+
+#[test]
 fn pulls_take_nothing_from_their_holders_floor() {
     let pulls = flow(Offer { is_pull: true, ..cancel(2) }, 20_000);
     let got = run(10_000, &[flow(cancel(2), 2_200), pulls, flow(cancel(3), 20_000)]);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use tidewater_admission::{Admission, Offer};
 use tidewater_types::venue::{Layout, Policy};
-use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+use tidewater_types::{Class, HolderId, SenderId, Shard};
 
 const COPIES_PER_MS: u32 = 1_000;
 const RUN_MS: u32 = 5_000;
@@ -14,7 +14,7 @@ fn main() {
     println!("holders  capacity  throttled  ns a copy  slowest step");
     for (holders, capacity) in [(40, 2_000_000), (40, 100_000), (600_000, 2_000_000), (600_000, 100_000)] {
         let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
-        let mut admission = Admission::new(&layout, ReplicaId(0), Shard(0));
+        let mut admission = Admission::new(&layout, Shard(0));
         admission.set_policy(&Policy { capacity, ..Policy::default() });
         let (started, mut slowest, mut throttled) = (Instant::now(), Duration::ZERO, 0);
         for now_ms in 0..RUN_MS {

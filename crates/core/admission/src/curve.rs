@@ -42,11 +42,6 @@ impl Curve {
         self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own += other);
     }
 
-    pub fn max(mut self, other: &Self) -> Self {
-        self.0.iter_mut().zip(other.0).for_each(|(own, other)| *own = own.max(other));
-        self
-    }
-
     pub fn total_per_s(&self) -> f64 {
         f64::from(self.0[STEPS - 1])
     }

@@ -4,150 +4,102 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
 use crate::Offer;
-use crate::control::Limits;
 use crate::curve::Curve;
 
-/// The most of a source's past that may arrive all at once and still count.
+/// The most of a peer's past that may arrive all at once and still count.
 const BUNCH_US: Micros = 50_000;
-/// The same in an overload, when there is no calm to mistake and skipping usage would give share away.
-const OVERLOAD_BUNCH_US: Micros = 300_000;
-/// A source that has been silent for this long is left out.
-const SILENCE_US: Micros = 150_000;
-
-/// Cost by class.
-#[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct Flow {
-    pub offered: [u64; 4],
-    pub admitted: [u64; 4],
-    /// The longest that any of it [waited](Offer::waited_us).
-    pub waited_us: u32,
-}
-
-impl Flow {
-    #[inline]
-    pub fn count(&mut self, class: Class, offered: u32, admitted: u32) {
-        self.offered[class as usize] += u64::from(offered);
-        self.admitted[class as usize] += u64::from(admitted);
-    }
-
-    #[inline]
-    pub fn note_wait(&mut self, waited_us: u32) {
-        self.waited_us = self.waited_us.max(waited_us);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.offered == [0; 4]
-    }
-
-    pub fn add(&mut self, other: &Self) {
-        self.note_wait(other.waited_us);
-        for class in 0..4 {
-            self.offered[class] += other.offered[class];
-            self.admitted[class] += other.admitted[class];
-        }
-    }
-}
 
 /// From a worker to the same shard on the other replicas.
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct Usage {
     /// The time since the author's last report.
     pub span_us: Micros,
-    pub limits: Option<Limits>,
-    pub used: Vec<Used>,
+    /// By class: what holders with no row offered in that time.
+    pub quiet: [u64; 4],
+    pub used: Vec<PackedUsed>,
+    /// What holders that the operator has restricted were passed.
+    pub restricted: Vec<(HolderId, u32)>,
 }
 
-/// One sender's copies in one class, at one worker, by their list price.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+/// One sender's like copies in one class, by their list price.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Used {
     pub holder: HolderId,
     pub sender: SenderId,
     pub class: Class,
-    pub offered: u32,
-    pub admitted: u32,
-    /// Those of the admitted that drew on the holder's relief.
-    pub relieved: u32,
-    /// Those of the offered that were [pulls](Offer::is_pull).
-    pub pulls: u32,
-    /// The cost of the largest that was admitted, and the longest that one [waited](Offer::waited_us).
-    pub largest: u32,
-    pub waited_us: u32,
+    pub cost: u32,
+    /// The longest that one [waited](Offer::waited_us).
+    pub waited_ms: u16,
+    pub is_pull: bool,
+    pub is_backlog: bool,
 }
 
-/// One copy that is admitted.
-impl From<Offer> for Used {
+type PackedUsed = (HolderId, SenderId, u32, u16, u8);
+
+impl Used {
     #[inline]
-    fn from(Offer { holder, sender, class, cost, is_pull, waited_us, .. }: Offer) -> Self {
-        let pulls = cost * u32::from(is_pull);
-        Self {
-            holder,
-            sender,
-            class,
-            offered: cost,
-            admitted: cost,
-            relieved: 0,
-            pulls,
-            largest: cost,
-            waited_us,
-        }
+    pub fn new(
+        &Offer { holder, sender, class, cost, is_pull, waited_us, .. }: &Offer,
+        is_backlog: bool,
+    ) -> Self {
+        let waited_ms = (waited_us / 1_000).try_into().unwrap_or(u16::MAX);
+        Self { holder, sender, class, cost, waited_ms, is_pull, is_backlog }
+    }
+
+    #[inline]
+    pub fn demand(&self) -> u32 {
+        if self.is_backlog { 0 } else { self.cost }
+    }
+
+    pub fn pack(self) -> PackedUsed {
+        let flags = self.class as u8 | u8::from(self.is_pull) << 2 | u8::from(self.is_backlog) << 3;
+        (self.holder, self.sender, self.cost, self.waited_ms, flags)
+    }
+
+    pub fn unpack((holder, sender, cost, waited_ms, flags): PackedUsed) -> Self {
+        let class = Class::ALL[usize::from(flags & 3)];
+        Self { holder, sender, class, cost, waited_ms, is_pull: flags & 4 != 0, is_backlog: flags & 8 != 0 }
     }
 }
 
-/// From a worker to its replica's other shards. Its size is fixed, however many holders there are.
+/// From a worker to its replica's other shards, by class. Its size is fixed, however many holders there are.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Demand {
-    /// The time since the author's last step, which `flow` covers.
-    pub span_us: Micros,
-    pub flow: Flow,
+    pub offered_per_s: [f64; 4],
     pub curves: [Curve; 4],
-    /// The summed weight of the holders that sent lately in each class.
-    pub weights: [u64; 4],
+    /// The summed weight of those that sent lately.
+    pub crowds: [u64; 4],
 }
 
 impl Demand {
-    /// Adds the parts of `other` that describe a state. Its flow must be counted once only, on arrival.
-    pub fn add_standing(&mut self, other: &Self) {
+    pub fn add(&mut self, other: &Self) {
         for class in 0..4 {
+            self.offered_per_s[class] += other.offered_per_s[class];
             self.curves[class].add(&other.curves[class]);
-            self.weights[class] += other.weights[class];
+            self.crowds[class] += other.crowds[class];
         }
     }
 }
 
-/// Another worker, and the newest thing that it said.
-pub struct Source<T> {
-    step_us: Micros,
+/// The same shard on another replica.
+#[derive(Default)]
+pub struct Peer {
     /// How far the time that its reports cover has run ahead of ours.
     ahead_us: Micros,
     heard_us: Micros,
-    newest: Option<(Micros, T)>,
 }
 
-impl<T> Source<T> {
-    pub fn new(step_us: Micros) -> Self {
-        Self { step_us, ahead_us: 0, heard_us: 0, newest: None }
-    }
-
+impl Peer {
     /// Whether a report that covers `span_us` should count. After a pause or a stalled link, seconds of
-    /// reports arrive together, and taking them all in would look like a flood. So a source's time may
+    /// reports arrive together, and taking them all in would look like a flood. So a peer's time may
     /// run at most twice as fast as ours.
-    pub fn is_timely(&mut self, now_us: Micros, span_us: Micros, overloaded: bool) -> bool {
+    pub fn is_timely(&mut self, now_us: Micros, span_us: Micros) -> bool {
         let passed_us = now_us.saturating_sub(std::mem::replace(&mut self.heard_us, now_us));
-        let most_us = if overloaded { OVERLOAD_BUNCH_US } else { BUNCH_US };
-        self.ahead_us = self.ahead_us.saturating_sub(2 * passed_us).min(most_us + 1);
-        let timely = self.ahead_us <= most_us;
+        self.ahead_us = self.ahead_us.saturating_sub(2 * passed_us).min(BUNCH_US + 1);
+        let timely = self.ahead_us <= BUNCH_US;
         if timely {
-            self.ahead_us += span_us.min(2 * self.step_us);
+            self.ahead_us += span_us;
         }
         timely
-    }
-
-    pub fn remember(&mut self, now_us: Micros, value: T) {
-        self.newest = Some((now_us, value));
-    }
-
-    pub fn recent(&self, now_us: Micros) -> Option<&T> {
-        let (at_us, value) = self.newest.as_ref()?;
-        (now_us <= at_us + SILENCE_US + self.step_us).then_some(value)
     }
 }

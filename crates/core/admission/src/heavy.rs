@@ -1,16 +1,16 @@
 //! Tells heavy holders from light ones. Only heavy ones' messages are paced, so the light ones' together must never be
 //! more than the executors run.
 //!
-//! In an overload they are those that this worker throttles. Before that nobody's share is known. They are then those
+//! In an overload they are those that are throttled. Before that nobody's share is known. They are then those
 //! that send thousands a second, or more than their share of a modest capacity, which catches a crowd.
 
-use tidewater_types::{Class, HolderId, Micros};
+use tidewater_types::{Class, Micros};
 
-use crate::seconds;
-use crate::table::Table;
+use crate::forecast::Forecast;
+use crate::{Offer, seconds};
 
 /// Outside an overload, nobody is light beyond this rate in one class.
-pub const LIGHT_PER_S: f64 = 5_000.0;
+const LIGHT_PER_S: f64 = 5_000.0;
 /// A light holder may be this many messages ahead of its rate, or this much time.
 const LEAD: f64 = 50.0;
 const LEAD_S: f64 = 0.01;
@@ -22,62 +22,57 @@ const THROTTLED_US: Micros = 100_000;
 /// and each begins with what the holder has saved up.
 const SUSPECT_US: Micros = 1_000_000;
 
-/// When a holder was last throttled.
-pub enum Recency {
-    Now,
-    Lately,
-    Never,
-}
-
+/// One holder in one class, at this worker.
 #[derive(Default)]
-struct Sending {
+pub struct Sending {
     /// In messages, since the rate that they are held against changes.
     ahead: f64,
-    sent_us: Micros,
-    throttled_us: Option<Micros>,
+    sent_us: Option<Micros>,
+    /// [`SUSPECT_US`] after its last throttle.
+    suspect_until_us: Micros,
 }
 
-#[derive(Default)]
-pub struct Heavy {
-    holders: Table<[Sending; 4]>,
-}
+impl Sending {
+    /// For a holder that has just sent so much with no row.
+    pub fn after(cost: u8) -> Self {
+        Self { ahead: cost.into(), ..Self::default() }
+    }
 
-impl Heavy {
-    /// Counts an admitted message, and says whether its holder is beyond both rates.
     #[inline]
-    pub fn is_fast(
+    pub fn note_throttle(&mut self, now_us: Micros) {
+        self.suspect_until_us = now_us + SUSPECT_US;
+    }
+
+    /// Counts a message that has passed, and says whether it may wait behind others.
+    #[inline]
+    pub fn is_heavy(
         &mut self,
         now_us: Micros,
-        holder: HolderId,
-        class: Class,
-        cost: u32,
-        light_per_s: f64,
-        floor_per_s: f64,
+        offer: &Offer,
+        weight: u32,
+        forecast: &Forecast,
+        is_limiting: bool,
     ) -> bool {
-        let (sending, rate_per_s) = (self.sending(holder, class), light_per_s.max(floor_per_s));
+        let outlook = &forecast.classes[offer.class as usize];
+        let [modest_per_s, floor_per_s] =
+            [outlook.modest_per_s, outlook.floor_per_s].map(|it| it * f64::from(weight));
+        let light_per_s = match self.suspect_until_us.saturating_sub(now_us) {
+            _ if offer.class == Class::Exit => return false,
+            _ if offer.is_pull => return outlook.is_overloaded,
+            _ if !is_limiting => modest_per_s.min(LIGHT_PER_S),
+            left_us if left_us > SUSPECT_US - THROTTLED_US => return true,
+            1.. => 0.0,
+            // Seals pass heavy lanes in an overload, which must not hold up a class that keeps to its guarantee.
+            0 if outlook.is_overloaded && forecast.is_untried() => modest_per_s,
+            0 => return false,
+        };
+        let rate_per_s = light_per_s.max(floor_per_s);
         let lead = LEAD.max(LEAD_S * rate_per_s).max(FLOOR_LEAD_S * floor_per_s);
-        let passed_s = seconds(now_us.saturating_sub(std::mem::replace(&mut sending.sent_us, now_us)));
-        let ahead = (sending.ahead - passed_s * rate_per_s).max(0.0) + f64::from(cost);
-        sending.ahead = ahead.min(lead + LEAD_S * rate_per_s);
+        // A backlog was not sent as fast as it comes.
+        let sent_us = now_us.saturating_sub(offer.waited_us.into()).max(self.sent_us.unwrap_or(0));
+        let passed_s = seconds(sent_us - self.sent_us.replace(sent_us).unwrap_or(sent_us));
+        let ahead = (self.ahead - passed_s * rate_per_s).max(0.0) + f64::from(offer.cost);
+        self.ahead = ahead.min(lead + LEAD_S * rate_per_s);
         ahead > lead
-    }
-
-    #[inline]
-    pub fn throttled(&mut self, now_us: Micros, holder: HolderId, class: Class) -> Recency {
-        match self.sending(holder, class).throttled_us {
-            Some(at_us) if now_us < at_us + THROTTLED_US => Recency::Now,
-            Some(at_us) if now_us < at_us + SUSPECT_US => Recency::Lately,
-            _ => Recency::Never,
-        }
-    }
-
-    #[inline]
-    pub fn note_throttle(&mut self, now_us: Micros, holder: HolderId, class: Class) {
-        self.sending(holder, class).throttled_us = Some(now_us);
-    }
-
-    #[inline]
-    fn sending(&mut self, holder: HolderId, class: Class) -> &mut Sending {
-        &mut self.holders.entry(holder.0)[class as usize]
     }
 }

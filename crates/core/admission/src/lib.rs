@@ -1,60 +1,60 @@
-//! Fair admission: admits or throttles each copy at once, so that the whole venue stays within its
-//! capacity and busy holders split what quiet ones leave.
+//! Thins a flood to a little over its fair share, before it is replicated. The engine then makes the exact decision, by
+//! `tidewater_shares`. So a worker may pass too much, but must never refuse what is within a share.
 //!
-//! Each worker runs one [`Admission`]. The seven workers of a shard tell each other what their senders
-//! used, so each knows its holders' venue-wide usage one network delay later. The shards of a replica
-//! pool their demand, and from the sum each works out the same *level*: the weighted max-min rate of a
-//! class. A holder's deficit is refilled at that level. Each gateway runs a [`Shedder`], which spares
-//! the workers most of a flood. The leader runs a [`CapacityFinder`], for machines that carry less than the
-//! operator allows. All of them count cost: a message's list price at once, and the rest when its bill comes.
+//! Each worker runs one [`Admission`]. The seven workers of a shard tell each other what they are offered, and the shards
+//! of a replica pool that. From the sum each forecasts the *level*: the weighted max-min rate of a class, at list prices.
+//! Each gateway runs a [`Shedder`], which spares the workers most of a flood. The leader runs a [`CapacityFinder`], for
+//! machines that carry less than the operator allows.
 //!
-//! Nothing here is replicated state, so floating point is safe: a disagreement costs only fairness.
+//! Nothing here is replicated state, so floating point is safe.
 
 mod capacity;
-mod control;
+mod costs;
 mod curve;
+mod door;
+mod forecast;
 mod gossip;
 mod heavy;
+mod holders;
 mod lateness;
-mod ledger;
-mod markups;
+mod meter;
 mod offer;
+mod peers;
+mod recent;
 mod report;
 mod restrictions;
 mod shedder;
-mod table;
+mod tally;
 mod throttled;
 mod transit;
 mod window;
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
+
 use tidewater_types::peer::{Bill, Ration, Refused, Shed, Throttle};
 use tidewater_types::venue::{Layout, Policy};
-use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, Shard, codec};
+use tidewater_types::{Class, HolderId, Micros, REPLICAS, Shard};
 
 pub use capacity::{CapacityFinder, Load};
-use control::{Controller, Limits};
-use gossip::{Demand, Flow, Source, Usage, Used};
-use heavy::{Heavy, Recency};
+use costs::Costs;
+use forecast::{Forecast, Outlook};
+use gossip::{Demand, Peer};
+use holders::{Holders, Rows};
 pub use lateness::Lateness;
-use ledger::Ledger;
 pub use offer::Offer;
+use peers::Outgoing;
+use report::AdmittedTotal;
 use restrictions::Restrictions;
 pub use shedder::Shedder;
 use throttled::Throttled;
 pub use transit::Transit;
 
-/// The least time between two control steps. It grows with the shards, which all hear from each other.
-const STEP_US: Micros = 5_000;
-/// With no copy for this long every window is empty and every limit lifted, so steps are this far apart.
-const IDLE_US: Micros = 2_000_000;
-const IDLE_STEP_US: Micros = 50_000;
-/// The least time between two reports of usage.
-const USAGE_US: Micros = 2_000;
-/// A worker that has not run for this long was paused, and must not judge by what it knew before.
-const PAUSE_US: Micros = 100_000;
+/// A smaller share gets no ration.
+const LEAST_RATIONED_PER_S: f64 = 300.0;
+/// A class counts as limited for this long after a throttle, so that it outlasts the gap between pulses.
+const LIMITED_US: Micros = 300_000;
 
-/// How an admitted message's holder is sending. A heavy one's messages may wait behind the light ones'.
+/// How a passed message's holder is sending. A heavy one's messages may wait behind the light ones'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Admitted {
     Light,
@@ -64,58 +64,57 @@ pub enum Admitted {
 /// One worker's admission.
 pub struct Admission {
     shard: Shard,
-    step_us: Micros,
+    pace_us: Micros,
     stepped_us: Option<Micros>,
-    /// The last step that saw any copy in the venue.
+    /// The last time that any copy in the venue was heard of.
     offered_us: Micros,
-    reported_us: Micros,
-    /// Whether the same shard on other replicas has yet to hear of the newest limits.
-    limits_are_news: bool,
-    ledger: Ledger,
+    forecast: Forecast,
+    /// For how long it has lately shown an overload, and until when it may raise no level.
+    overloaded_us: Micros,
+    blind_until_us: Micros,
+    /// By class.
+    holders: [Holders; 4],
+    /// By class: until when the engine's last refusal counts, and the level that it named.
+    refusing: [(Micros, f64); 4],
+    is_limiting: bool,
     restrictions: Restrictions,
-    controller: Controller,
-    heavy: Heavy,
-    /// What this shard's holders sent to any replica since the last step.
-    shard_flow: Flow,
-    /// What the other shards' holders did.
-    sibling_flow: Flow,
-    /// What this worker itself has judged since it started.
-    judged: Flow,
+    outgoing: Outgoing,
+    peers: [Peer; REPLICAS],
+    siblings: BTreeMap<Shard, (Micros, Demand)>,
     throttled: Throttled,
-    siblings: Vec<Source<Demand>>,
-    peers: [Source<Limits>; REPLICAS],
-    nearest: Vec<ReplicaId>,
+    /// By class: what became of the cost that this worker was offered, here or in the engine.
+    admitted_total: [AdmittedTotal; 4],
+    throttled_total: [u64; 4],
+    costs: Costs,
 }
 
 impl Admission {
-    pub fn new(layout: &Layout, replica: ReplicaId, shard: Shard) -> Self {
-        let step_us = STEP_US.max(2 * layout.pace_us).max(1_000 * Micros::from(layout.shards));
-        let delay_us = layout.longest_round_trip_us() / 2;
+    pub fn new(layout: &Layout, shard: Shard) -> Self {
         Self {
             shard,
-            step_us,
+            pace_us: layout.pace_us,
             stepped_us: None,
             offered_us: 0,
-            reported_us: 0,
-            limits_are_news: false,
-            ledger: Ledger::new(delay_us, u64::from(replica.0)),
+            forecast: Forecast::default(),
+            overloaded_us: 0,
+            blind_until_us: 0,
+            holders: std::array::from_fn(|_| Holders::new()),
+            refusing: Default::default(),
+            is_limiting: false,
             restrictions: Restrictions::default(),
-            controller: Controller::new(delay_us),
-            heavy: Heavy::default(),
-            shard_flow: Flow::default(),
-            sibling_flow: Flow::default(),
-            judged: Flow::default(),
+            outgoing: Outgoing::default(),
+            peers: Default::default(),
+            siblings: BTreeMap::new(),
             throttled: Throttled::default(),
-            siblings: (0..layout.shards).map(|_| Source::new(step_us)).collect(),
-            peers: std::array::from_fn(|_| Source::new(step_us)),
-            nearest: layout.nearest(replica),
+            admitted_total: Default::default(),
+            throttled_total: [0; 4],
+            costs: Costs::new(),
         }
     }
 
-    /// Capacity and budgets apply from the next control step, and a weight within half a second.
+    /// Capacity and budgets apply from the next step, and a weight within half a second.
     pub fn set_policy(&mut self, policy: &Policy) {
-        self.controller.set_policy(policy);
-        self.ledger.set_weights(&policy.weights);
+        self.forecast.policy.clone_from(policy);
     }
 
     /// Holds each of these holders to so many messages a second in the classes `make` and `take` together.
@@ -125,216 +124,135 @@ impl Admission {
 
     /// Takes the newest committed figure of the [`CapacityFinder`].
     pub fn set_working_capacity(&mut self, per_s: Option<u32>) {
-        self.controller.working_per_s = per_s;
+        self.forecast.working_per_s = per_s;
     }
 
     /// Whether the venue is offered more than its capacity, and so holds some class to its level.
     pub fn is_limiting(&self) -> bool {
-        self.controller.limits().is_limiting()
+        self.is_limiting
     }
 
-    /// Judges one copy of a holder of this shard. Refused copies count as demand too.
-    ///
-    /// Each counts by its `cost`. One that is admitted may overdraw its holder's deficit, so a small share still
-    /// pays for a large message in the end.
+    /// Judges one copy of a holder of this shard, by its list price. Refused copies count as demand too.
     #[inline]
     pub fn admit(&mut self, now_us: Micros, offer: Offer) -> Result<Admitted, Throttle> {
-        let Offer { holder, class, cost, is_pull, .. } = offer;
         self.wake(now_us);
-        self.shard_flow.note_wait(offer.waited_us);
-        if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
-            // It is no demand, since no level would admit it.
-            self.show_refused(now_us, offer);
-            return Err(throttle);
+        // What a restriction refuses is no demand, since no level would admit it.
+        let verdict = self
+            .restrictions
+            .check(now_us, offer.holder, offer.class)
+            .and_then(|()| self.judge(now_us, &offer));
+        if verdict.is_ok() && self.restrictions.charge(now_us, offer.holder, offer.class, offer.cost) {
+            self.outgoing.usage.restricted.push((offer.holder, offer.cost));
         }
-        if !(offer.is_repeat && self.ledger.takes_repeat(now_us, offer)) {
-            let verdict = self.ledger.judge(now_us, offer);
-            let charged = verdict.inspect_err(|_| self.count_refused(now_us, offer))?.saturating_add(cost);
-            self.shard_flow.count(class, charged, charged);
+        // The operator's views add up all workers, so only the first that a copy was given to shows it.
+        match verdict {
+            _ if offer.is_repeat => {}
+            Ok(_) => self.admitted_total[offer.class as usize].pass(offer.cost),
+            Err(_) => self.show_throttled(now_us, offer.holder, offer.class, offer.cost),
         }
-        self.restrictions.charge(now_us, holder, class, cost);
-        self.judged.count(class, cost, cost);
-        let is_heavy = match class {
-            Class::Exit => false,
-            _ if is_pull => self.controller.limits().classes[class as usize].enforced,
-            _ => self.is_heavy(now_us, offer),
-        };
-        Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
+        verdict
     }
 
-    /// Counts an admitted message, and says whether it may wait behind others.
     #[inline]
-    fn is_heavy(&mut self, now_us: Micros, Offer { holder, class, cost, .. }: Offer) -> bool {
-        let modest_per_s =
-            self.ledger.share_per_s(holder, class) * self.controller.light_parts[class as usize];
-        // Seals pass heavy lanes in an overload, which must not hold up a class that keeps to its guarantee.
-        let is_borrowing = self.controller.limits().classes[class as usize].enforced;
-        let light_per_s = match self.heavy.throttled(now_us, holder, class) {
-            _ if !self.is_limiting() => modest_per_s.min(heavy::LIGHT_PER_S),
-            Recency::Now => return true,
-            Recency::Lately => 0.0,
-            Recency::Never if is_borrowing && self.controller.is_untried() => modest_per_s,
-            Recency::Never => return false,
-        };
-        let (cost, floor_per_s) =
-            (self.ledger.expected_cost(holder, class, cost), self.ledger.floor_per_s(holder, class) as f64);
-        self.heavy.is_fast(now_us, holder, class, cost, light_per_s, floor_per_s)
+    fn judge(&mut self, now_us: Micros, offer: &Offer) -> Result<Admitted, Throttle> {
+        let (forecast, class) = (&self.forecast, offer.class as usize);
+        if self.holders[class].count_if_quiet(offer) {
+            self.outgoing.usage.quiet[class] += u64::from(offer.cost);
+            return Ok(Admitted::Light);
+        }
+        let outlook = &forecast.classes[class];
+        let mut rows = self.holders[class].rows(offer.holder, offer.sender, &forecast.policy);
+        let demand = if offer.is_repeat { 0 } else { self.outgoing.count(now_us, &mut rows, offer) };
+        if outlook.is_overloaded
+            && let Err(wait_s) = rows.thin(now_us, offer, demand, outlook)
+        {
+            if !offer.is_pull {
+                rows.holder.sending.note_throttle(now_us);
+            }
+            let ration_per_s = ration_per_s(now_us, &rows, outlook);
+            let weight = rows.holder.weight.units;
+            let rate_per_s = (self.level_per_s(now_us, offer.class) * f64::from(weight)).max(1.0) as u32;
+            return Err(Throttle {
+                rate_per_s,
+                retry_after_ms: ((1e3 * wait_s) as u32).min(999) + 1,
+                ration_per_s,
+            });
+        }
+        let is_heavy =
+            rows.holder.sending.is_heavy(now_us, offer, rows.holder.weight.units, forecast, self.is_limiting);
+        Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
     }
 
     /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.
     pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) -> Ration {
         self.wake(now_us);
-        let offer = Offer::new(holder, sender, class, copies);
-        self.ledger.count_judged(Used { admitted: 0, largest: 0, ..offer.into() });
-        self.count_refused(now_us, offer);
-        let (share_per_s, per_s) =
-            (self.share_per_s(holder, class) as u32, self.ledger.ration_per_s(holder, class));
-        Ration { sender, class, share_per_s: share_per_s.max(1), per_s }
+        let mut rows = self.holders[class as usize].rows(holder, sender, &self.forecast.policy);
+        // They came with the copies that were passed on, and so have waited as long as those.
+        let offer =
+            Offer { waited_us: rows.holder.meter.last_wait_us, ..Offer::new(holder, sender, class, copies) };
+        self.outgoing.count(now_us, &mut rows, &offer);
+        rows.holder.sending.note_throttle(now_us);
+        let per_s = ration_per_s(now_us, &rows, &self.forecast.classes[class as usize]);
+        self.show_throttled(now_us, holder, class, copies);
+        Ration { sender, class, share_per_s: (self.share_per_s(now_us, holder, class) as u32).max(1), per_s }
+    }
+
+    /// Takes in the engine's refusal of a copy, which `is_own` if this worker passed it.
+    pub fn note_refused(&mut self, now_us: Micros, refused: &Refused, is_own: bool) {
+        let Refused { holder, sender, class, cost, rate_per_s, retry_after_ms, .. } = *refused;
+        let row = self.holders[class as usize].rows(holder, sender, &self.forecast.policy).holder;
+        row.sending.note_throttle(now_us);
+        // Large messages pass seldom, and one that came just too early must not cost its holder a whole turn.
+        if cost > 1 {
+            let per_s = row.rate_per_s(&self.forecast.classes[class as usize]) * row.meter.part();
+            row.meter.passed.open_within(now_us, per_s, f64::from(retry_after_ms.max(100)) / 1e3);
+        }
+        self.refusing[class as usize] =
+            (now_us + LIMITED_US, f64::from(rate_per_s) / f64::from(row.weight.units));
+        if is_own {
+            self.admitted_total[class as usize].refuse(cost);
+            self.show_throttled(now_us, holder, class, cost);
+        }
+    }
+
+    /// Takes in what messages cost beyond their list price, to show it.
+    pub fn note_cost(&mut self, bill: Bill) {
+        self.costs.note(bill);
     }
 
     #[inline]
-    fn count_refused(&mut self, now_us: Micros, offer: Offer) {
-        let Offer { holder, class, cost, is_pull, .. } = offer;
-        self.shard_flow.count(class, self.ledger.expected_cost(holder, class, cost), 0);
-        self.show_refused(now_us, offer);
-        if !is_pull {
-            self.heavy.note_throttle(now_us, holder, class);
-        }
+    fn show_throttled(&mut self, now_us: Micros, holder: HolderId, class: Class, cost: u32) {
+        self.throttled_total[class as usize] += u64::from(cost);
+        self.throttled.note(now_us, holder, class, cost);
     }
 
-    /// The operator's views add up all workers, so only the first that a copy was given to shows it.
+    fn is_limited(&self, now_us: Micros, class: Class) -> bool {
+        self.forecast.classes[class as usize].is_overloaded || now_us < self.refusing[class as usize].0
+    }
+
+    /// The engine knows it better than the forecast, which goes by list prices.
     #[inline]
-    fn show_refused(&mut self, now_us: Micros, Offer { holder, class, cost, is_repeat, .. }: Offer) {
-        if !is_repeat {
-            self.judged.count(class, cost, 0);
-            self.throttled.note(now_us, holder, class, cost);
-        }
+    fn level_per_s(&self, now_us: Micros, class: Class) -> f64 {
+        let (until_us, level_per_s) = self.refusing[class as usize];
+        if now_us < until_us { level_per_s } else { self.forecast.classes[class as usize].level_per_s }
     }
 
-    /// Shows a copy that this worker admitted, and the engine refused, as throttled too.
-    pub fn show_engines_refusal(
-        &mut self,
-        now_us: Micros,
-        &Refused { holder, sender, class, cost, .. }: &Refused,
-    ) {
-        self.show_refused(now_us, Offer::new(holder, sender, class, cost));
-    }
-
-    /// Charges what messages cost beyond their list price. Every replica's executor tells its own workers.
-    pub fn pay(&mut self, now_us: Micros, bill: Bill) {
-        self.wake(now_us);
-        let charged = self.ledger.pay(now_us, bill);
-        self.shard_flow.count(bill.class, charged, charged);
-    }
-
-    /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
-    pub fn take_usage(&mut self, now_us: Micros) -> Option<Bytes> {
-        let span_us = now_us.saturating_sub(self.reported_us);
-        if span_us < USAGE_US {
-            return None;
-        }
-        let used = self.ledger.take_unreported(now_us);
-        if used.is_empty() && !self.limits_are_news {
-            return None;
-        }
-        self.reported_us = now_us;
-        let limits = std::mem::take(&mut self.limits_are_news).then(|| self.controller.limits());
-        let usage = Usage { span_us, limits, used };
-        Some(codec::encode(&usage).into())
-    }
-
-    /// Takes in another replica's [`take_usage`](Self::take_usage). Bytes that don't decode are ignored.
-    pub fn apply_usage(&mut self, now_us: Micros, from: ReplicaId, bytes: &[u8]) {
-        self.wake(now_us);
-        let is_limiting = self.is_limiting();
-        let (Some(peer), Ok(usage)) = (self.peers.get_mut(from.index()), borsh::from_slice::<Usage>(bytes))
-        else {
-            return;
-        };
-        if !peer.is_timely(now_us, usage.span_us, is_limiting) {
-            return;
-        }
-        if let Some(limits) = usage.limits {
-            peer.remember(now_us, limits);
-        }
-        for used in &usage.used {
-            let Used { class, admitted, .. } = *used;
-            let (demand, prepaid) = self.ledger.charge(now_us, used);
-            self.restrictions.charge(now_us, used.holder, class, admitted);
-            self.shard_flow.count(class, demand.saturating_add(prepaid), admitted.saturating_add(prepaid));
-            self.shard_flow.note_wait(used.waited_us);
-        }
-    }
-
-    /// When the next control step is due. Any copy, here or in another worker's report, ends an idle spell at once.
-    pub fn due_us(&self) -> Micros {
-        let Some(stepped_us) = self.stepped_us else { return 0 };
-        let is_idle = stepped_us > self.offered_us + IDLE_US
-            && self.shard_flow.is_empty()
-            && self.sibling_flow.is_empty();
-        stepped_us + if is_idle { self.step_us.max(IDLE_STEP_US) } else { self.step_us }
-    }
-
-    /// Runs the control step if it is due, and returns what to tell the replica's other shards.
-    pub fn tick(&mut self, now_us: Micros) -> Option<Bytes> {
-        if now_us < self.due_us() {
-            return None;
-        }
-        let demand = self.step(now_us);
-        (self.siblings.len() > 1).then(|| codec::encode(&demand).into())
-    }
-
-    /// Holders are now dealt to this many shards, so only those have demand to tell of.
-    pub fn set_shards(&mut self, shards: u8) {
-        self.siblings.resize_with(shards.max(self.shard.0 + 1).into(), || Source::new(self.step_us));
-    }
-
-    /// Takes in another shard's [`tick`](Self::tick). Bytes that don't decode are ignored.
-    pub fn apply_demand(&mut self, now_us: Micros, from: Shard, bytes: &[u8]) {
-        self.wake(now_us);
-        let is_limiting = self.is_limiting();
-        let sibling = self.siblings.get_mut(usize::from(from.0)).filter(|_| from != self.shard);
-        let (Some(sibling), Ok(demand)) = (sibling, borsh::from_slice::<Demand>(bytes)) else { return };
-        if sibling.is_timely(now_us, demand.span_us, is_limiting) {
-            self.sibling_flow.add(&demand.flow);
-            sibling.remember(now_us, demand);
-        }
-    }
-
-    fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
+    fn share_per_s(&self, now_us: Micros, holder: HolderId, class: Class) -> f64 {
         let limit = self.restrictions.rate_per_s(holder, class).map_or(f64::MAX, f64::from);
-        self.ledger.share_per_s(holder, class).min(limit)
+        (self.level_per_s(now_us, class) * f64::from(self.forecast.policy.weight(holder))).min(limit)
     }
+}
 
-    #[inline]
-    fn wake(&mut self, now_us: Micros) {
-        if self.stepped_us.is_none_or(|stepped_us| now_us > stepped_us + self.step_us + PAUSE_US) {
-            self.step(now_us);
-        }
+/// How many of a sender's copies a gateway should pass on to this worker. 0 is all.
+#[inline]
+fn ration_per_s(now_us: Micros, rows: &Rows, outlook: &Outlook) -> u32 {
+    let rate_per_s = rows.holder.rate_per_s(outlook);
+    if !outlook.is_overloaded || rate_per_s < LEAST_RATIONED_PER_S || rows.keeps_to(now_us, rate_per_s) {
+        return 0;
     }
-
-    fn step(&mut self, now_us: Micros) -> Demand {
-        let span_us = self.stepped_us.replace(now_us).map_or(self.step_us, |last_us| now_us - last_us);
-        self.ledger.roll(now_us);
-        let (curves, weights) = self.ledger.demand(now_us);
-        let own = Demand { span_us, flow: std::mem::take(&mut self.shard_flow), curves, weights };
-
-        let mut venue = own.clone();
-        venue.flow.add(&std::mem::take(&mut self.sibling_flow));
-        self.offered_us = if venue.flow.is_empty() { self.offered_us } else { now_us };
-        let mut shards_heard = 1;
-        for sibling in self.siblings.iter().filter_map(|sibling| sibling.recent(now_us)) {
-            venue.add_standing(sibling);
-            shards_heard += 1;
-        }
-        let complete = shards_heard == self.siblings.len();
-        let peers = self.nearest.iter().filter_map(|peer| self.peers[peer.index()].recent(now_us));
-        let was_limiting = self.is_limiting();
-        let limits = self.controller.step(&venue, complete, peers);
-        self.limits_are_news |= complete && (was_limiting || limits.is_limiting());
-        self.ledger.set_limits(now_us, &limits);
-        own
-    }
+    // Its traffic may be moving here, and a quiet key may be the only one that comes here.
+    let part = if rows.has_many_keys() { 1.0 } else { (2.0 * rows.holder.meter.part()).min(1.0) };
+    (part * rate_per_s).max(rows.holder.floor_per_s(outlook)).ceil() as u32
 }
 
 fn seconds(span_us: Micros) -> f64 {

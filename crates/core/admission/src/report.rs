@@ -16,15 +16,15 @@ const NOTICED_COPIES: u32 = 16;
 impl Admission {
     pub fn usage(&self, now_us: Micros, holder: HolderId) -> Usage {
         let class = |class: Class| ClassUsage {
-            is_limited: self.controller.limits().classes[class as usize].enforced
+            is_limited: self.is_limited(now_us, class)
                 || self.restrictions.rate_per_s(holder, class).is_some(),
-            share_per_s: self.share_per_s(holder, class) as u32,
-            offered_per_s: self.ledger.offered_per_s(now_us, holder, class) as u32,
-            cost_percent: self.ledger.expected_cost(holder, class, 100),
+            share_per_s: self.share_per_s(now_us, holder, class) as u32,
+            offered_per_s: self.holders[class as usize].offered_per_s(now_us, holder) as u32,
+            cost_percent: self.costs.percent(holder, class),
         };
         Usage {
-            capacity_per_s: self.controller.load.capacity_per_s as u32,
-            ceiling_per_s: self.controller.ceiling_per_s,
+            capacity_per_s: self.forecast.capacity_per_s(),
+            ceiling_per_s: self.forecast.policy.capacity,
             classes: Class::ALL.map(class),
         }
     }
@@ -32,42 +32,59 @@ impl Admission {
     /// Adds levels, load and the busiest holders to `status`. The counters are this worker's own, and
     /// the gauges describe the whole venue.
     pub fn report(&self, now_us: Micros, status: &mut Status) {
-        let (load, limits) = (&self.controller.load, self.controller.limits());
-        status.add("admission_capacity_per_s", &[], load.capacity_per_s);
-        status.add("admission_ceiling_per_s", &[], self.controller.ceiling_per_s.into());
+        status.add("admission_capacity_per_s", &[], self.forecast.capacity_per_s().into());
+        status.add("admission_ceiling_per_s", &[], self.forecast.policy.capacity.into());
         for class in Class::ALL {
             let (index, labels) = (class as usize, [("class", class.name())]);
-            let (offered, admitted) = (self.judged.offered[index], self.judged.admitted[index]);
-            let limit = limits.classes[index];
-            status.add("admission_admitted_total", &labels, admitted as f64);
-            status.add("admission_throttled_total", &labels, (offered - admitted) as f64);
-            status.add("admission_offered_per_s", &labels, load.offered_per_s[index]);
-            status.add("admission_admitted_per_s", &labels, load.admitted_per_s[index]);
-            status.add("admission_level_per_s", &labels, limit.level_per_s);
-            status.add("admission_limited", &labels, f64::from(limit.enforced));
+            status.add("admission_admitted_total", &labels, self.admitted_total[index].shown as f64);
+            status.add("admission_throttled_total", &labels, self.throttled_total[index] as f64);
+            status.add("admission_offered_per_s", &labels, self.forecast.offered_per_s[index]);
+            status.add("admission_admitted_per_s", &labels, self.forecast.admitted_per_s[index]);
+            status.add("admission_level_per_s", &labels, self.level_per_s(now_us, class));
+            status.add("admission_limited", &labels, f64::from(self.is_limited(now_us, class)));
         }
         let mut throttled: Vec<_> = self.throttled.last_second(now_us).collect();
         throttled.sort_unstable_by_key(|&(.., copies)| Reverse(copies));
         status.add("admission_unlisted_holders", &[], throttled.len().saturating_sub(LISTED) as f64);
         throttled.truncate(LISTED);
-        let busiest =
-            Class::ALL.map(|class| self.ledger.busiest(class).map(move |holder| (holder, class, 0)));
+        let busiest = Class::ALL.map(|class| {
+            self.holders[class as usize].busiest.holders().map(move |holder| (holder, class, 0))
+        });
         for (holder, class, refused) in throttled.into_iter().chain(busiest.into_iter().flatten()) {
             if !status.holders.iter().any(|listed| (listed.holder, listed.class) == (holder, class)) {
-                // What a restriction refuses never reaches the ledger.
+                // What a restriction refuses is not counted as offered.
                 let unseen = self.restrictions.rate_per_s(holder, class).map_or(0.0, |_| refused.into());
                 status.holders.push(HolderLoad {
                     holder,
                     class,
-                    offered_per_s: (self.ledger.offered_per_s(now_us, holder, class) + unseen)
+                    offered_per_s: (self.holders[class as usize].offered_per_s(now_us, holder) + unseen)
                         .max(refused.into()),
                     throttled_per_s: refused.into(),
-                    share_per_s: self.share_per_s(holder, class),
-                    cost_percent: self.ledger.expected_cost(holder, class, 100),
+                    share_per_s: self.share_per_s(now_us, holder, class),
+                    cost_percent: self.costs.percent(holder, class),
                 });
             }
         }
         status.holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
+    }
+}
+
+/// What was passed, less what the engine then refused. A counter must not fall, so a refusal is taken off what passes next.
+#[derive(Clone, Copy, Default)]
+pub struct AdmittedTotal {
+    shown: u64,
+    refused: u64,
+}
+
+impl AdmittedTotal {
+    #[inline]
+    pub fn pass(&mut self, cost: u32) {
+        let taken_off = self.refused.min(cost.into());
+        (self.shown, self.refused) = (self.shown + u64::from(cost) - taken_off, self.refused - taken_off);
+    }
+
+    pub fn refuse(&mut self, cost: u32) {
+        self.refused += u64::from(cost);
     }
 }
 

@@ -48,13 +48,10 @@ impl Restrictions {
         Err(Throttle { rate_per_s: limit.per_second, retry_after_ms, ration_per_s: 0 })
     }
 
-    /// Counts what was admitted, here or at another replica.
+    /// Counts what was passed, here or at another replica, and says whether the holder is restricted in that class.
     #[inline]
-    pub fn charge(&mut self, now_us: Micros, holder: HolderId, class: Class, admitted: u32) {
-        if is_limited(class)
-            && let Some(limit) = self.0.get_mut(&holder)
-        {
-            limit.used.fill(now_us, admitted.into(), limit.per_second.into());
-        }
+    pub fn charge(&mut self, now_us: Micros, holder: HolderId, class: Class, cost: u32) -> bool {
+        let limit = is_limited(class).then(|| self.0.get_mut(&holder)).flatten();
+        limit.map(|limit| limit.used.fill(now_us, cost.into(), limit.per_second.into())).is_some()
     }
 }

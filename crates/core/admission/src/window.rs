@@ -29,38 +29,36 @@ impl<T: Default> Pair<T> {
 
 impl Pair<u32> {
     #[inline]
+    pub fn raise(&mut self, to: u32) {
+        *self = Self { old: self.old.max(to), young: self.young.max(to) };
+    }
+
+    #[inline]
     pub fn add(&mut self, count: u32) {
         self.old = self.old.saturating_add(count);
         self.young = self.young.saturating_add(count);
     }
 }
 
-/// The open windows of one length, for one class.
-pub struct Windows {
+/// When the two windows opened.
+pub struct Periods {
     half_us: Micros,
-    /// Counts half periods. A holder's counts are shifted when it is next seen, by how far this moved.
-    pub epoch: u32,
     opened_us: Pair<Micros>,
-    histograms: Pair<Histogram>,
 }
 
-impl Windows {
+impl Periods {
     pub fn new(half_us: Micros) -> Self {
-        Self { half_us, epoch: 2, opened_us: Pair::default(), histograms: Pair::default() }
+        Self { half_us, opened_us: Pair::default() }
     }
 
-    /// Opens a new window if it is time, and says whether it did.
-    pub fn roll(&mut self, now_us: Micros) -> bool {
-        let age_us = now_us.saturating_sub(self.opened_us.young);
-        if age_us < self.half_us {
-            return false;
+    /// Opens a new window if it is time, and says how many closed.
+    pub fn roll(&mut self, now_us: Micros) -> u32 {
+        let halves = (now_us.saturating_sub(self.opened_us.young) / self.half_us).min(2) as u32;
+        if halves > 0 {
+            let old = if halves == 1 { self.opened_us.young } else { now_us - self.half_us };
+            self.opened_us = Pair { old, young: now_us };
         }
-        let halves = if age_us < 2 * self.half_us { 1 } else { 2 };
-        self.epoch = self.epoch.wrapping_add(halves);
-        self.histograms.shift(halves);
-        let old = if halves == 1 { self.opened_us.young } else { now_us - self.half_us };
-        self.opened_us = Pair { old, young: now_us };
-        true
+        halves
     }
 
     /// The time that the older window covers.
@@ -68,10 +66,71 @@ impl Windows {
     pub fn age_s(&self, now_us: Micros) -> f64 {
         seconds(now_us.saturating_sub(self.opened_us.old).max(self.half_us))
     }
+}
 
-    /// How long the younger window has yet to be open.
-    pub fn young_lasts_s(&self, now_us: Micros) -> f64 {
-        seconds((self.opened_us.young + 2 * self.half_us).saturating_sub(now_us))
+/// The demand of one class.
+pub struct Windows {
+    periods: Periods,
+    epoch: u32,
+    histograms: Pair<Histogram>,
+    /// All that was offered, backlogs too.
+    totals: Pair<u64>,
+    /// What holders with no row offered, and the highest rate that one of them can have had.
+    quiet: Pair<u64>,
+    quiet_per_s: Pair<u32>,
+}
+
+impl Windows {
+    pub fn new(half_us: Micros) -> Self {
+        Self {
+            periods: Periods::new(half_us),
+            epoch: 2,
+            histograms: Pair::default(),
+            totals: Pair::default(),
+            quiet: Pair::default(),
+            quiet_per_s: Pair::default(),
+        }
+    }
+
+    /// Counts half periods. A holder's counts are shifted when it is next seen, by how far this moved.
+    #[inline]
+    pub fn epoch(&self) -> u32 {
+        self.epoch
+    }
+
+    pub fn roll(&mut self, now_us: Micros) {
+        let halves = self.periods.roll(now_us);
+        if halves > 0 {
+            self.epoch = self.epoch.wrapping_add(halves);
+            self.histograms.shift(halves);
+            self.totals.shift(halves);
+            self.quiet.shift(halves);
+            self.quiet_per_s.shift(halves);
+        }
+    }
+
+    #[inline]
+    pub fn age_s(&self, now_us: Micros) -> f64 {
+        self.periods.age_s(now_us)
+    }
+
+    #[inline]
+    pub fn count_total(&mut self, cost: u64) {
+        self.totals = Pair { old: self.totals.old + cost, young: self.totals.young + cost };
+    }
+
+    #[inline]
+    pub fn count_quiet(&mut self, cost: u64) {
+        self.count_total(cost);
+        self.quiet = Pair { old: self.quiet.old + cost, young: self.quiet.young + cost };
+    }
+
+    pub fn bound_quiet(&mut self, per_s: u32) {
+        self.quiet_per_s.raise(per_s);
+    }
+
+    pub fn total_per_s(&self, now_us: Micros) -> f64 {
+        self.totals.old as f64 / self.age_s(now_us)
     }
 
     /// Adds `copies` to a holder's `counts`.
@@ -104,7 +163,9 @@ impl Windows {
                 copies_below += bin.copies;
                 weight_above -= bin.weight;
             }
-            ((copies_below as f64 + allowed * weight_above as f64) / age_s) as f32
+            let quiet =
+                self.quiet.old as f64 * (LEVELS.value(step) / f64::from(self.quiet_per_s.old)).min(1.0);
+            ((quiet + copies_below as f64 + allowed * weight_above as f64) / age_s) as f32
         }))
     }
 }

@@ -36,7 +36,7 @@ impl Intake {
     pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
         let author = |kind| Author::new(LaneId { shard, replica, kind, incarnation });
         Self {
-            admission: Admission::new(layout, replica, shard),
+            admission: Admission::new(layout, shard),
             authors: LaneKind::ALL.map(author),
             arrivals: Arrivals::default(),
             filter: DuplicateFilter::new(incarnation.0),
@@ -115,10 +115,8 @@ impl Intake {
             return None;
         }
         let removed = self.filter.remove(refused.sender, refused.key);
-        if removed.is_own {
-            self.refused += 1;
-            self.admission.show_engines_refusal(now_us, refused);
-        }
+        self.admission.note_refused(now_us, refused, removed.is_own);
+        self.refused += u64::from(removed.is_own);
         removed.has_turned_away.then_some((refused.sender, refused.key))
     }
 

@@ -216,7 +216,7 @@ impl Worker {
                 self.settings.confirm(now_us, time, &mut self.intake.admission)
             }
             (NodeId::Executor(_), ToWorker::Bills(bills)) => {
-                bills.into_iter().for_each(|bill| self.intake.admission.pay(now_us, bill))
+                bills.into_iter().for_each(|bill| self.intake.admission.note_cost(bill))
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
                 self.settings.set_restrictions(now_us, from, limits, &mut self.intake.admission)
@@ -378,7 +378,6 @@ impl Worker {
                 author.commit(seq);
             }
         }
-        self.intake.admission.set_shards(progress.shards);
         self.intake.admission.set_working_capacity(progress.capacity);
         self.missing_batches.note(now_us, &progress.lanes, &self.batch_store);
         self.lanes = progress.lanes;

@@ -185,8 +185,7 @@ fn known_issue_a_retry_behind_a_copy_that_is_then_refused_is_in_time_on_slow_lin
 }
 
 #[test]
-#[should_panic(expected = "broken: unfair")]
-fn known_issue_a_change_of_workers_in_an_overload_between_continents_is_fair() {
+fn a_change_of_workers_in_an_overload_between_continents_is_fair() {
     assert_all_pass(50..56, tidewater_sim::change_shards_in_an_overload_between_continents);
 }
 

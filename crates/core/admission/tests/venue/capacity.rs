@@ -57,10 +57,10 @@ impl Venue {
     fn run(&mut self, per_s: f64, end_ms: u64) -> f64 {
         let (mut longest_s, step_s) = (0.0_f64, STEP_MS as f64 / 1e3);
         while self.cluster.now_ms < end_ms {
-            let before = (self.cluster.passed, self.cluster.judged);
+            let before = (self.cluster.ran, self.cluster.judged);
             self.cluster.run_until(self.cluster.now_ms + STEP_MS);
             let (admitted, judged) =
-                ((self.cluster.passed - before.0) as f64, (self.cluster.judged - before.1) as f64);
+                ((self.cluster.ran - before.0) as f64, (self.cluster.judged - before.1) as f64);
             let work =
                 if let Bottleneck::Workers = self.bottleneck { (admitted + judged) / 2.0 } else { admitted };
             let served = (self.queued + work).min(per_s * step_s);

@@ -141,10 +141,8 @@ fn a_runaway_agent_does_not_starve_its_siblings() {
     });
 }
 
-/// The engine refuses a little of each pulse, and a steady holder then gets just over 110%.
 #[test]
-#[should_panic(expected = "where its part was")]
-fn known_issue_short_pulses_through_every_replica_get_an_equal_share() {
+fn short_pulses_through_every_replica_get_an_equal_share() {
     let steady = Load::new(HONEST, 150_000.0, MAKING);
     let pulsers = Load::new(CHEATS, 1e6, MAKING).route(Route::Everywhere).pulsing(20, 100);
     check_everywhere(60_000, &with_bystanders([steady, pulsers]), 6_000, |record| {
@@ -164,10 +162,8 @@ fn shares_after_a_burst(topology: Topology, span_ms: Range<u32>) -> f64 {
         / (cluster.record.venue_admitted_per_s(span_ms) / 4.0)
 }
 
-/// Workers charge it for all that they passed, though the engine refused most.
 #[test]
-#[should_panic(expected = "a burst at every replica got 0.")]
-fn known_issue_a_burst_at_every_replica_after_a_pause_gets_one_share() {
+fn a_burst_at_every_replica_after_a_pause_gets_one_share() {
     for topology in TOPOLOGIES {
         let shares = shares_after_a_burst(topology, 4_000..6_000);
         assert!(
@@ -178,8 +174,7 @@ fn known_issue_a_burst_at_every_replica_after_a_pause_gets_one_share() {
 }
 
 #[test]
-#[should_panic(expected = "paying back a burst left")]
-fn known_issue_paying_back_a_burst_leaves_a_holder_its_share() {
+fn paying_back_a_burst_leaves_a_holder_its_share() {
     let shares = shares_after_a_burst(CONTINENTAL, 4_100..6_100);
     assert!(shares >= 0.9, "paying back a burst left {shares} shares");
 }
@@ -218,16 +213,13 @@ fn what_a_sick_worker_passed_is_not_paid_back() {
         cluster.run_until(3_000);
         if has_restarted {
             let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
-            cluster.workers.insert(sick, Admission::new(&layout, sick.0, sick.1));
+            cluster.workers.insert(sick, Admission::new(&layout, sick.1));
             cluster.set_policy(cluster.record.policy.clone());
         }
         let waited_us = if has_restarted { 0 } else { 3_000_000 };
-        let offer = Offer { waited_us, ..offer };
-        let passed = Vec::from_iter((0..700).filter_map(|_| cluster.pass(sick, offer)));
-        assert!(passed.len() > 250, "{}", passed.len());
-        passed
-            .into_iter()
-            .for_each(|lane| _ = cluster.engine.judge(cluster.engine.entry(3_000, offer, lane)));
+        let ordered = cluster.ordered;
+        (0..700).for_each(|_| _ = cluster.admit(sick, Offer { waited_us, ..offer }));
+        assert!(cluster.ordered > ordered + 250, "it passed {}", cluster.ordered - ordered);
         cluster.run_until(6_000);
         let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 4_000..6_000);
         assert!(per_s > 225.0, "{per_s} a second, restarted: {has_restarted}");

@@ -9,7 +9,7 @@ use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_admission::{Admission, Admitted, Offer, Shedder};
-use tidewater_types::peer::{Bill, Ration, Throttle};
+use tidewater_types::peer::{Ration, Refused, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
@@ -31,6 +31,8 @@ pub type Worker = (ReplicaId, Shard);
 enum Note {
     Usage(ReplicaId, Bytes),
     Demand(Shard, Bytes),
+    /// With whether the worker passed that copy itself.
+    Refused(Refused, bool),
 }
 
 enum Answer {
@@ -50,7 +52,7 @@ pub struct Cluster {
     pub workers: BTreeMap<Worker, Admission>,
     pub engine: Engine,
     /// By the millisecond of their commit: the streams' copies that have passed, each with its place in the record.
-    lanes: BTreeMap<u64, Vec<(tidewater_shares::Offer, usize)>>,
+    lanes: BTreeMap<u64, Vec<(Worker, tidewater_shares::Offer, usize)>>,
     /// Of the gateway in front of each worker.
     shedders: BTreeMap<Worker, Shedder>,
     streams: Vec<Stream>,
@@ -71,8 +73,9 @@ pub struct Cluster {
     pub now_ms: u64,
     /// Copies that have reached a worker.
     pub judged: u64,
-    /// The streams' copies that workers have passed.
-    pub passed: u64,
+    /// Copies that have reached the engine, and those of the streams that have run.
+    pub ordered: u64,
+    pub ran: u64,
     pub record: Record,
 }
 
@@ -98,7 +101,7 @@ impl Cluster {
         };
         let workers = ReplicaId::all()
             .flat_map(|replica| (0..SHARDS).map(move |shard| (replica, Shard(shard))))
-            .map(|(replica, shard)| ((replica, shard), Admission::new(&layout, replica, shard)))
+            .map(|(replica, shard)| ((replica, shard), Admission::new(&layout, shard)))
             .collect();
         let stream = |load: &Load| Stream {
             load: load.clone(),
@@ -126,7 +129,8 @@ impl Cluster {
             first_come: None,
             now_ms: 0,
             judged: 0,
-            passed: 0,
+            ordered: 0,
+            ran: 0,
             record: Record::default(),
         };
         cluster.set_policy(Policy { capacity, ..Policy::default() });
@@ -167,22 +171,22 @@ impl Cluster {
 
     fn commit(&mut self) {
         self.engine.advance(self.now_ms);
-        for (entry, place) in self.lanes.remove(&self.now_ms).unwrap_or_default() {
-            if !self.engine.judge(entry) {
+        for (from, entry, place) in self.lanes.remove(&self.now_ms).unwrap_or_default() {
+            if self.judge(from, entry) {
+                self.ran += 1;
+            } else {
                 self.record.refuse(entry.holder.0, entry.class, place);
             }
         }
     }
 
-    /// See [`Engine::run_take`]. The workers get its bill at once.
-    pub fn run_take(&mut self, sent_ms: u64, offer: Offer, extra: u32) -> u32 {
-        let Offer { holder, sender, class, cost: listed, .. } = offer;
-        let extra = self.engine.run_take(sent_ms, offer, extra);
-        for worker in ReplicaId::all().map(|replica| (replica, holder.shard(SHARDS))).filter(|_| extra > 0) {
-            let now_us = self.clock_us(worker);
-            self.workers.get_mut(&worker).unwrap().pay(now_us, Bill { holder, sender, class, listed, extra });
-        }
-        extra
+    fn judge(&mut self, (author, shard): Worker, entry: tidewater_shares::Offer) -> bool {
+        self.ordered += 1;
+        let Err(refused) = self.engine.judge(entry) else { return true };
+        let notes =
+            ReplicaId::all().map(|replica| ((replica, shard), Note::Refused(refused, replica == author)));
+        self.notes.entry(self.now_ms + 1).or_default().extend(notes);
+        false
     }
 
     fn deliver(&mut self) {
@@ -203,6 +207,7 @@ impl Cluster {
             let worker = self.workers.get_mut(&to).unwrap();
             match note {
                 Note::Usage(from, bytes) => worker.apply_usage(now_us, from, &bytes),
+                Note::Refused(refused, is_own) => worker.note_refused(now_us, &refused, is_own),
                 Note::Demand(from, bytes) => worker.apply_demand(now_us, from, &bytes),
             }
         }
@@ -229,10 +234,9 @@ impl Cluster {
                     Copy { sent_ms: sent_ms as u32, sender, admitted: lane.is_some(), served: load.served };
                 let place = self.record.add(holder, class, copy);
                 if let Some(lane) = lane.filter(|_| self.first_come.is_none()) {
-                    self.passed += 1;
                     let way_ms = 2 + self.layout.round_trip_us(to.0, ReplicaId(0)) / 2_000;
                     let entry = self.engine.entry(self.now_ms, offer, lane);
-                    self.lanes.entry(self.now_ms + way_ms).or_default().push((entry, place));
+                    self.lanes.entry(self.now_ms + way_ms).or_default().push((to, entry, place));
                 }
             }
         }
@@ -241,13 +245,12 @@ impl Cluster {
 
     /// Whether a copy runs. Unlike those of the streams, it is committed at once.
     pub fn admit(&mut self, to: Worker, offer: Offer) -> bool {
-        self.pass(to, offer)
-            .is_some_and(|lane| self.engine.judge(self.engine.entry(self.now_ms, offer, lane)))
+        self.pass(to, offer).is_some_and(|lane| self.judge(to, self.engine.entry(self.now_ms, offer, lane)))
     }
 
     /// What a take that needs `extra` steps costs. It runs at once.
     pub fn take(&mut self, to: Worker, offer: Offer, extra: u32) -> u32 {
-        if self.admit(to, offer) { offer.cost + self.run_take(self.now_ms, offer, extra) } else { 0 }
+        if self.admit(to, offer) { offer.cost + self.engine.run_take(self.now_ms, offer, extra) } else { 0 }
     }
 
     /// Whether it gets past its gateway and its worker, and by which lane.

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use tidewater_admission::{Admitted, Offer, Shedder};
-use tidewater_types::peer::{Bill, Ration, Throttle};
+use tidewater_types::peer::{Ration, Throttle};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster, Worker};
@@ -24,7 +24,9 @@ fn spend(capacity: u32, each_ms: u32, listed: u32, extra: u32, end_ms: u64) -> V
         cluster.run_until(ms);
         admitted.extend((0..each_ms).filter_map(|_| cluster.admit(HOME, offer).then_some(ms)));
         let due = std::iter::from_fn(|| admitted.pop_front_if(|sent_ms| *sent_ms + RUN_MS <= ms));
-        spent.push(due.map(|sent_ms| f64::from(listed + cluster.run_take(sent_ms, offer, extra))).sum());
+        spent.push(
+            due.map(|sent_ms| f64::from(listed + cluster.engine.run_take(sent_ms, offer, extra))).sum(),
+        );
     }
     spent.split_off(1_000)
 }
@@ -55,22 +57,17 @@ fn a_holder_whose_takes_run_late_gets_its_share_and_no_lumps() {
 }
 
 #[test]
-fn a_holder_is_heavy_by_its_rate_or_its_bills_but_never_in_exits() {
+fn a_holder_is_heavy_by_its_rate_but_never_in_exits() {
     let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &[Load::new(100..5_000, 40_000.0, [1.0; 4])]);
     cluster.run_until(1_000);
     let now_us = cluster.clock_us(HOME);
     let worker = cluster.workers.get_mut(&HOME).unwrap();
-    worker.pay(
-        now_us,
-        Bill { holder: HolderId(4), sender: SenderId(4), class: Class::Take, listed: 1, extra: 24 },
-    );
     let mut light = |holder, class| {
         let verdicts =
             (0..200).map(|_| worker.admit(now_us, Offer::new(HolderId(holder), SenderId(holder), class, 1)));
         verdicts.take_while(|verdict| *verdict == Ok(Admitted::Light)).count()
     };
     assert_eq!(Class::ALL.map(|class| light(2, class)), [200, 50, 50, 50]);
-    assert!(light(4, Class::Take) < 5);
 }
 
 #[test]
@@ -118,7 +115,7 @@ fn flood_with_costly_takes() -> Vec<[u32; 2]> {
         queued_ms.extend(cluster.admit(HOME, costly).then_some(ms));
         let due =
             std::iter::from_fn(|| queued_ms.pop_front_if(|at_ms| *at_ms + RUN_MS <= ms && ms % 32 == 0));
-        let ran = due.map(|sent_ms| 1 + cluster.run_take(sent_ms, costly, TAKE_COST - 1)).sum();
+        let ran = due.map(|sent_ms| 1 + cluster.engine.run_take(sent_ms, costly, TAKE_COST - 1)).sum();
         spent.push([ran, 1_000 * u32::from(listed)]);
     }
     let sums = |window: &[[u32; 2]]| [0, 1].map(|who| window.iter().map(|it| it[who]).sum());

@@ -44,7 +44,7 @@ fn windows(cluster: &mut Cluster, Flood { cost, one_in, run_ms, is_spread }: Flo
         {
             *runs += 1;
             let extra = if *runs % one_in == 0 { cost - 1 } else { 0 };
-            got[sent_ms][who] += 1 + cluster.run_take(start_ms + sent_ms as u64, offer, extra);
+            got[sent_ms][who] += 1 + cluster.engine.run_take(start_ms + sent_ms as u64, offer, extra);
         }
     }
     let sums = |window: &[[u32; 8]]| array::from_fn(|who| window.iter().map(|it| it[who]).sum());
@@ -71,13 +71,8 @@ fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() 
 }
 
 #[test]
-#[should_panic(expected = "of the capacity in parts of")]
-fn known_issue_also_if_its_seals_are_slow() {
+fn also_if_its_seals_are_slow_or_it_sends_to_every_replica() {
     assert_fair(Flood { run_ms: 400, ..PROBES });
-}
-
-#[test]
-fn also_if_it_sends_to_every_replica() {
     assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES });
 }
 
@@ -95,8 +90,7 @@ fn the_first_takes_of_a_flood_throttle_no_maker_that_is_within_its_share() {
 }
 
 #[test]
-#[should_panic(expected = "where its part is")]
-fn known_issue_a_flood_that_begins_in_an_overload_gets_only_its_part() {
+fn a_flood_that_begins_in_an_overload_gets_only_its_part() {
     let mut cluster = Cluster::new(CONTINENTAL, 450_000, &[Load::new(30..31, 600_000.0, TAKES)]);
     cluster.run_until(2_000);
     let (got, part) = (windows(&mut cluster, PROBES)[0][0], 2 * 450_000 / 9);

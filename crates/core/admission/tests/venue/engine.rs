@@ -2,7 +2,9 @@
 
 use tidewater_admission::{Admitted, Offer};
 use tidewater_shares::{Shares, Terms};
+use tidewater_types::peer::Refused;
 use tidewater_types::venue::Policy;
+use tidewater_types::{GatewayId, Key};
 
 /// The venue's clock when a test begins.
 const EPOCH_MS: u64 = 1_800_000_000_037;
@@ -45,8 +47,18 @@ impl Engine {
         }
     }
 
-    pub fn judge(&mut self, entry: tidewater_shares::Offer) -> bool {
-        self.shares.judge(entry).is_ok()
+    pub fn judge(&mut self, entry: tidewater_shares::Offer) -> Result<(), Refused> {
+        self.shares.judge(entry).map_err(|throttle| Refused {
+            gateway: GatewayId(0),
+            serial: 0,
+            sender: entry.sender,
+            key: Key::default(),
+            holder: entry.holder,
+            class: entry.class,
+            cost: entry.cost,
+            rate_per_s: throttle.rate_per_s,
+            retry_after_ms: throttle.retry_after_ms,
+        })
     }
 
     /// Runs a take that was admitted at `sent_ms`, and returns how many of its `extra` steps it got before it was cut.

@@ -39,19 +39,13 @@ fn shares_stay_fair_while_a_sibling_is_down() {
 
 #[test]
 fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
-    assert_stalls_are_made_up(&[100, 150, 200], 900.0);
+    assert_stalls_are_made_up(&[100, 150, 200, 300], 900.0);
 }
 
-/// It admits under 90% of the capacity. The promise asks for less around so long a lull.
-#[test]
-#[should_panic(expected = "around a stall of 300 ms")]
-fn known_issue_a_stall_of_over_200_ms_is_made_up() {
-    assert_stalls_are_made_up(&[300], 900.0);
-}
-
+/// The venue cannot tell it from a silence and then a burst, of which it may admit only 200 ms more than its capacity. So no
+/// venue can keep to 90% around one of over 400 ms.
 #[test]
 fn a_longer_stall_loses_no_more_than_its_own_time() {
-    assert_stalls_are_made_up(&[300], 850.0);
     assert_stalls_are_made_up(&[500], 750.0);
 }
 
@@ -120,9 +114,7 @@ fn nor_anybody_in_a_venue_that_is_half_idle() {
     assert_a_stall_inside_the_venue_spares(800.0, Load::new(100..200, 100.0, CANCELS).served());
 }
 
-/// The flooder's backlog runs on credit, and the level then falls while that is paid off.
 #[test]
-#[should_panic(expected = "holder 20 was wrongly throttled")]
-fn known_issue_a_stall_inside_an_overloaded_venue_throttles_nobody_who_is_under_the_level() {
+fn a_stall_inside_an_overloaded_venue_throttles_nobody_who_is_under_the_level() {
     assert_a_stall_inside_the_venue_spares(700.0, Load::new(2..3, 2_600.0, CANCELS));
 }

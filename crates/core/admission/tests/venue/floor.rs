@@ -60,7 +60,7 @@ impl Taker {
             let (sent_ms, cost) = &mut self.sent[place];
             self.cluster.run_until(*sent_ms + self.run_ms);
             let offer = Offer::new(HOLDER, SENDER, Class::Take, *cost - extra);
-            let cut = extra - self.cluster.run_take(*sent_ms, offer, extra);
+            let cut = extra - self.cluster.engine.run_take(*sent_ms, offer, extra);
             *cost -= cut;
             self.throttled.extend((cut > 0).then_some((place, true)));
         }
@@ -163,24 +163,25 @@ fn steps_count_against_the_floor_no_longer_than_their_take_does() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a bill that is held up")]
-fn known_issue_a_take_that_is_held_up_throttles_nothing_within_the_floor() {
+fn a_take_that_is_held_up_throttles_nothing_within_the_floor() {
     let throttled = throttled_after_a_costly_take(CONTINENTAL, 4_000, 700, 16_000);
-    assert_eq!(throttled, 0, "known issue: a bill that is held up");
+    assert_eq!(throttled, 0);
 }
 
-/// Until they run, they cannot be told from cheap takes within the floor.
+/// The floor is 97% of the share here. No venue may cut a holder below 1.15 floors, since one whose link stalls by 50 ms
+/// sends as much within the promise. The promise therefore allows 1.17.
 #[test]
-#[should_panic(expected = "known issue: costly takes in flight")]
-fn known_issue_costly_takes_in_flight_get_one_share() {
+fn costly_takes_in_flight_get_one_share() {
     let mut taker = Taker::new(GLOBAL, 2_000, 97, 550);
     for ms in (3_000..9_000).step_by(5) {
         taker.run_until(ms);
         taker.offer(ms, 0, 1, 9);
     }
-    let got: u32 = taker.sent.iter().filter(|&&(ms, cost)| ms >= 5_000 && cost > 1).map(|it| it.1).sum();
-    assert!(got <= 2_500, "they got {got}");
-    assert!(got <= 2_200, "known issue: costly takes in flight got {got}, where a share is 2,000");
+    assert_eq!(taker.wrongly_throttled(), []);
+    let has_run = |place| !taker.throttled.contains(&(place, false));
+    let steady = taker.sent.iter().enumerate().filter(|&(place, it)| it.0 >= 5_000 && has_run(place));
+    let got: u32 = steady.map(|(_, it)| it.1).sum();
+    assert!((1_800..=4 * 485 * 117 / 100).contains(&got), "they got {got}, where a share is 2,000");
 }
 
 /// Spells of flooding, of large or costly takes and of silence, at one replica or all, between spells within the floor.

@@ -2,7 +2,7 @@
 
 use tidewater_admission::{Admission, Offer, Transit};
 use tidewater_types::venue::{Budgets, Layout, Policy};
-use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard};
+use tidewater_types::{Class, HolderId, Micros, REPLICAS, SenderId, Shard};
 
 use crate::engine::Engine;
 
@@ -13,7 +13,7 @@ impl Venue {
     fn new() -> Self {
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
-        let (mut admission, mut engine) = (Admission::new(&layout, ReplicaId(0), Shard(0)), Engine::new(0));
+        let (mut admission, mut engine) = (Admission::new(&layout, Shard(0)), Engine::new(0));
         engine.policy = Policy { capacity: 1_000, budgets: Budgets([1, 97, 1, 1]), weights: Vec::new() };
         admission.set_policy(&engine.policy);
         Self(admission, engine)
@@ -25,7 +25,7 @@ impl Venue {
         engine.advance(now_us / 1_000);
         admission
             .admit(now_us, offer)
-            .is_ok_and(|lane| engine.judge(engine.entry(now_us / 1_000, offer, lane)))
+            .is_ok_and(|lane| engine.judge(engine.entry(now_us / 1_000, offer, lane)).is_ok())
     }
 }
 

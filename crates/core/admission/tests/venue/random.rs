@@ -32,20 +32,14 @@ fn check(seed: u64) {
 
 #[test]
 fn random_venues_keep_the_promises() {
-    (0..16).filter(|seed| !OVER_CAPACITY.contains(seed)).for_each(check);
+    (0..16).filter(|&seed| seed != SMALLEST).for_each(check);
 }
 
-/// With capacities of 134 and 537, they admit 89.6% and 88.3% in one window.
-const OVER_CAPACITY: [u64; 2] = [3, 5];
+/// Its shares are about one message a second, so debts are still filling after 2 s. It admits 112% in one window.
+const SMALLEST: u64 = 3;
 
 #[test]
 #[should_panic(expected = "at a capacity of")]
-fn known_issue_the_smallest_random_venues_keep_to_their_capacity() {
-    check(OVER_CAPACITY[0]);
-}
-
-#[test]
-#[should_panic(expected = "at a capacity of")]
-fn known_issue_the_smallest_random_venues_but_one_keep_to_their_capacity() {
-    check(OVER_CAPACITY[1]);
+fn known_issue_the_smallest_random_venue_keeps_to_its_capacity() {
+    check(SMALLEST);
 }

@@ -32,12 +32,11 @@ fn a_signal_is_held_to_capacity_within_50_ms() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: it admitted 3")]
-fn known_issue_a_signal_leaves_no_capacity_unused() {
+fn a_signal_leaves_no_capacity_unused() {
     let mut cluster = Cluster::new(CONTINENTAL, 400_000, &signal(false));
     cluster.run_until(1_200);
     let admitted_per_s = cluster.record.venue_admitted_per_s(1_050..1_200);
-    assert!(admitted_per_s >= 360_000.0, "known issue: it admitted {admitted_per_s}");
+    assert!(admitted_per_s >= 360_000.0, "it admitted {admitted_per_s}");
 }
 
 #[test]
@@ -68,4 +67,18 @@ fn a_lone_burst_into_an_idle_venue_is_not_throttled() {
     // Half of what the capacity allows in 100 ms, in one millisecond, in the class with the least budget.
     let burst = Load::new([7], 99e6, EXITS).during(500..501).served();
     check_everywhere(2_000_000, &[burst], 800, |record| assert_eq!(record.throttled(), 0));
+}
+
+/// Most of them have no row at any worker.
+#[test]
+fn a_flood_beside_a_vast_crowd_is_thinned_to_little_over_the_capacity() {
+    let loads = [Load::new(100..600_000, 150_000.0, CANCELS).served(), Load::new(MAKERS, 600_000.0, CANCELS)];
+    let mut cluster = Cluster::new(CONTINENTAL, 300_000, &loads);
+    cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(Some(300_000)));
+    cluster.run_until(500);
+    let (ordered, ran) = (cluster.ordered, cluster.ran);
+    cluster.run_until(1_500);
+    let (ordered, ran) = (cluster.ordered - ordered, cluster.ran - ran);
+    assert!(ordered < 315_000 && ran > 294_000, "{ordered} were ordered, and {ran} ran");
+    assert!(cluster.record.copies(100..600_000, Class::Cancel, 0..1_500).all(|copy| copy.admitted));
 }

@@ -75,6 +75,8 @@ impl Engine {
         };
         self.block.explain(name_of(entry), gateway, Detail::Cost(cost + extra));
         self.shares.ledger.charge(offer, extra);
-        self.block.meter.bill(Bill { holder, sender, class, listed: cost, extra });
+        if extra > 0 {
+            self.block.meter.bill(Bill { holder, sender, class, listed: cost, extra });
+        }
     }
 }

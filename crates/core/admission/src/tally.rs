@@ -22,13 +22,9 @@ impl Tally {
         let hash = (used.sender.0 << 2 | used.class as u32).wrapping_mul(0x9e37_79b9);
         let place = &mut self.places[(hash >> (32 - PLACES.ilog2())) as usize];
         match self.entries.get_mut(*place as usize) {
-            Some(entry) if (entry.sender, entry.class) == (used.sender, used.class) => {
-                entry.offered += used.offered;
-                entry.admitted += used.admitted;
-                entry.relieved += used.relieved;
-                entry.pulls += used.pulls;
-                entry.largest = entry.largest.max(used.largest);
-                entry.waited_us = entry.waited_us.max(used.waited_us);
+            Some(entry) if *entry == Used { cost: entry.cost, waited_ms: entry.waited_ms, ..used } => {
+                entry.cost = entry.cost.saturating_add(used.cost);
+                entry.waited_ms = entry.waited_ms.max(used.waited_ms);
             }
             _ => {
                 *place = self.entries.len() as u32;
