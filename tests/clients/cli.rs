@@ -40,6 +40,14 @@ async fn a_trader_and_an_agent() {
     assert_says(run(venue.path(), &format!("cancel {key}"), 1), "rejected: the order has already");
     assert_says(ok("fills"), "buy   49900  0.1   maker");
 
+    let stop = ok("place sell position BTC-PERP --stop 48000");
+    let moved = ok(&format!("replace {} sell 0.1 BTC-PERP 47000 --stop 48500", key_of(&stop)));
+    ok(&format!("place sell position BTC-PERP --take-profit 52000 --pair {}", key_of(&moved)));
+    assert_says(run(venue.path(), "place sell position BTC-PERP --stop 51000", 1), "already reached");
+    assert_says(ok("stops"), "47000, stop 48500");
+    assert_says(ok("stops"), "market, take_profit 52000  position");
+    assert_says(ok("cancel-all"), "orders cancelled: 2");
+
     let as_agent = "place sell 0.1 BTC-PERP 51000 --as agent";
     assert_says(run(venue.path(), as_agent, 1), "no authority");
     ok("grant agent --markets BTC-PERP --expires-in 600");

@@ -117,11 +117,13 @@ impl Chains {
         before.map(|predecessor| Turn { predecessor, own: stage })
     }
 
-    pub fn settle(&mut self, key: Key, fate: Result<&Outcome, &Failure>) {
+    pub fn settle(&mut self, key: Key, fate: Result<&Outcome, &Failure>, is_stop: bool) {
         let Some(link) = self.unsettled.remove(&key) else { return };
         link.stage.send_replace(Stage::Settled);
         let Some(old) = link.predecessor else { return };
-        if !matches!(fate, Ok(Outcome { effect: Effect::Placed { .. } | Effect::Done, .. })) {
+        if !fate.is_ok_and(|it| {
+            matches!(it.effect, Effect::Placed { .. }) || is_stop && it.effect == Effect::Done
+        }) {
             let mut left = self.failed.get(&old).cloned().unwrap_or_else(|| self.live_from(old));
             let may_rest =
                 matches!(fate, Err(Failure::Unknown) | Ok(Outcome { effect: Effect::Unknown(_), .. }));

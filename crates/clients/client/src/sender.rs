@@ -99,8 +99,9 @@ impl Sender {
         // The key is made after the wait, which would otherwise use up its lifetime.
         let key = key.unwrap_or_else(|| self.client.fresh_key());
         let shared = self.client.shared.clone();
+        let is_stop = action.stop().is_some();
         let (is_order, old) =
-            (action.order().is_some() || action.stop().is_some(), action.predecessor().map(|old| old.key()));
+            (action.order().is_some() || is_stop, action.predecessor().map(|old| old.key()));
         let (turn, earlier) = {
             let mut chains = lock(&shared.chains);
             let turn = if is_order { chains.add(key, old, is_resent) } else { None };
@@ -120,7 +121,7 @@ impl Sender {
             };
             drop(earlier);
             if is_order {
-                lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome));
+                lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome), is_stop);
             }
             fate
         });

@@ -65,11 +65,11 @@ pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
 /// Once a seal's takes have made so many steps, the rest wait for the next seal, in their order.
 pub const STEPS_PER_SEAL: u64 = sized(1 << 20, 24) as u64;
 /// A seal's stops have this many steps, and as many again for those of accounts that are about to be liquidated.
-pub const STOP_STEPS_PER_SEAL: u64 = sized(1 << 16, 80) as u64;
+pub const STOP_STEPS_PER_SEAL: u64 = sized(1 << 15, 80) as u64;
 /// What one firing counts of them, beside the steps that a take would pay for.
 pub const STEPS_PER_STOP: u64 = 32;
 /// A seal finds so many of the stops that the marks have reached. These fire even if the mark then goes back.
-pub const STOPS_FOUND_PER_SEAL: usize = sized(16_384, 4);
+pub const STOPS_FOUND_PER_SEAL: usize = sized(8_192, 4);
 /// A reduce-only stop that could not fill waits for this long, and twice as long each time that it fills nothing.
 pub const STOP_PAUSE_MS: u64 = 100;
 pub const MAX_STOP_PAUSE_DOUBLINGS: u8 = 4;

@@ -403,6 +403,7 @@ impl<'a> Story<'a> {
         let now_us = self.world.now_us();
         let World { scenario, mut nodes, clients, witness, mut coverage, diary, .. } = self.world;
         let last_block = witness.newest;
+        coverage.add("stops fired", witness.stops_fired);
         let check = || {
             let (headers, blocks) = witness.finish()?;
             tidewater_check::check(&History {

@@ -48,6 +48,7 @@ pub struct Witness {
     pub newest: BlockHeader,
     /// Where each fill in those blocks is.
     pub fills: Vec<Cursor>,
+    pub stops_fired: u64,
     /// Most replicas' clocks have been ahead, so the venue's may be.
     pub clock_may_lead: bool,
     pub time: Time,
@@ -77,6 +78,7 @@ impl Witness {
             proposal: None,
             newest: BlockHeader::default(),
             fills: Vec::new(),
+            stops_fired: 0,
             clock_may_lead: false,
             time: Time::default(),
             latest_stamp_us: 0,
@@ -127,6 +129,8 @@ impl Witness {
                 if height.follows(self.newest.height) {
                     self.newest = block.header;
                     self.blocks.record(&block);
+                    self.stops_fired +=
+                        block.records().filter(|it| matches!(it, Ok(Record::Fired(_)))).count() as u64;
                     let fills =
                         (0..).zip(block.records()).filter(|(_, it)| matches!(it, Ok(Record::Fill(_))));
                     self.fills.extend(fills.map(|(place, _)| Cursor { height, place }));

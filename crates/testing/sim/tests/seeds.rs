@@ -36,6 +36,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "slow venues",
         "snapshots lent",
         "steps back",
+        "stops fired",
         "upgrades",
         "workers added",
         "workers removed",

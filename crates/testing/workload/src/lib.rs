@@ -18,6 +18,7 @@
 //! | `probe` | A fill-or-kill order at a `take`'s price, for 100 million lots, which is more than rests there |
 //! | `dust` | A `quote` of one lot, one tick behind the reference price |
 //! | `close` | A reduce-only order at a `take`'s price, for 50 lots of the position that `leverage` gave its account |
+//! | `stop` | A market stop to sell, 0.4% below the reference price. It is reduce-only if `leverage` made its account long |
 //! | `mass_quote` | Sets 32 bids and 32 asks in one market, a tick apart from a `quote`'s price |
 //! | `mass_pull` | An empty ladder, which pulls a random one of the sender's mass quotes. It is timed as a cancel, but left out of stale fills and of the share that removed an order |
 //! | `cancel_many` | Names 200 orders: the sender's live ones, and then keys that were never used |

@@ -254,7 +254,7 @@ fn draw(
         },
         pick: random.random(),
     };
-    if kind == Kind::Close {
+    if matches!(kind, Kind::Close | Kind::Stop) {
         let (market, side) = Population::position(&population.markets(member), intent.account);
         (intent.market, intent.side) = (market, side.opposite());
     }

@@ -24,6 +24,7 @@ class ChainLink:
     is_resent: bool
     """Its key may have been sent before this client had it."""
     fate: asyncio.Future[Outcome | Failure]
+    is_stop: bool
     turn: asyncio.Event | None = None
     """Set once it may be sent. `None` if it never had to wait."""
     is_held: bool = False
@@ -78,7 +79,8 @@ class Chains:
 
     def settle(self, key: UUID, fate: Outcome | Failure) -> None:
         link = self._unsettled.pop(key, None)
-        is_placed = isinstance(fate, Outcome) and isinstance(fate.effect, Placed | Done)
+        success = Done if link and link.is_stop else Placed
+        is_placed = isinstance(fate, Outcome) and isinstance(fate.effect, success)
         if link and link.predecessor and not is_placed:
             self._failed[key] = self._live_from(link.predecessor) + [key] * _is_unclear(fate)
             if len(self._failed) > _MOST_FAILED:

@@ -105,7 +105,8 @@ class Tracker:
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
         self._turn: asyncio.Event | None = None
         if isinstance(action, Place | Replace | Amend):
-            shared.chains.add(self.key, chain_link := ChainLink(old, self._key_was_used, self.fate))
+            chain_link = ChainLink(old, self._key_was_used, self.fate, bool(action.order.trigger))
+            shared.chains.add(self.key, chain_link)
             self._turn = chain_link.turn
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000

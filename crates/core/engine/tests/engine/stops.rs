@@ -192,7 +192,7 @@ fn a_position_and_a_holder_have_only_so_many_stops() {
 fn stops_that_others_have_saved_up_delay_no_holders_first() {
     let (mut venue, ann, bob) = long();
     (1..32).for_each(|market| venue.list(&format!("M{market}")));
-    let hoarders = [(); 5].map(|()| venue.open(RICH));
+    let hoarders = [(); 3].map(|()| venue.open(RICH));
     venue.seal();
     for (hoarder, at) in hoarders.into_iter().flat_map(|it| (0..1_000).map(move |at| (it, at))) {
         venue.send(hoarder.0, opening(hoarder, at % 32, 9_990).into());
@@ -205,7 +205,7 @@ fn stops_that_others_have_saved_up_delay_no_holders_first() {
     assert_eq!((first.len(), first[hoarders.len()]), (FIRED_PER_SEAL, ann.0));
     // The mark has reached the rest, so they fire although it goes back.
     venue.send(SenderId::ORACLE, prices(10_000));
-    assert_eq!((0..3).map(|_| fired(&venue.seal()).len()).sum::<usize>(), 5_001 - FIRED_PER_SEAL);
+    assert_eq!((0..5).map(|_| fired(&venue.seal()).len()).sum::<usize>(), 3_001 - FIRED_PER_SEAL);
 }
 
 #[test]

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
+use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::{
     AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Price, Rejection, SenderId, Side, Size,
     TimeInForce,
@@ -156,6 +157,13 @@ impl Traders {
             Kind::Close => {
                 let order = self.order(drawn, TimeInForce::ImmediateOrCancel, &intent, prices);
                 (drawn.voice, Action::Place(Order { reduce_only: true, ..order }), None)
+            }
+            Kind::Stop => {
+                let order = self.order(drawn, TimeInForce::Market, &intent, prices);
+                let order =
+                    Order { reduce_only: side == Side::Sell, side: Side::Sell, price: Price(1000), ..order };
+                let trigger = Trigger::stop(Price(prices.of(market).0 / 250 * 249));
+                (drawn.voice, Stop::new(order, trigger).into(), None)
             }
             Kind::Flash => {
                 let order = self.order(drawn, TimeInForce::PostOnly, &intent, prices);
