@@ -15,7 +15,7 @@ use crate::Offer;
 const MAX_RATIONS: usize = 4096;
 /// A ration lasts this long after the worker last named it.
 const RATION_US: Micros = 300_000;
-/// What a rationed sender can save up, as much as its deficit can.
+/// What a rationed sender can save up.
 const SAVED_US: Micros = 150_000;
 /// What a sender owes for a large message lapses after this long. A second after it, the sender may be within its floor.
 const OWED_US: Micros = 800_000;

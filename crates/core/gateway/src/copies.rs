@@ -14,14 +14,13 @@
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
 mod checks;
-mod dealing;
+mod hedging;
 mod refusals;
 
 use std::collections::VecDeque;
 use std::mem;
 
 use tidewater_admission::{Offer, Shedder};
-use tidewater_policy::failover::Failure;
 use tidewater_policy::planted::Bug;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::login::{LinkTerms, Login, Signatory};
@@ -31,8 +30,9 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
+use crate::hedges::Hedges;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
-use crate::pending::{Attempt, Copy, Pending, Stage, Ticket};
+use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
@@ -138,8 +138,7 @@ impl Copies {
             answered: false,
             holder,
             serial: 0,
-            spare: None,
-            abandoned: None,
+            hedges: Hedges::default(),
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
             entry,
@@ -147,7 +146,6 @@ impl Copies {
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
             retry: overdue.then_some(Retry::Overdue),
-            in_doubt: false,
             duplicate: overdue,
             insist: false,
             details: Vec::new(),
@@ -264,7 +262,8 @@ impl Copies {
                     Verdict::KeyReused
                 }
                 Fate::Ran { outcome, .. } => {
-                    let duplicate = copy.duplicate && !copy.in_doubt || mem::replace(&mut share_used, true);
+                    let duplicate =
+                        copy.duplicate && !copy.hedges.is_in_doubt() || mem::replace(&mut share_used, true);
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,
@@ -336,7 +335,7 @@ impl Copies {
     #[inline]
     fn finish_from(&mut self, source: Option<NodeId>, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
         let copy = self.pending.get(ticket).expect("the caller found it");
-        let may_run = copy.in_doubt && !Bug::RefuseWhatIsInDoubt.is_planted();
+        let may_run = copy.hedges.is_in_doubt() && !Bug::RefuseWhatIsInDoubt.is_planted();
         assert!(!(may_run && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
         if let Some(retry) = copy.retry {
             self.retries.leave(copy.holder, retry);
@@ -358,30 +357,6 @@ impl Copies {
 
     pub fn block_published(&mut self) {
         self.lookups.extend(self.lookups_at_next_block.drain(..));
-    }
-
-    /// Sends again all that `worker` had not got committed. The engine runs a key only once.
-    pub fn worker_failed(&mut self, worker: NodeId, failure: Failure, cx: &mut Context) {
-        // It may have turned these away for a batch that was cut off with it.
-        let NodeId::Worker(_, shard) = worker else { return };
-        let is_parked = |copy: &Copy| {
-            copy.stage == Stage::Parked && copy.in_doubt && cx.routes.shard(copy.holder) == shard
-        };
-        self.pending.select(is_parked).into_iter().for_each(|ticket| self.hold(ticket, cx));
-        for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
-            let copy = self.pending.get(ticket).expect("just selected");
-            // A spare may have been cut off with the worker, and nothing should wait for it in turn.
-            let spare =
-                copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(spare.worker));
-            let is_alone = spare.is_none() && !copy.in_doubt;
-            copy.abandoned = is_alone.then_some(Attempt { worker, serial: copy.serial });
-            // If a slow worker's batch has reached the next worker, it will most likely be committed.
-            (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
-            if !Self::leave_to_spare(ticket, copy, cx) {
-                self.tally.resent += 1;
-                self.hold(ticket, cx);
-            }
-        }
     }
 
     /// Notices sent before the new executor knew of this gateway are lost, so ask about every key.

@@ -8,7 +8,8 @@ use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Class, Height, Micros, NodeId};
 
-use crate::pending::{Attempt, Copy, Pending, Stage, Ticket};
+use crate::hedges::Attempt;
+use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::routes::Workers;
 
 const COPIES_PER_TURN: usize = 4096;
@@ -39,7 +40,7 @@ fn submission(now_us: Micros, ticket: Ticket, serial: u32, copy: &mut Copy) -> S
         serial,
         holder: copy.holder,
         insist: mem::take(&mut copy.insist),
-        is_repeat: copy.in_doubt || copy.spare.is_some(),
+        is_repeat: !copy.hedges.is_empty(),
         is_trial: false,
         age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
         unread_us: copy.unread_us,
@@ -182,10 +183,10 @@ impl Dispatch {
                 continue;
             };
             let cancels = matches!(copy.entry.action.class(), Some(Class::Cancel | Class::Exit));
-            if cancels && copy.spare.is_none() && self.hedges.take() {
+            if cancels && copy.hedges.spare().is_none() && self.hedges.take() {
                 self.hedged_total += 1;
                 let serial = self.next_serial();
-                copy.spare = Some(Attempt { worker: spare, serial });
+                copy.hedges.add_spare(Attempt { worker: spare, serial });
                 self.aside.push((spare, submission(now_us, ticket, serial, copy)));
             }
         }

@@ -18,6 +18,7 @@ mod drain;
 mod feeds;
 mod gait;
 mod gateway;
+mod hedges;
 mod jobs;
 pub mod limits;
 mod logins;

@@ -8,6 +8,7 @@ use tidewater_types::login::Signatory;
 use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
 use crate::ConnectionId;
+use crate::hedges::Hedges;
 use crate::limits::MAX_PENDING;
 use crate::retries::Retry;
 
@@ -43,13 +44,6 @@ pub enum Stage {
     Overdue,
 }
 
-/// One that may yet run.
-#[derive(Clone, Copy)]
-pub struct Attempt {
-    pub worker: NodeId,
-    pub serial: u32,
-}
-
 pub struct Copy {
     pub connection: ConnectionId,
     pub id: u32,
@@ -72,18 +66,13 @@ pub struct Copy {
     pub since_us: Micros,
     /// Of the attempt that is [`Stage::Sent`].
     pub serial: u32,
-    /// Its hedge: an attempt at a second worker, made while the first was silent.
-    pub spare: Option<Attempt>,
-    /// The attempt that leaves it in doubt, if only one does.
-    pub abandoned: Option<Attempt>,
+    pub hedges: Hedges,
     /// Its wait is one of those by which its worker is judged. Until it is sent: it may become one.
     pub timed: bool,
     /// Its wait may set the usual one. Others may be among many that a busy sender has waiting.
     pub is_typical: bool,
     /// It has a place among the copies that use no share.
     pub retry: Option<Retry>,
-    /// It was sent to a worker that never said what became of it. It must never be refused.
-    pub in_doubt: bool,
     /// Its fate rides on another copy, which may have gone through another gateway.
     pub duplicate: bool,
     /// It skips the worker's duplicate filter, which may know its key from a batch that is stuck.
@@ -106,7 +95,7 @@ impl Copy {
 
     /// Whether a batch may hold this very copy, or the client has been told that one holds its key.
     pub fn may_run(&self) -> bool {
-        self.in_doubt || matches!(self.stage, Stage::Sent(_) | Stage::Acked)
+        self.hedges.is_in_doubt() || matches!(self.stage, Stage::Sent(_) | Stage::Acked)
     }
 }
 

@@ -64,10 +64,8 @@ impl Refusals {
             self.new.push(refused);
             let listener = self.listener(refused.gateway);
             listener.kept.push(time, (refused.sender, refused.key), refused);
-            // A trial must be timed like the cancels that it is compared with.
-            if listener.is_attached
-                || listener.is_shadowed && refused.is_trial() && refused.class == Class::Cancel
-            {
+            // A cancel's refusal is as urgent as its outcome, so the quicker of two executors tells it.
+            if listener.is_attached || listener.is_shadowed && refused.class == Class::Cancel {
                 listener.untold.push(refused);
             }
         }

@@ -9,7 +9,8 @@ use tidewater_types::peer::{Decline, Refused, Throttle};
 use tidewater_types::{Key, NodeId, Refusal, SenderId};
 
 use super::{Context, Copies, refusal};
-use crate::pending::{Attempt, Copy, Stage, Ticket};
+use crate::hedges::Attempt;
+use crate::pending::{Stage, Ticket};
 use crate::retries::Retry;
 
 impl Copies {
@@ -25,17 +26,13 @@ impl Copies {
         tickets.extend(self.pending.of_key(sender, key));
         for ticket in tickets.drain(..) {
             let copy = self.pending.get(ticket).expect("just found");
-            let worker = match (copy.stage, copy.spare) {
-                (Stage::Sent(worker), _) if copy.serial == serial || Bug::RefuseByKey.is_planted() => worker,
-                (_, Some(spare)) if spare.serial == serial => spare.worker,
-                _ if copy.abandoned.is_some_and(|it| it.serial == serial) => {
-                    self.end_doubt(ticket, decline, cx);
-                    continue;
+            match copy.stage {
+                Stage::Sent(worker) if copy.serial == serial || Bug::RefuseByKey.is_planted() => {
+                    cx.routes.workers_of(holder).note_commit(cx.now.mono_us, worker);
+                    self.declined(worker, ticket, decline, cx);
                 }
-                _ => continue,
-            };
-            cx.routes.workers_of(holder).note_commit(cx.now.mono_us, worker);
-            self.declined(worker, ticket, decline, cx);
+                _ => self.end_hedge(ticket, |it| it.serial == serial, decline, cx),
+            }
         }
         self.same_key = tickets;
     }
@@ -52,15 +49,11 @@ impl Copies {
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
         let Some(copy) = self.pending.get(ticket) else { return };
-        let is_spares = copy.spare.take_if(|spare| spare.worker == worker).is_some();
-        if !is_spares
-            && copy.stage != Stage::Sent(worker)
-            && copy.abandoned.is_some_and(|it| it.worker == worker)
-        {
-            return self.end_doubt(ticket, decline, cx);
+        if copy.stage != Stage::Sent(worker) {
+            return self.end_hedge(ticket, |it| it.worker == worker, decline, cx);
         }
-        if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
-            return;
+        if let Some(spare) = copy.hedges.take_spare() {
+            return Self::wait_for(spare, ticket, copy, cx);
         }
         if let Decline::Throttled(class, throttle) = decline {
             self.shedder.throttled(
@@ -75,12 +68,12 @@ impl Copies {
         }
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
-            Decline::Throttled(class, throttle) if !copy.in_doubt => {
+            Decline::Throttled(class, throttle) if !copy.hedges.is_in_doubt() => {
                 self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.
             Decline::Throttled(..) | Decline::Duplicate => {
-                if copy.retry.is_none() && !copy.in_doubt {
+                if copy.retry.is_none() && !copy.hedges.is_in_doubt() {
                     if !self.retries.enter(copy.holder, Retry::Batched) {
                         return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
                     }
@@ -92,20 +85,20 @@ impl Copies {
         }
     }
 
-    /// The one attempt that was abandoned has come to nothing after all.
-    fn end_doubt(&mut self, ticket: Ticket, decline: Decline, cx: &mut Context) {
+    /// For an attempt that the copy was not waiting for.
+    fn end_hedge(
+        &mut self,
+        ticket: Ticket,
+        is_it: impl Fn(&Attempt) -> bool,
+        decline: Decline,
+        cx: &mut Context,
+    ) {
         let copy = self.pending.get(ticket).expect("the caller found it");
-        (copy.abandoned, copy.in_doubt) = (None, false);
-        if let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline) {
+        if copy.hedges.end(is_it)
+            && copy.hedges.is_empty()
+            && let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline)
+        {
             self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
         }
-    }
-
-    /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
-    pub(super) fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
-        let Some(Attempt { worker, serial }) = copy.spare.take() else { return false };
-        (copy.stage, copy.since_us, copy.serial) = (Stage::Sent(worker), cx.now.mono_us, serial);
-        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, worker, ticket);
-        true
     }
 }

@@ -105,8 +105,8 @@ impl Workers {
     #[inline]
     pub fn send(&mut self, now_us: Micros, rank: usize, ticket: Ticket, copy: &mut Copy) -> Option<NodeId> {
         self.accounts[rank].owed.push_back(ticket);
-        copy.timed &= now_us >= self.time_at_us || copy.in_doubt;
-        if !copy.timed || copy.in_doubt {
+        copy.timed &= now_us >= self.time_at_us || copy.hedges.is_in_doubt();
+        if !copy.timed || copy.hedges.is_in_doubt() {
             return None;
         }
         self.time_at_us = now_us + TIME_EVERY_US;
@@ -143,24 +143,24 @@ impl Workers {
     #[inline]
     pub fn delivered(&mut self, now_us: Micros, published: Height, copy: &Copy) {
         let wait_us = now_us.saturating_sub(copy.arrived_us);
-        if copy.timed && copy.is_typical && (copy.in_doubt || !copy.duplicate) {
+        if copy.timed && copy.is_typical && (copy.hedges.is_in_doubt() || !copy.duplicate) {
             self.wait.observe(wait_us);
         }
         let Stage::Sent(worker) = copy.stage else { return };
         let Some(rank) = self.peers.rank(worker) else { return };
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
-        if let Some(spare) = copy.spare.and_then(|it| self.peers.rank(it.worker)) {
+        if let Some(spare) = copy.hedges.spare().and_then(|it| self.peers.rank(it.worker)) {
             let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
             account.overtaking =
                 Some(Overtaking { spare, sent_us: copy.since_us, sent_time: copy.stage_time(), reported_us });
-        } else if copy.spare.is_none() {
+        } else if copy.hedges.spare().is_none() {
             account.delivered_us = now_us;
             account.overtaking.take_if(|it| it.sent_us <= copy.since_us);
             account.later.clear();
         }
         if copy.timed
-            && !copy.in_doubt
+            && !copy.hedges.is_in_doubt()
             && let Some(trials) = self.trials_by(copy)
         {
             trials.observe(rank, wait_us, published.0.saturating_sub(copy.arrived.0));

@@ -82,3 +82,18 @@ fn a_copy_in_doubt_is_refused_once_the_attempt_at_its_dead_worker_is_too() {
         }
     }
 }
+
+#[test]
+fn so_is_one_that_has_outlived_two_workers() {
+    let rig = &mut Rig::new();
+    rig.submit_order(1);
+    for dead in 0..2 {
+        rig.faults.insert(rig.submissions[dead].0, Fault::Down);
+        rig.run_ms(10);
+    }
+    let attempts = std::mem::take(&mut rig.submissions);
+    for (which, verdicts) in [(2, vec![]), (0, vec![]), (1, vec![(1, REFUSAL)])] {
+        rig.refuse(executor(2), &attempts[which].1);
+        assert_eq!(rig.verdicts(), verdicts);
+    }
+}
