@@ -19,6 +19,9 @@ pub const LEAST_LEEWAY: f64 = 1.05;
 /// Elsewhere so much more a second is passed, up to this leeway. Small shares need it, since their copies come by chance.
 const CHEAP_REFUSALS_PER_S: f64 = 15_000.0;
 const MOST_LEEWAY: f64 = 1.4;
+/// An overload passes the whole ceiling until a block lowers the capacity, and slow machines would take seconds to work that
+/// off. So for this long, a worker that sees a queue does not wait for the block.
+const WARY_S: f64 = 1.0;
 
 /// One class's. Rates are for each unit of weight.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +36,8 @@ pub struct Outlook {
     pub modest_per_s: f64,
     /// See [`LEAST_LEEWAY`].
     pub leeway: f64,
+    /// Holders that are being throttled get only the modest level.
+    pub is_wary: bool,
 }
 
 #[derive(Default)]
@@ -42,6 +47,10 @@ pub struct Forecast {
     pub working_per_s: Option<u32>,
     /// An imagined queue of all that was offered, served at the capacity.
     excess: f64,
+    /// For how long that has not been empty.
+    excess_s: f64,
+    /// This worker's heavy batches wait for the executors.
+    pub is_queued: bool,
     pub classes: [Outlook; 4],
     pub offered_per_s: [f64; 4],
     pub admitted_per_s: [f64; 4],
@@ -77,6 +86,8 @@ impl Forecast {
         );
         self.excess = (self.excess + excess_per_s * span_s).clamp(0.0, cheap + capacity_per_s);
         let is_overloaded = self.excess + excess_per_s * TRAILS_S > cheap;
+        self.excess_s = if self.excess > 0.0 { self.excess_s + span_s } else { 0.0 };
+        let is_wary = self.is_queued && self.is_untried() && self.excess_s < WARY_S;
         let spare = if self.are_machines_full() { 0.0 } else { CHEAP_REFUSALS_PER_S / capacity_per_s };
         let leeway = (LEAST_LEEWAY + spare).min(MOST_LEEWAY);
         for (class, outlook) in self.classes.iter_mut().enumerate() {
@@ -90,6 +101,7 @@ impl Forecast {
                 floor_per_s: capacity_per_s * budgets[class] / venue.crowds[class].max(1) as f64,
                 modest_per_s: curve.level_per_s(modest_per_s),
                 leeway,
+                is_wary,
             };
         }
     }

@@ -43,6 +43,11 @@ impl Sending {
         self.suspect_until_us = now_us + SUSPECT_US;
     }
 
+    #[inline]
+    pub fn is_suspect(&self, now_us: Micros) -> bool {
+        now_us < self.suspect_until_us
+    }
+
     /// Counts a message that has passed, and says whether it may wait behind others.
     #[inline]
     pub fn is_heavy(

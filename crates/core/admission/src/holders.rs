@@ -53,9 +53,11 @@ impl Holder {
 
     /// What all workers together pass of it.
     #[inline]
-    pub fn rate_per_s(&self, outlook: &Outlook) -> f64 {
+    pub fn rate_per_s(&self, now_us: Micros, outlook: &Outlook) -> f64 {
         let leeway = if self.meter.lasting_wait_us() > LATE_US { LEAST_LEEWAY } else { outlook.leeway };
-        (leeway * outlook.level_per_s * f64::from(self.weight.units)).max(f64::MIN_POSITIVE)
+        let is_held = outlook.is_wary && self.sending.is_suspect(now_us);
+        let level_per_s = if is_held { outlook.modest_per_s } else { outlook.level_per_s };
+        (leeway * level_per_s * f64::from(self.weight.units)).max(f64::MIN_POSITIVE)
     }
 
     #[inline]
@@ -248,7 +250,7 @@ impl Rows<'_> {
     #[inline]
     pub fn thin(&mut self, now_us: Micros, offer: &Offer, demand: u32, outlook: &Outlook) -> Result<(), f64> {
         let (holder, window_s) = (&mut *self.holder, self.windows.age_s(now_us));
-        let (rate_per_s, is_owner) = (holder.rate_per_s(outlook), offer.sender.0 == offer.holder.0);
+        let (rate_per_s, is_owner) = (holder.rate_per_s(now_us, outlook), offer.sender.0 == offer.holder.0);
         let keys_per_s =
             rate_per_s * if is_owner { RESERVED_PART } else { 1.0 / f64::from(holder.keys.old.max(1)) };
         let wait_s = holder.meter.wait_s(now_us, rate_per_s, window_s);

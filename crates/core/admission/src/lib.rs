@@ -65,6 +65,8 @@ pub enum Admitted {
 pub struct Admission {
     shard: Shard,
     pace_us: Micros,
+    /// A heavy batch that waits longer for its commit is in a queue.
+    queued_us: Micros,
     stepped_us: Option<Micros>,
     /// The last time that any copy in the venue was heard of.
     offered_us: Micros,
@@ -93,6 +95,7 @@ impl Admission {
         Self {
             shard,
             pace_us: layout.pace_us,
+            queued_us: 2 * layout.longest_round_trip_us() + 10 * layout.pace_us,
             stepped_us: None,
             offered_us: 0,
             forecast: Forecast::default(),
@@ -125,6 +128,11 @@ impl Admission {
     /// Takes the newest committed figure of the [`CapacityFinder`].
     pub fn set_working_capacity(&mut self, per_s: Option<u32>) {
         self.forecast.working_per_s = per_s;
+    }
+
+    /// Says how long the oldest batch of this worker's heavy lane has waited for its commit.
+    pub fn set_heavy_wait(&mut self, wait_us: Micros) {
+        self.forecast.is_queued = wait_us > self.queued_us;
     }
 
     /// Whether the venue is offered more than its capacity, and so holds some class to its level.
@@ -204,7 +212,7 @@ impl Admission {
         row.sending.note_throttle(now_us);
         // Large messages pass seldom, and one that came just too early must not cost its holder a whole turn.
         if cost > 1 {
-            let per_s = row.rate_per_s(&self.forecast.classes[class as usize]) * row.meter.part();
+            let per_s = row.rate_per_s(now_us, &self.forecast.classes[class as usize]) * row.meter.part();
             row.meter.passed.open_within(now_us, per_s, f64::from(retry_after_ms.max(100)) / 1e3);
         }
         self.refusing[class as usize] =
@@ -246,7 +254,7 @@ impl Admission {
 /// How many of a sender's copies a gateway should pass on to this worker. 0 is all.
 #[inline]
 fn ration_per_s(now_us: Micros, rows: &Rows, outlook: &Outlook) -> u32 {
-    let rate_per_s = rows.holder.rate_per_s(outlook);
+    let rate_per_s = rows.holder.rate_per_s(now_us, outlook);
     if !outlook.is_overloaded || rate_per_s < LEAST_RATIONED_PER_S || rows.keeps_to(now_us, rate_per_s) {
         return 0;
     }

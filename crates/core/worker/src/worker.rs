@@ -461,6 +461,8 @@ impl Worker {
         if self.is_draining {
             out.send(NodeId::Primary(self.replica), ToPrimary::Stopping);
         }
+        let heavy_us = self.intake.authors[LaneKind::Heavy as usize].waiting_since_us();
+        self.intake.admission.set_heavy_wait(heavy_us.map_or(0, |cut_us| now_us - cut_us));
         let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
         let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
         let load @ (backlog_ms, is_throttling) =

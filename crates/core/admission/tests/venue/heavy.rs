@@ -59,3 +59,15 @@ fn a_class_within_its_guarantee_does_not_wait_behind_another_that_floods() {
     assert!(cluster.record.throttled() > 0);
     assert_eq!(send(&mut cluster, 60, 3, 100), [300, 0]);
 }
+
+#[test]
+fn workers_that_see_a_queue_as_an_overload_begins_do_not_pass_the_whole_ceiling() {
+    let loads = [Load::new(MAKERS, 2_000_000.0, CANCELS), Load::new([60], 15_000.0, CANCELS).served()];
+    let mut cluster = Cluster::new(CONTINENTAL, 1_000_000, &loads);
+    cluster.run_until(150);
+    cluster.workers.values_mut().for_each(|worker| worker.set_heavy_wait(100_000));
+    cluster.run_until(1_600);
+    let [early, later] = [200..900, 1_300..1_600].map(|span_ms| cluster.record.venue_admitted_per_s(span_ms));
+    assert!(early < 550_000.0 && later > 950_000.0, "{early} and then {later} a second");
+    assert!(cluster.record.copies(60..61, Class::Cancel, 0..1_600).all(|copy| copy.admitted));
+}

@@ -93,7 +93,7 @@ fn so_is_one_that_has_outlived_two_workers() {
     }
     let attempts = std::mem::take(&mut rig.submissions);
     for (which, verdicts) in [(2, vec![]), (0, vec![]), (1, vec![(1, REFUSAL)])] {
-        rig.refuse(executor(2), &attempts[which].1);
+        refuse(rig, &attempts[which]);
         assert_eq!(rig.verdicts(), verdicts);
     }
 }
