@@ -43,6 +43,10 @@ impl Failover {
 
 impl Clients {
     pub fn submit_with_failover(&mut self, now_us: Micros, entry: Entry, home: GatewayId) -> Ticket {
+        // An SDK knows at once that its connection has closed, and drops nothing for that.
+        if self.desk(self.failovers[usize::from(home.0)].gateways[0]).seen.0 == 0 {
+            self.tend_failovers(now_us);
+        }
         let Failover { pair, gateways, .. } = &self.failovers[usize::from(home.0)];
         let (is_diverted, is_cancel) = (pair.is_diverted(), is_cancel(&entry.action));
         let gateway = gateways[usize::from(is_diverted)];
