@@ -64,9 +64,16 @@ The aim is 100 in the burst. **The 642 is unexplained.** It fits one gateway sta
 that reports blocks and sends none is given. Two more runs with relays met an overloaded machine, broke promises of service, and had
 p99s of 1.9 and 9.3 s. Their books were still right.
 
+With the makers cut to 10,000 a second and a burst of 50,000, on a loaded machine, three runs each way did not show it again. The p99s
+were 64, 71 and 78 with relays (114, 122 and 143 in the burst), and 33, 279 and 1,507 without (63, 165 and 805; the last run failed).
+
+## Is the check sharp?
+
+With editions ignored, so that any cut block passes for any topic, the checker failed all nine of the simulator's first 25 seeds that have relays.
+
 ## What is left, in order
 
-1. Repeat the last table on a quiet machine, with `relays = 6` under `[venue]`.
+1. Repeat the table of ages on a quiet machine, with `relays = 6` under `[venue]`.
 2. Hyperliquid's `l2Book`, `bbo` and polled channels query an executor from each gateway. `l2Book` needs counts of orders, which no
    block has. A relay could share one answer among its readers, as it does for tickers.
 3. A gateway's API takes 8,192 connections, and a busy one lets newcomers in slowly.

@@ -3,6 +3,7 @@
 //! The gateway speaks first, with [`Reply::Hello`]. Any number of senders may then log in on the one
 //! connection, each by signing [`login_message`].
 
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -261,10 +262,12 @@ impl Topic {
 pub enum Update {
     /// `source` names the executor or follower that made it.
     Header {
+        #[borsh(deserialize_with = "read_source")]
         source: crate::NodeId,
         header: BlockHeader,
     },
     Block {
+        #[borsh(deserialize_with = "read_source")]
         source: crate::NodeId,
         block: Block,
     },
@@ -276,6 +279,14 @@ pub enum Update {
     Account(Vec<Record>),
     Tickers(Vec<Ticker>),
     FullTickers(Vec<FullTicker>),
+}
+
+/// The protocol has only the kinds of node that its first clients knew, so a relay is never a source.
+fn read_source(reader: &mut impl Read) -> io::Result<crate::NodeId> {
+    match u8::deserialize_reader(reader)? {
+        tag @ ..5 => crate::NodeId::deserialize_reader(&mut [tag].chain(reader)),
+        tag => Err(io::Error::new(io::ErrorKind::InvalidData, format!("Unexpected variant tag: {tag}"))),
+    }
 }
 
 /// A fresh key from the system clock. Keys made by one process rise strictly.

@@ -430,3 +430,20 @@ fn a_subscription_that_has_ended_leaves_no_query_behind() {
     (0..100).for_each(|_| subscribe(&mut rig, Topic::Book(MARKET), None));
     assert_eq!(rig.metric("gateway_pending_queries"), 1.0);
 }
+
+#[test]
+fn a_gateway_that_has_lost_every_relay_ends_its_feeds_spares_the_executors_and_trades_on() {
+    let (mut rig, relays) = (Rig::new(), [0, 1].map(|number| NodeId::Relay(RelayId(number))));
+    rig.faults.extend(relays.map(|relay| (relay, Fault::Down)));
+    let layout = venue::Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
+    rig.gateway.use_relays(&relays, &layout);
+    let first = Height(rig.height().0 + 1);
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    rig.run_ms(3_000);
+    assert_eq!(received(&mut rig), (vec![], Some((first, QueryError::Unavailable))));
+    assert!(!rig.queried.iter().any(|(_, query)| matches!(query, Query::Block { .. })));
+    subscribe(&mut rig, Topic::Headers, None);
+    rig.run_ms(10);
+    assert_eq!(heights(&mut rig), [rig.height().0]);
+    assert_eq!(rig.submit_cancel(1), rig.submission().1.entry);
+}

@@ -284,7 +284,8 @@ impl Clients {
                 self.replied(at_us, gateway, CopyId(id), arrived, verdict)
             }
             Reply::Answer { id, answer } => self.answered(at_us, gateway, id, answer),
-            Reply::Feed { update: Update::Header { header, .. }, .. } => {
+            Reply::Feed { update: Update::Header { header, source }, .. } => {
+                assert!(!matches!(source, tidewater_types::NodeId::Relay(_)), "no client can read that");
                 let read = (header.height.epoch(), header.time.saturating_sub(at_us / MS));
                 let is_newest = self.desks.iter().all(|desk| desk.seen < header.height);
                 self.clock_ms = if self.is_easing && is_newest { read } else { self.clock_ms.max(read) };
