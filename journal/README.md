@@ -52,6 +52,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Killing swept orders at once, and clearing them later | [lazy-sweeps](lazy-sweeps.md) |
 | Finding accounts to liquidate without a scan | [liquidation](liquidation.md) |
 | The first rules against collusion: cover, makers' margin and funding | [money-rules](money-rules.md) |
+| Isolated margin as a part of the balance; tiers by lots; reduce-only markets | [margin-pools](margin-pools.md) |
 | Who bears a deficit: settled values, frozen markets, pledges and sharing | [deficits](deficits.md) |
 | How far the mark may move in a second | [price-guard](price-guard.md) |
 | The median of several oracles | [several-oracles](several-oracles.md) |

@@ -11,6 +11,7 @@ mod failover;
 mod generated;
 mod http;
 mod hyperliquid;
+mod margin;
 mod market_data;
 mod page;
 mod past;

@@ -119,6 +119,9 @@ pub enum Command {
         /// How far through the mark it may price an order
         #[arg(long, value_name = "BPS")]
         max_distance_bps: Option<u16>,
+        /// Let it not trade, but cancel all of the account's orders and revoke its other agents
+        #[arg(long, conflicts_with_all = ["markets", "expires_in", "max_order_value", "max_position_value", "max_distance_bps"])]
+        supervisor: bool,
         #[command(flatten)]
         sending: Sending,
     },
@@ -358,6 +361,9 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::CancelAll { account, market, agent: Some(session.sender_number(&agent).await?) }
         }
         Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
+        Command::Grant { agent, on, supervisor: true, .. } => {
+            Action::GrantSupervisor { account: on.account, agent: session.sender_number(&agent).await? }
+        }
         Command::Grant {
             agent,
             on,

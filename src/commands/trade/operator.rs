@@ -127,6 +127,19 @@ pub enum Command {
         #[arg(long)]
         price: Option<String>,
     },
+    /// Give a holder's accounts fees of their own, which they pay where a market's are higher
+    Fees {
+        /// A holder's number, or the name of its key file
+        holder: String,
+        /// In millionths of a fill's value. Negative is a rebate, up to what the taker pays
+        #[arg(long, allow_negative_numbers = true, required_unless_present = "none")]
+        maker_fee_ppm: Option<i32>,
+        #[arg(long, required_unless_present = "none")]
+        taker_fee_ppm: Option<i32>,
+        /// Leave it with the markets' fees
+        #[arg(long, conflicts_with_all = ["maker_fee_ppm", "taker_fee_ppm"])]
+        none: bool,
+    },
     /// Set the weight of a holder's share
     Weight {
         /// A holder's number, or the name of its key file
@@ -236,6 +249,12 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::Reopen { in_seconds } => Action::Reopen { in_ms: in_seconds * 1000 },
         Command::Terms { market, terms } => Action::SetTerms { market, terms: terms.into() },
         Command::Delist { market, price } => Action::Delist { market, price: price.map(Decimal) },
+        Command::Fees { holder, maker_fee_ppm, taker_fee_ppm, .. } => {
+            let rates = maker_fee_ppm.zip(taker_fee_ppm).map(|(maker_fee_ppm, taker_fee_ppm)| {
+                tidewater_json::FeeRates { maker_fee_ppm, taker_fee_ppm }
+            });
+            Action::SetFees { holder: session.sender_number(&holder).await?, rates }
+        }
         Command::Weight { holder, weight } => {
             Action::SetWeight { holder: session.sender_number(&holder).await?, weight }
         }

@@ -25,6 +25,10 @@ pub fn show(answer: Answer) -> io::Result<()> {
             markets.into_iter().map(market_row),
         ),
         Answer::Book { book } => show_book(book),
+        Answer::Fees { fees: None } => print("it pays each market's fees"),
+        Answer::Fees { fees: Some(it) } => {
+            facts(&[("most maker fee (ppm)", &it.maker_fee_ppm), ("most taker fee (ppm)", &it.taker_fee_ppm)])
+        }
         Answer::Margin { margin } => super::margin::show(margin),
         Answer::Account { account } => show_account(account),
         Answer::OpenOrders { orders, .. } => table(

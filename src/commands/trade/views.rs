@@ -32,6 +32,8 @@ pub enum Command {
     Account(OfAccount),
     /// Show an account's margin, and each position's leverage and liquidation price
     Margin(OfAccount),
+    /// Show an account's fees, if its owner has its own
+    Fees(OfAccount),
     /// List the accounts that you own
     Accounts(Venue),
     /// List an account's open orders
@@ -130,6 +132,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Markets(venue) => (venue, Query::Markets {}),
         Command::Book { market, depth, venue } => (venue, Query::Book { market, depth: Some(depth) }),
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
+        Command::Fees(OfAccount { on, venue }) => (venue, Query::Fees { account: on.account }),
         Command::Margin(OfAccount { on, venue }) => (venue, Query::Margin { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
         Command::Fate { key, venue } => return fate(venue.login(DEFAULT_TRADER).await?, key).await,

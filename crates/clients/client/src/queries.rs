@@ -4,6 +4,7 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::detail::Detail;
+use tidewater_types::fees::FeeRates;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::margin::MarginView;
 use tidewater_types::query::{
@@ -76,6 +77,11 @@ impl Sender {
 
     pub async fn account(&self, account: AccountId) -> Result<AccountView, Error> {
         ask!(self, Query::Account { account }, Answer::Account(view) => view)
+    }
+
+    /// Those of the account's owner, if it has its own.
+    pub async fn fees(&self, account: AccountId) -> Result<Option<FeeRates>, Error> {
+        ask!(self, Query::Fees { account }, Answer::Fees(fees) => fees)
     }
 
     /// An account's margin, and each position's leverage and liquidation price.

@@ -24,6 +24,7 @@ pub enum Setting {
     Capacity,
     Budgets,
     Tiers(MarketId),
+    Fees(HolderId),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -60,7 +60,10 @@ impl Engine {
         self.take_section("positions", &positions(old));
         self.take_section("senders", &old.senders);
         self.take_section("links", &old.links);
-        self.take_section("grants", &old.grants);
+        // No agent was a supervisor.
+        let grants =
+            old.grants.iter().map(|it| (it.account, it.agent, it.latest, it.terms.as_ref().zip(Some(false))));
+        self.take_section("grants", &Vec::from_iter(grants));
         self.take_section("registry", &old.registry);
         self.take_section("fences", &old.fences);
         self.take_section("label_fences", &old.label_fences);

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
+use tidewater_types::fees::HolderFees;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::risk::Control;
@@ -58,7 +59,7 @@ pub enum Action {
         protection: Option<Protection>,
     },
     /// Cancels the sender's resting orders, and those on their way with smaller keys. With an `account` that
-    /// the sender owns, it also covers that account's agents, or only `agent`.
+    /// the sender owns or supervises, it also covers that account's agents, or only `agent`.
     CancelAll {
         account: Option<u32>,
         market: Option<String>,
@@ -80,6 +81,12 @@ pub enum Action {
         expires_ms: Option<u64>,
         #[serde(skip_serializing_if = "Option::is_none")]
         limits: Option<Limits>,
+    },
+    /// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, and revoke its agents
+    /// other than supervisors.
+    GrantSupervisor {
+        account: u32,
+        agent: u32,
     },
     /// Ends a grant, and cancels the agent's orders on the account in the same block.
     Revoke {
@@ -165,6 +172,13 @@ pub enum Action {
     SetTiers {
         market: String,
         tiers: Vec<Tier>,
+    },
+    /// Gives a holder's accounts fees of their own. Null leaves them with the markets'.
+    SetFees {
+        holder: u32,
+        #[serde(deserialize_with = "Option::deserialize")]
+        #[schema(required)]
+        rates: Option<crate::FeeRates>,
     },
     SetWeight {
         holder: u32,
@@ -266,6 +280,12 @@ impl Action {
                     MarketTiers { market, tiers: each(tiers, |it| it.resolve(catalog.spec(market)?))? }
                         .into(),
                 )
+            }
+            &Self::GrantSupervisor { account, agent } => {
+                wire::orders::Supervisor { account: AccountId(account), agent: SenderId(agent) }.into()
+            }
+            &Self::SetFees { holder, rates } => {
+                operate(HolderFees { holder: HolderId(holder), rates: rates.map(Into::into) }.into())
             }
             Self::AddAccount {} => A::AddAccount,
             &Self::SetSigner { signer } => A::SetSigner(Box::new(signer.into())),
@@ -383,6 +403,7 @@ impl Action {
                 market: catalog.symbol(it.0.market)?,
                 amount: it.0.amount.into(),
             },
+            A::GrantSupervisor(it) => Self::GrantSupervisor { account: it.0.account.0, agent: it.0.agent.0 },
             A::AddAccount => Self::AddAccount {},
             A::SetSigner(signer) => Self::SetSigner { signer: (**signer).into() },
             A::Transfer(it) => Self::Transfer { from: it.from.0, to: it.to.0, amount: it.amount.into() },
@@ -430,6 +451,9 @@ impl Action {
             Operation::SetTiers(ref it) => {
                 let spec = catalog.spec(it.0.market)?;
                 Self::SetTiers { market: spec.symbol.clone(), tiers: Tier::describe(&it.0.tiers, spec) }
+            }
+            Operation::SetFees(it) => {
+                Self::SetFees { holder: it.0.holder.0, rates: it.0.rates.map(Into::into) }
             }
             Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
             Operation::Admin(ref admin) => Self::Admin(admin.clone().into()),

@@ -29,6 +29,9 @@ pub enum Answer {
     Account {
         account: Account,
     },
+    Fees {
+        fees: Option<crate::FeeRates>,
+    },
     Margin {
         margin: crate::Margin,
     },
@@ -314,6 +317,7 @@ impl Answer {
                 let page = page.clone().map(|it| (it.order, it.label, it.trigger));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
+            A::Fees(fees) => Self::Fees { fees: fees.map(Into::into) },
             A::Margin(view) => Self::Margin { margin: crate::Margin::describe(view, catalog)? },
             A::Past(
                 PastAnswer::OrderStates(_)

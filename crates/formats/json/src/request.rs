@@ -82,6 +82,10 @@ pub enum Query {
     Margin {
         account: u32,
     },
+    /// Those of the account's owner, if it has its own.
+    Fees {
+        account: u32,
+    },
     OpenOrders {
         account: u32,
         after: Option<OrderName>,
@@ -291,6 +295,7 @@ impl Query {
                 Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
             }
             Self::Account { account } => Q::Account { account: AccountId(account) },
+            Self::Fees { account } => Q::Fees { account: AccountId(account) },
             Self::Margin { account } => Q::Margin { account: AccountId(account) },
             Self::OpenOrders { account, after } => {
                 Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
@@ -360,6 +365,7 @@ impl Query {
             Q::Markets | Q::FullMarkets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
+            Q::Fees { account } => Self::Fees { account: account.0 },
             Q::Margin { account } => Self::Margin { account: account.0 },
             Q::OpenOrders { account, after }
             | Q::LabelledOrders { account, after }

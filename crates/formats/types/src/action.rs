@@ -78,7 +78,7 @@ pub enum Action {
         order: Order,
     },
     /// Cancels the sender's resting orders, and those on their way with smaller keys, narrowed by account and
-    /// market. With an `account` that the sender owns, it also covers that account's agents, or only `agent`.
+    /// market. With an `account` that the sender owns or supervises, it also covers that account's agents, or only `agent`.
     CancelAll {
         account: Option<AccountId>,
         market: Option<MarketId>,
@@ -142,6 +142,7 @@ pub enum Action {
     /// For whoever may trade the account in that market, as is the next.
     SetLeverage(Box<Delimited<LeverageChoice>>),
     MoveMargin(Box<Delimited<MarginMove>>),
+    GrantSupervisor(Delimited<crate::orders::Supervisor>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -182,6 +183,7 @@ pub enum Operation {
     SetTiers(Delimited<MarketTiers>),
     /// Until `Resume` or `Halt`, the market takes only orders that close. It ends a halt.
     ReduceOnly(Delimited<MarketId>),
+    SetFees(Delimited<crate::fees::HolderFees>),
 }
 
 /// A traffic type with a guaranteed part of capacity.
@@ -237,7 +239,7 @@ impl Action {
             }
             Self::Quote(_) => Some(Class::Make),
             Self::PlaceLabelled(it) => Some(it.placement.order.class()),
-            Self::SetLeverage(_) | Self::MoveMargin(_) => Some(Class::Take),
+            Self::SetLeverage(_) | Self::MoveMargin(_) | Self::GrantSupervisor(_) => Some(Class::Take),
             Self::AddAccount | Self::Transfer(_) | Self::PlaceStop(_) => Some(Class::Take),
             Self::PlaceWith(placement) => Some(placement.order.class()),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),

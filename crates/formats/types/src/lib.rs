@@ -18,6 +18,7 @@ pub mod delta;
 pub mod detail;
 pub mod disk;
 pub mod epoch;
+pub mod fees;
 pub mod ids;
 pub mod key;
 pub mod label;

@@ -171,6 +171,20 @@ pub struct Sweep {
     pub pending: u32,
 }
 
+/// A grant under which `agent` cannot trade, but may read the account, cancel all of its orders, and revoke its agents other than
+/// supervisors.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Supervisor {
+    pub account: AccountId,
+    pub agent: SenderId,
+}
+
+impl From<Supervisor> for Action {
+    fn from(supervisor: Supervisor) -> Self {
+        Self::GrantSupervisor(crate::later::Delimited(supervisor))
+    }
+}
+
 /// A mass quote put an order on the book, or else was told why not.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Quoted {

@@ -96,6 +96,10 @@ pub enum Query {
         account: AccountId,
         after: Option<OrderRef>,
     },
+    /// Those of the account's owner, if it has its own.
+    Fees {
+        account: AccountId,
+    },
 }
 
 impl Query {
@@ -170,6 +174,7 @@ pub enum Answer {
         stops: Vec<crate::stops::WaitingStop>,
         more: bool,
     },
+    Fees(Option<crate::fees::FeeRates>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -31,6 +31,7 @@ pub fn router(api: Arc<Api>, guest: Router) -> Router {
         .routes(routes!(account))
         .routes(routes!(accounts))
         .routes(routes!(margin))
+        .routes(routes!(fees))
         .routes(routes!(details))
         .routes(routes!(open_orders))
         .routes(routes!(stops))
@@ -235,6 +236,12 @@ async fn accounts(caller: Caller, Params((), AfterAccount { after }): Params<(),
 #[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = u32, Path)), responses(Answers))]
 async fn account(caller: Caller, Params(account, _): Params<u32>) -> Answered {
     ask(caller, Query::Account { account }).await
+}
+
+/// The fees of an account's owner, if it has its own
+#[utoipa::path(get, path = "/v1/accounts/{account}/fees", params(("account" = u32, Path)), responses(Answers))]
+async fn fees(caller: Caller, Params(account, _): Params<u32>) -> Answered {
+    ask(caller, Query::Fees { account }).await
 }
 
 /// An account's margin, and each position's leverage and liquidation price

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use serde_json::{Value, json};
+use tidewater_types::fees::FeeRates;
 use tidewater_types::label::Label;
 use tidewater_types::margin::PositionMargin;
 use tidewater_types::query::past::OrderStatus;
@@ -115,6 +116,24 @@ impl Account {
             "crossMaintenanceMarginUsed": view.maintenance_margin.to_decimal(),
             "withdrawable": view.withdrawable.to_decimal(),
             "time": channel.now(),
+        }))
+    }
+
+    /// Hyperliquid's are the same in every market, so these are the highest of any.
+    pub async fn fees(&self) -> Result<Value> {
+        let channel = &self.link.channel;
+        let own = unpack!(channel.query(Query::Fees { account: self.id() }).await?, Answer::Fees(it) => it);
+        let coins = self.markets().coins(channel).await?;
+        let [listed, own] = [None, own].map(|own| {
+            let rates = || coins.list.iter().map(|coin| FeeRates::in_market(&coin.spec, own));
+            [rates().map(|it| it.maker_fee_ppm).max(), rates().map(|it| it.taker_fee_ppm).max()]
+                .map(|it| format_micros(it.unwrap_or(0)))
+        });
+        Ok(json!({
+            "userAddRate": own[0],
+            "userCrossRate": own[1],
+            "feeSchedule": { "add": listed[0], "cross": listed[1], "tiers": { "vip": [], "mm": [] }, "referralDiscount": "0" },
+            "activeReferralDiscount": "0",
         }))
     }
 

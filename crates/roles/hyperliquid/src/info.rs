@@ -29,6 +29,7 @@ enum Question {
     SpotClearinghouseState {},
     ClearinghouseState { user: Address },
     ActiveAssetData { user: Address, coin: String },
+    UserFees { user: Address },
     MarginTable { id: u16 },
     OpenOrders { user: Address },
     FrontendOpenOrders { user: Address },
@@ -111,6 +112,7 @@ impl Caller {
             Question::ActiveAssetData { user, coin } => {
                 text(&self.account(user).await?.asset_data(user, &coin).await?)
             }
+            Question::UserFees { user } => text(&self.account(user).await?.fees().await?),
             Question::MarginTable { id } => {
                 let coins = self.markets().coins(&channel).await?;
                 text(&coins.list.iter().find(|it| it.margin_table_id() == id).map(|it| it.margin_table()))

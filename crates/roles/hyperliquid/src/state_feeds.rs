@@ -4,6 +4,7 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use serde_json::{Value, json};
+use tidewater_types::MarketId;
 use tidewater_types::client::{Topic, Update};
 use tokio::time::{sleep, timeout};
 
@@ -22,6 +23,7 @@ const LONGEST_WAIT: Duration = Duration::from_secs(1);
 pub enum State {
     Positions,
     OpenOrders,
+    Asset(MarketId),
 }
 
 impl State {
@@ -36,18 +38,23 @@ impl State {
 
     async fn pass_on(self, caller: &Caller, user: Address, out: &Outbox) -> Result<Infallible> {
         let (channel, field) = match self {
-            Self::Positions => ("clearinghouseState", "clearinghouseState"),
-            Self::OpenOrders => ("openOrders", "orders"),
+            Self::Positions => ("clearinghouseState", Some("clearinghouseState")),
+            Self::OpenOrders => ("openOrders", Some("orders")),
+            Self::Asset(_) => ("activeAssetData", None),
         };
         let account = caller.account(user).await?;
         let (key, topic) = (account.link.token.public_key(), Topic::Account(account.id()));
         let (mut feed, mut sent) = (Feed::open(&caller.service.bridge, Some(key), topic, None).await?, None);
         loop {
-            let state = self.read(&account).await?;
+            let state = self.read(&account, user).await?;
             let mut timeless = state.clone();
             timeless.get_mut("time").map(Value::take);
             if sent.as_ref() != Some(&timeless) {
-                _ = out.send(message(channel, &json!({ "dex": "", "user": user, field: state }))).await;
+                let data = match field {
+                    Some(field) => json!({ "dex": "", "user": user, field: state }),
+                    None => state,
+                };
+                _ = out.send(message(channel, &data)).await;
                 sent = Some(timeless);
             }
             sleep(LEAST_WAIT).await;
@@ -55,9 +62,12 @@ impl State {
         }
     }
 
-    async fn read(self, account: &Account) -> Result<Value> {
+    async fn read(self, account: &Account, user: Address) -> Result<Value> {
         match self {
             Self::Positions => account.state().await,
+            Self::Asset(market) => {
+                account.asset_data(user, &account.coins([market].into_iter()).await?.of(market)?.name).await
+            }
             Self::OpenOrders => Ok(serde_json::from_str(&account.open_orders().await?)?),
         }
     }

@@ -58,6 +58,10 @@ enum Subscription {
     UserFundings {
         user: Address,
     },
+    ActiveAssetData {
+        user: Address,
+        coin: String,
+    },
     ClearinghouseState {
         user: Address,
     },
@@ -193,6 +197,9 @@ impl Subscriptions {
             &Subscription::UserFills { user } => Name::Private(Private::Fills, user),
             &Subscription::UserFundings { user } => Name::Private(Private::Fundings, user),
             &Subscription::ClearinghouseState { user } => Name::State(State::Positions, user),
+            Subscription::ActiveAssetData { user, coin } => {
+                Name::State(State::Asset(market(coin).await?), *user)
+            }
             &Subscription::OpenOrders { user } => Name::State(State::OpenOrders, user),
             &Subscription::UserEvents { user } => Name::Private(Private::Events, user),
         })

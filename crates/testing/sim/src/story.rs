@@ -402,6 +402,7 @@ impl<'a> Story<'a> {
         let facts = self.facts();
         let now_us = self.world.now_us();
         let World { scenario, mut nodes, clients, witness, mut coverage, diary, .. } = self.world;
+        coverage.add("isolated positions closed", witness.isolated_closed);
         let last_block = witness.newest;
         coverage.add("stops fired", witness.stops_fired);
         let check = || {

@@ -49,6 +49,8 @@ pub struct Witness {
     /// Where each fill in those blocks is.
     pub fills: Vec<Cursor>,
     pub stops_fired: u64,
+    /// Isolated positions that have been closed, also by force.
+    pub isolated_closed: u64,
     /// Most replicas' clocks have been ahead, so the venue's may be.
     pub clock_may_lead: bool,
     pub time: Time,
@@ -79,6 +81,7 @@ impl Witness {
             newest: BlockHeader::default(),
             fills: Vec::new(),
             stops_fired: 0,
+            isolated_closed: 0,
             clock_may_lead: false,
             time: Time::default(),
             latest_stamp_us: 0,
@@ -134,6 +137,10 @@ impl Witness {
                     let fills =
                         (0..).zip(block.records()).filter(|(_, it)| matches!(it, Ok(Record::Fill(_))));
                     self.fills.extend(fills.map(|(place, _)| Cursor { height, place }));
+                    let closed = block
+                        .records()
+                        .filter(|it| matches!(it, Ok(Record::IsolatedMargin(it)) if it.0.margin.0 == 0));
+                    self.isolated_closed += closed.count() as u64;
                 }
                 height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())
             }

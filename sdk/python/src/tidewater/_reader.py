@@ -9,7 +9,7 @@ from . import past, streams, views
 from ._link import Link
 from ._subscription import Subscription
 from ._time import Backoff
-from .actions import PerClass
+from .actions import FeeRates, PerClass
 from .errors import QueryFailed, TidewaterError
 from .market import Candle, FundingRateRow, Interval, Period, Ticker, TradeRow
 from .outcomes import Details, Fate
@@ -81,6 +81,10 @@ class Reader:
 
     async def account(self, account: int) -> views.Account:
         return _present((await self._ask("account", account=account)).account)
+
+    async def fees(self, account: int) -> FeeRates | None:
+        """Those of the account's owner, if it has its own."""
+        return (await self._ask("fees", account=account)).fees
 
     async def margin(self, account: int) -> views.Margin:
         """An account's margin, and each position's leverage and liquidation price."""

@@ -8,7 +8,7 @@ import msgspec
 from . import market, outcomes, past, streams, views
 from ._later import known_part
 from ._tagged import Plain, Tagged
-from .actions import PerClass
+from .actions import PerClass, FeeRates
 
 PROTOCOL_VERSION = 1
 PUBLIC = 2**32 - 2
@@ -35,6 +35,7 @@ class AnswerBody(Plain):
     book: views.Book | None = None
     account: views.Account | None = None
     margin: views.Margin | None = None
+    fees: FeeRates | None = None
     orders: list[views.OpenOrder] | None = None
     stops: list[views.WaitingStop] | None = None
     more: bool = False

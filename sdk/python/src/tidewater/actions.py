@@ -247,6 +247,13 @@ class Withdraw(_Payment):
     account: int
 
 
+class GrantSupervisor(Tagged):
+    """Lets `agent` not trade, but read the account, cancel all of its orders and revoke its other agents."""
+
+    account: int
+    agent: int
+
+
 class SetLeverage(Tagged):
     """No `leverage` is the market's greatest. An `isolated` position can lose only its own margin."""
 
@@ -348,6 +355,18 @@ class Tier(Plain):
 class SetTiers(Tagged):
     market: str
     tiers: list[Tier]
+
+
+class FeeRates(Plain):
+    """An account pays the lesser of its owner's and the market's."""
+
+    maker_fee_ppm: int
+    taker_fee_ppm: int
+
+
+class SetFees(Tagged):
+    holder: int
+    rates: FeeRates | None
 
 
 class SetWeight(Tagged):
@@ -465,7 +484,7 @@ Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
-    | SetLeverage | MoveMargin | ReduceOnly | SetTiers
+    | SetLeverage | MoveMargin | ReduceOnly | SetTiers | GrantSupervisor | SetFees
     | SetClock | SetSigner
     | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
@@ -483,7 +502,7 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if spelling in ("post_only", "alo") else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
-        case SetLeverage() | MoveMargin():
+        case SetLeverage() | MoveMargin() | GrantSupervisor():
             return "take"
         case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner():
             return "take"

@@ -13,6 +13,9 @@ async def test_an_isolated_position_gets_margin_and_gives_it_back(client: tw.Cli
     (ann, hers), (bob, his) = [await new_trader(client, operator) for _ in range(2)]
     market, feed = await new_market(operator), await ann.watch_account(hers)
     await operator.execute(actions.SetTiers(market, [actions.Tier(D(3), 2)]))
+    await operator.execute(actions.SetFees(ann.id, actions.FeeRates(0, 0)))
+    await ann.execute(actions.GrantSupervisor(hers, bob.id))
+    assert await bob.fees(hers) == actions.FeeRates(0, 0)
 
     refused = await effect(ann, tw.SetLeverage(hers, market, 999, isolated=True))
     assert isinstance(refused, outcomes.Rejected)

@@ -21,6 +21,8 @@ pub struct GrantTerms {
     /// The holder of the account's owner, in whose turn it is ended.
     pub grantor: HolderId,
     pub limits: Option<Box<Limits>>,
+    /// The agent may cancel all orders on the account, and revoke its other agents.
+    pub supervises: bool,
 }
 
 impl GrantTerms {

@@ -1,6 +1,7 @@
-//! Who may do what: senders and their public keys, grants, freezes, dead-man switches and protection.
+//! Who may do what: senders and their public keys, grants, freezes, dead-man switches, protection and fees.
 
 mod due;
+mod fees;
 mod grants;
 mod links;
 mod logins;
@@ -13,6 +14,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use tidewater_types::admin::{Activity, Payment};
+use tidewater_types::fees::HolderFees;
 use tidewater_types::orders::{Limits, Protection};
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
@@ -24,7 +26,7 @@ use self::protection::Protectors;
 use self::registry::{Fact, Registry, Subject};
 use self::senders::Senders;
 use crate::accounts::Accounts;
-use crate::store::{Visit, Whole};
+use crate::store::{Table, Visit, Whole};
 
 #[derive(Default)]
 pub struct Access {
@@ -32,6 +34,9 @@ pub struct Access {
     senders: Senders,
     links: Links,
     protectors: Protectors,
+
+    // State, by holder.
+    fees: Table<HolderFees>,
 
     // State, by account and agent.
     grants: Grants,
@@ -51,6 +56,7 @@ impl Access {
         visit("links", &mut self.links.table);
         visit("protectors", &mut self.protectors.table);
         visit("grants", &mut self.grants.table);
+        visit("holder_fees", &mut self.fees);
         visit("registry", &mut self.registry.table);
         visit("timer_turns", &mut Whole(&mut self.turns));
     }
@@ -114,6 +120,11 @@ impl Access {
             return Err(Rejection::NotAuthorised);
         }
         self.check_unfrozen(account).map(|()| limits)
+    }
+
+    pub fn supervises(&self, sender: SenderId, account: AccountId) -> bool {
+        self.grants.terms(account, sender).is_some_and(|it| it.supervises)
+            && !self.registry.is_retired(sender)
     }
 
     pub fn check_unfrozen(&self, account: AccountId) -> Result<(), Rejection> {

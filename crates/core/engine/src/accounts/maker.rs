@@ -57,7 +57,7 @@ impl Maker {
     pub fn fill(
         &mut self,
         (accounts, markets): (&Accounts, &Markets),
-        is_liquidation: bool,
+        fee_ppm: i32,
         order: &Offer,
         wanted: u64,
     ) -> Result<Size, Removal> {
@@ -67,7 +67,7 @@ impl Maker {
             return Err(Removal::ReduceOnly);
         }
         let (market, bought) = (&markets[order.market], order.side.sign() * lots as i64);
-        let fee = market.maker_fee(order.price, lots, is_liquidation);
+        let fee = market.fee(order.price, lots, fee_ppm);
         let mut loss = i128::from(bought) * (market.lot_value(order.price) - market.worth()) + fee;
         if self.isolated.is_some() {
             loss = self.fill_isolated((accounts, markets), order, lots, fee).ok_or(Removal::Margin)?;

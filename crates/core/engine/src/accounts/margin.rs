@@ -92,7 +92,8 @@ impl Accounts {
             unless_lacking(self.isolated(markets, *position).lacks_to_grow(market, reached))?;
         }
         let (opened, is_post_only) = (lots - closed, order.time_in_force == TimeInForce::PostOnly);
-        let fee = if is_post_only { market.maker_fee(price, opened as u64, false).max(0) } else { 0 };
+        let fee =
+            if is_post_only { market.fee(price, opened as u64, market.spec.maker_fee_ppm.max(0)) } else { 0 };
         Ok(loss_at(market, order, price, opened) + rounding(market, order, position, opened) + fee)
     }
 

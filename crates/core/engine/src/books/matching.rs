@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{Fill, OrderRef, Party, Removal};
+use tidewater_types::fees::FeeRates;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use super::Trading;
@@ -100,7 +101,7 @@ impl Trading<'_> {
                         .or_insert_with(|| Maker::new(self.accounts, self.markets, order.position()));
                     match maker.fill(
                         (self.accounts, self.markets),
-                        taker.order.is_none(),
+                        self.fee_rates(taker, order.account).maker_fee_ppm,
                         &order.offer(),
                         taker.lots - reach.lots,
                     ) {
@@ -161,6 +162,16 @@ impl Trading<'_> {
         self.trim_reduce_only();
     }
 
+    /// A liquidation pays no fee, and no rebate is more than its taker pays.
+    #[inline]
+    fn fee_rates(&self, taker: &Taker, maker: AccountId) -> FeeRates {
+        let of = |account| {
+            FeeRates::in_market(&self.markets[taker.market].spec, self.access.fees_of(self.accounts, account))
+        };
+        let taker_fee_ppm = taker.order.map_or(0, |_| of(taker.account).taker_fee_ppm);
+        FeeRates { maker_fee_ppm: of(maker).maker_fee_ppm.max(-taker_fee_ppm), taker_fee_ppm }
+    }
+
     fn fill(&mut self, taker: &Taker, slot: Slot, size: Size) {
         let order = self.books.orders[slot];
         let ends_early = order.reduce_only
@@ -174,22 +185,19 @@ impl Trading<'_> {
         self.reduce(slot, size);
         let market = &self.markets[taker.market];
         self.access.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
-        let (lots, is_liquidation) = (size.0.into(), taker.order.is_none());
-        let (kind, taker_fee) = match is_liquidation {
-            true => (FillKind::Liquidation, Money(0)),
-            false => (FillKind::Trade, Money(market.fee(order.price, lots, market.spec.taker_fee_ppm))),
-        };
+        let (rates, kind) = (
+            self.fee_rates(taker, order.account),
+            taker.order.map_or(FillKind::Liquidation, |_| FillKind::Trade),
+        );
+        let [maker_fee, taker_fee] = [rates.maker_fee_ppm, rates.taker_fee_ppm]
+            .map(|ppm| Money(market.fee(order.price, size.0.into(), ppm)));
         self.block.traded().add(taker.market, order.price, size, taker_fee);
         let fill = Fill {
             market: taker.market,
             price: order.price,
             size,
             taker_side: taker.side,
-            maker: Party {
-                account: order.account,
-                order: Some(order.name()),
-                fee: Money(market.maker_fee(order.price, lots, is_liquidation)),
-            },
+            maker: Party { account: order.account, order: Some(order.name()), fee: maker_fee },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
         self.settle(fill, order.position(), taker.position, kind);

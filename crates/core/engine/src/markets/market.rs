@@ -121,12 +121,6 @@ impl Market {
         div_up(self.lot_value(price) * i128::from(lots) * i128::from(rate_ppm), MILLION)
     }
 
-    /// A liquidation pays no fee, so its maker gets no rebate.
-    pub fn maker_fee(&self, price: Price, lots: u64, is_liquidation: bool) -> i128 {
-        let rate_ppm = self.spec.maker_fee_ppm;
-        self.fee(price, lots, if is_liquidation { rate_ppm.max(0) } else { rate_ppm })
-    }
-
     /// The price `ticks` worse than the mark for an order on `side`, or the nearest that exists.
     #[inline]
     pub fn worse_by(&self, side: Side, ticks: i128) -> Price {

@@ -183,13 +183,15 @@ impl Engine {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
-        let is_owner = account.map(|account| self.is_owner_of(sender, account)).transpose()? == Some(true);
-        if !is_owner && agent.is_some_and(|agent| agent != sender) {
+        let controls =
+            |account| Ok(self.is_owner_of(sender, account)? || self.access.supervises(sender, account));
+        let reaches_all = account.map(controls).transpose()? == Some(true);
+        if !reaches_all && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
         }
         agent.map(|agent| self.access.senders().check(agent)).transpose()?;
         market.map(|market| self.markets.get(market)).transpose()?;
-        let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
+        let scope = Scope { sender: if reaches_all { agent } else { Some(sender) }, account, market };
         self.fences.cancel_all(scope, key);
         Ok(Effect::Swept { orders: self.trading().sweep_all(scope, Removal::CancelAll) as u32 })
     }

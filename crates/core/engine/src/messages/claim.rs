@@ -43,6 +43,7 @@ impl Phase {
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
             Action::GrantWithin(_) | Action::Transfer(_) | Action::MoveMargin(_) => Some(Self::Last),
+            Action::GrantSupervisor(_) => Some(Self::Last),
             Action::AddAccount | Action::SetLeverage(_) => Some(Self::Deposits),
 
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,

@@ -2,11 +2,18 @@
 
 use tidewater_types::block::Removal;
 use tidewater_types::orders::Limits;
-use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::{AccountId, Effect, Key, MarketId, Money, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
 use crate::access::GrantTerms;
 use crate::scope::Scope;
+
+/// What a grant lets its agent do, besides reading the account.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Role {
+    Trader(Option<Limits>),
+    Supervisor,
+}
 
 impl Engine {
     fn check_delegation(
@@ -44,8 +51,12 @@ impl Engine {
         (account, agent): (AccountId, SenderId),
         markets: &[MarketId],
         expires: Option<UnixMillis>,
-        limits: Option<Limits>,
+        role: Role,
     ) -> Result<(), Rejection> {
+        let limits = match role {
+            Role::Trader(limits) => limits,
+            Role::Supervisor => Some(Limits { max_order_value: Some(Money(0)), ..Limits::default() }),
+        };
         self.check_delegation(sender, account, agent)?;
         self.access.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
@@ -56,8 +67,13 @@ impl Engine {
             return Err(Rejection::OutOfRange);
         }
         let grantor = self.access.senders().holder(sender).expect("the sender was checked");
-        let mut terms =
-            GrantTerms { markets: markets.to_vec(), expires, grantor, limits: limits.map(Box::new) };
+        let mut terms = GrantTerms {
+            markets: markets.to_vec(),
+            expires,
+            grantor,
+            limits: limits.map(Box::new),
+            supervises: role == Role::Supervisor,
+        };
         terms.markets.sort_unstable();
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
@@ -84,9 +100,12 @@ impl Engine {
         account: AccountId,
         agent: SenderId,
     ) -> Result<Effect, Rejection> {
-        self.check_delegation(sender, account, agent)?;
+        let acts_for_owner =
+            self.access.supervises(sender, account) && !self.access.supervises(agent, account);
+        let owner = if acts_for_owner { self.accounts.owner(account)? } else { sender };
+        self.check_delegation(owner, account, agent)?;
         self.trading().fire_overdue_in(Scope::of_agent(account, agent));
-        self.access.revoke(sender, account, agent, key);
+        self.access.revoke(owner, account, agent, key);
         Ok(Effect::Swept {
             orders: self.trading().sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32,
         })

@@ -29,6 +29,7 @@ pub use self::admin::hash_of;
 use self::cancels::cancelled;
 use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
+use self::grants::Role;
 pub use self::intake::Applied;
 use self::outcome::Verdict;
 pub use self::queues::SealQueues;
@@ -186,16 +187,28 @@ impl Engine {
                 self.cancel_all(sender, key, account, market, agent),
             ),
             Action::DeadMan { at } => (None, done(self.access.set_dead_man(sender, key, at))),
-            Action::Grant { account, agent, ref markets, expires } => {
-                (Some(account), done(self.grant(sender, key, (account, agent), markets, expires, None)))
-            }
+            Action::Grant { account, agent, ref markets, expires } => (
+                Some(account),
+                done(self.grant(sender, key, (account, agent), markets, expires, Role::Trader(None))),
+            ),
             Action::GrantWithin(ref grant) => {
                 let LimitedGrant { account, agent, ref markets, expires, limits } = **grant;
                 (
                     Some(account),
-                    done(self.grant(sender, key, (account, agent), markets, expires, Some(limits))),
+                    done(self.grant(
+                        sender,
+                        key,
+                        (account, agent),
+                        markets,
+                        expires,
+                        Role::Trader(Some(limits)),
+                    )),
                 )
             }
+            Action::GrantSupervisor(it) => (
+                Some(it.0.account),
+                done(self.grant(sender, key, (it.0.account, it.0.agent), &[], None, Role::Supervisor)),
+            ),
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
             Action::SetSigner(ref signer) => {
                 (None, done(self.access.set_signer(sender, key, **signer, self.clock.now())))

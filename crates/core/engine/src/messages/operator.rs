@@ -1,13 +1,14 @@
 //! The operator's actions.
 
 use tidewater_types::action::Operation;
+use tidewater_types::fees::HolderFees;
 use tidewater_types::risk::Control;
 use tidewater_types::{Effect, HolderId, Key, PublicKey, Rejection, SenderId};
 
 use super::outcome::Verdict;
 use crate::Engine;
 use crate::controls::Setting;
-use crate::limits::{MAX_WEIGHT, in_range};
+use crate::limits::{MAX_FEE_PPM, MAX_WEIGHT, in_range};
 
 impl Engine {
     pub(super) fn operate(&mut self, key: Key, operation: &Operation) -> Verdict {
@@ -40,6 +41,7 @@ impl Engine {
             Operation::Resume { market } => self.set_halted(market, false, key)?,
             Operation::ReduceOnly(market) => self.set_reduce_only(market.0, key)?,
             Operation::SetTiers(ref tiers) => self.set_tiers(&tiers.0, key)?,
+            Operation::SetFees(fees) => self.set_fees(fees.0, key)?,
             Operation::SetWeight { holder, weight } => {
                 if !self.access.senders().is_holder(holder) {
                     return Err(Rejection::UnknownSender);
@@ -62,6 +64,21 @@ impl Engine {
             }
         }
         Ok(Effect::Done)
+    }
+
+    fn set_fees(
+        &mut self,
+        fees @ HolderFees { holder, rates }: HolderFees,
+        key: Key,
+    ) -> Result<(), Rejection> {
+        if !self.access.senders().is_holder(holder) {
+            return Err(Rejection::UnknownSender);
+        }
+        in_range(rates.is_none_or(|it| (-MAX_FEE_PPM..=MAX_FEE_PPM).contains(&it.maker_fee_ppm)))?;
+        in_range(rates.is_none_or(|it| (0..=MAX_FEE_PPM).contains(&it.taker_fee_ppm)))?;
+        self.controls.decide(Setting::Fees(holder), key, &self.clock)?;
+        self.access.set_fees(fees);
+        Ok(())
     }
 
     fn control(&mut self, control: Control, key: Key) -> Result<(), Rejection> {

@@ -62,6 +62,9 @@ impl Engine {
                 let (stops, more) = self.books.waiting_stops(&self.access, account, after, may_still_run);
                 Answer::Stops { height, stops, more }
             }),
+            Query::Fees { account } => self
+                .check_reader(asker, account)
+                .map(|()| Answer::Fees(self.access.fees_of(&self.accounts, account))),
             Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Admin(ref query) if asker.reads_all() => {

@@ -38,6 +38,7 @@ fn meets_a_budget(action: &Action, now: UnixMillis) -> bool {
             matches!(**operation, Operation::Control(Control::Delist { .. }) | Operation::SetCapacity { .. })
         }
         Action::Grant { agent, .. } | Action::Revoke { agent, .. } => is_stranger(agent),
+        Action::GrantSupervisor(it) => is_stranger(it.0.agent),
         Action::GrantWithin(ref grant) => is_stranger(grant.agent),
         Action::DeadMan { at } => at.is_some_and(|at| at < now),
         _ => false,

@@ -29,8 +29,8 @@ pub struct Traffic {
     pub now: u64,
     /// Prices, sizes and money are all near their limits.
     huge: bool,
-    /// Accounts choose their leverage, and markets have tiers.
-    has_leverage: bool,
+    /// Accounts have leverage, fees and supervisors of their own, and markets have tiers.
+    has_own_terms: bool,
     marks: Vec<u32>,
     /// The first, and up to three that follow the traders.
     oracles: Vec<SenderId>,
@@ -57,7 +57,7 @@ impl Traffic {
             rng: Xoshiro256PlusPlus::seed_from_u64(seed),
             now: START,
             huge,
-            has_leverage: !seed.is_multiple_of(3),
+            has_own_terms: !seed.is_multiple_of(3),
             marks,
             oracles: [1]
                 .into_iter()
@@ -436,9 +436,30 @@ impl Traffic {
         Ladder { account, market, bids, asks, cancels_only: self.one_in(8) }
     }
 
-    fn leverage(&mut self, trader: SenderId, account: AccountId) -> (SenderId, Action) {
+    fn own_terms(&mut self, trader: SenderId, account: AccountId) -> (SenderId, Action) {
         let market = self.market();
-        let operation = match self.rng.random_range(0..32) {
+        let operation = match self.rng.random_range(0..40) {
+            32..34 => {
+                return (
+                    trader,
+                    orders::Supervisor { account, agent: SenderId(self.pick(&[6, 7, 8, 8])) }.into(),
+                );
+            }
+            34..36 => {
+                return (
+                    SenderId(8),
+                    Action::CancelAll { account: Some(account), market: None, agent: self.maybe(|_| trader) },
+                );
+            }
+            36 => return (SenderId(8), Action::Revoke { account, agent: trader }),
+            37.. => {
+                let [maker_fee_ppm, taker_fee_ppm] = [[-50_000, -300, 100], [0, 100, 400]].map(|it| {
+                    let usual = self.pick(&it);
+                    self.mostly(usual, &[-1, 50_001, i32::MIN])
+                });
+                let rates = (!self.one_in(4)).then_some(fees::FeeRates { maker_fee_ppm, taker_fee_ppm });
+                fees::HolderFees { holder: HolderId(trader.0), rates }.into()
+            }
             0..18 => {
                 let usual = self.pick(&[None, None, Some(1), Some(5), Some(10), Some(40)]);
                 let (leverage, isolated) =
@@ -473,8 +494,8 @@ impl Traffic {
         let trader = self.pick(&[owner, owner, agent]);
         let (sender, action) = match self.rng.random_range(0..133) {
             // Early on, few positions or orders keep a market from being isolated.
-            _ if self.has_leverage && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
-                self.leverage(trader, account)
+            _ if self.has_own_terms && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
+                self.own_terms(trader, account)
             }
             _ if !self.made.is_empty() && self.one_in(6) => self.stop(trader, account),
             125..128 => {

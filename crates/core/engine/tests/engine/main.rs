@@ -8,6 +8,7 @@ mod crashes;
 mod desk;
 mod ended_keys;
 mod equivalence;
+mod firms;
 mod generate;
 mod labels;
 mod links;

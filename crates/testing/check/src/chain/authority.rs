@@ -51,6 +51,9 @@ impl Authority {
                 (Action::GrantWithin(grant), effect) if succeeded(effect) => {
                     self.grant(grant.agent, grant.account).grant(entry.key, height, true);
                 }
+                (Action::GrantSupervisor(it), effect) if succeeded(effect) => {
+                    self.grant(it.0.agent, it.0.account).grant(entry.key, height, true);
+                }
                 (&Action::RetireKey { agent }, effect) if succeeded(effect) => _ = self.retired.insert(agent),
                 (_, Effect::Registered { sender }) => self.newest_sender = sender,
                 (&Action::Revoke { account, agent }, effect) if succeeded(effect) => {

@@ -1,4 +1,4 @@
-//! What the simulated traders and their operator do with leverage, isolated margin, tiers and reduce-only markets.
+//! What the simulated traders and their operator do with leverage, isolated margin, tiers, reduce-only markets and fees.
 
 use rand::Rng;
 use tidewater_types::action::Operation;
@@ -23,7 +23,7 @@ pub fn action(
     is_unruly: bool,
 ) -> (SenderId, Action) {
     let operate = |operation: Operation| (SenderId::OPERATOR, Action::Operate(operation.into()));
-    match random.random_range(0..if is_unruly { 16 } else { 10 }) {
+    match random.random_range(0..if is_unruly { 17 } else { 10 }) {
         0..4 => {
             let leverage = pick(random, &[None, Some(3), Some(10), Some(20), Some(21)]);
             (trader, LeverageChoice { account, market, leverage, isolated: random.random() }.into())
@@ -37,6 +37,11 @@ pub fn action(
             operate(MarketTiers { market, tiers: vec![tier(pick(random, &[5, 12, 20])), tier(50)] }.into())
         }
         13 => operate(Operation::ReduceOnly(Delimited(market))),
+        14 => {
+            let rates =
+                random.random::<bool>().then_some(fees::FeeRates { maker_fee_ppm: -300, taker_fee_ppm: 100 });
+            operate(fees::HolderFees { holder: HolderId(trader.0), rates }.into())
+        }
         _ => operate(Operation::Resume { market }),
     }
 }

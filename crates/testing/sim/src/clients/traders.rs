@@ -24,6 +24,8 @@ const FLOODERS: Range<u32> = 8..11;
 const STORM_FLOOD_GAP_US: Micros = 2_500;
 /// Some storms have these oracles besides the first.
 const MORE_ORACLES: Range<u32> = 11..13;
+/// The last owner also supervises the others' accounts.
+const SUPERVISOR: SenderId = SenderId(OWNERS.end - 1);
 const ACCOUNTS: u32 = OWNERS.end - OWNERS.start;
 const MARKETS: u16 = 2;
 const FIRST_PRICE: u32 = 1000;
@@ -113,7 +115,12 @@ impl Traders {
     /// With the owners' first choices of leverage.
     pub fn grants() -> impl Iterator<Item = (SenderId, Action)> {
         (0..ACCOUNTS).flat_map(|account| {
-            let actions = [grant(account)].into_iter().chain(leverage::first_choice(AccountId(account)));
+            let supervisor = (account < ACCOUNTS - 1)
+                .then(|| orders::Supervisor { account: AccountId(account), agent: SUPERVISOR }.into());
+            let actions = [grant(account)]
+                .into_iter()
+                .chain(supervisor)
+                .chain(leverage::first_choice(AccountId(account)));
             actions.map(move |action| (SenderId(OWNERS.start + account), action))
         })
     }
@@ -257,11 +264,18 @@ impl Traders {
                 (trader, Action::Place(self.order(account, resting)))
             }
             70..85 => (trader, Action::Place(self.order(account, TimeInForce::ImmediateOrCancel))),
-            85..88 => {
+            87 => (
+                SUPERVISOR,
+                Action::CancelAll { account: Some(AccountId(account)), market: None, agent: None },
+            ),
+            85..87 => {
                 let market = pick(&mut self.random, &[None, Some(MarketId(0))]);
                 (trader, Action::CancelAll { account: None, market, agent: None })
             }
-            88..90 => (owner, Action::Revoke { account: AccountId(account), agent }),
+            88..90 => (
+                if roll == 88 { owner } else { SUPERVISOR },
+                Action::Revoke { account: AccountId(account), agent },
+            ),
             90..95 => (owner, grant(account)),
             95 => (owner, Action::Withdraw { account: AccountId(account), amount: Money(100_003) }),
             _ => {

@@ -45,6 +45,10 @@ impl Exchange {
             .is_some_and(|(_, expires)| expires.is_none_or(|at| at >= self.now))
     }
 
+    fn supervises(&self, account: AccountId, sender: SenderId) -> bool {
+        self.is_agent(account, sender) && self.supervisors.contains(&(account, sender))
+    }
+
     pub fn may_read(&self, asker: SenderId, account: AccountId) -> bool {
         let is_agent = self.is_agent(account, asker);
         self.owner(account).is_ok_and(|owner| owner == asker || asker.0 == 0 || is_agent)
@@ -98,6 +102,20 @@ impl Exchange {
 
     pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
         let (sender, key) = (entry.sender, entry.key);
+        if let Action::GrantSupervisor(it) = entry.action {
+            let orders::Supervisor { account, agent } = it.0;
+            let limits = orders::Limits { max_order_value: Some(Money(0)), ..Default::default() };
+            let grant = LimitedGrant { account, agent, markets: vec![], expires: None, limits };
+            self.act(&Entry { sender, key, action: Action::GrantWithin(grant.into()) }, concerned)?;
+            self.supervisors.insert((account, agent));
+            return Ok(Effect::Done);
+        }
+        if let Action::Revoke { account, agent } = entry.action
+            && self.supervises(account, sender)
+            && !self.supervises(account, agent)
+        {
+            return self.act(&Entry { sender: self.owner(account)?, ..entry.clone() }, concerned);
+        }
         if let Action::GrantWithin(grant) = &entry.action {
             let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();
             let is_negative = |value: Option<Money>| value.is_some_and(|value| value.0 < 0);
@@ -129,6 +147,7 @@ impl Exchange {
                 *concerned = account.filter(|&account| self.may_read(sender, account));
                 let whose = match account {
                     Some(account) if self.owner(account)? == sender || sender.0 == 0 => agent,
+                    Some(account) if self.supervises(account, sender) => agent,
                     _ if agent.unwrap_or(sender) == sender => Some(sender),
                     _ => return Err(NotAuthorised),
                 };
@@ -165,6 +184,7 @@ impl Exchange {
                     });
                 }
                 self.limits.remove(&(account, agent));
+                self.supervisors.remove(&(account, agent));
                 self.grants.insert((account, agent), (markets, expires));
             }
             Action::Revoke { account, agent } => {
@@ -286,6 +306,14 @@ impl Exchange {
                 self.leverages.reduce_only.insert(market.0);
             }
             Operation::SetTiers(tiers) => self.set_tiers(tiers.0, key)?,
+            Operation::SetFees(it) => {
+                let fees::HolderFees { holder, rates } = it.0;
+                ensure(self.senders.iter().any(|&(_, known)| known == holder), UnknownSender)?;
+                let (maker, taker) = rates.map_or((0, 0), |it| (it.maker_fee_ppm, it.taker_fee_ppm));
+                ensure(taker >= 0 && maker.unsigned_abs().max(taker as u32) <= 50_000, OutOfRange)?;
+                self.decide(format!("fees {holder}"), key)?;
+                self.own_fees.insert(holder, rates);
+            }
             Operation::SetWeight { holder, weight } => {
                 ensure(self.senders.iter().any(|&(_, known)| known == holder), UnknownSender)?;
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;

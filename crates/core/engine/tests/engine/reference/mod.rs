@@ -71,6 +71,9 @@ struct Exchange {
     /// The orders that were queued when a cancel-all covered them.
     swept_in_queue: Vec<OrderRef>,
     limits: BTreeMap<(AccountId, SenderId), Limits>,
+    /// Unless they have been revoked since.
+    supervisors: BTreeSet<(AccountId, SenderId)>,
+    own_fees: BTreeMap<HolderId, Option<fees::FeeRates>>,
     guards: BTreeMap<SenderId, Guard>,
     /// By each order, and by those that it amends.
     filled: BTreeMap<OrderRef, u32>,
@@ -151,6 +154,7 @@ fn step(action: &Action) -> u8 {
         Action::Withdraw { .. }
         | Action::Grant { .. }
         | Action::GrantWithin(_)
+        | Action::GrantSupervisor(_)
         | Action::Transfer(_)
         | Action::MoveMargin(_)
         | Action::MintAgent { .. } => 5,

@@ -221,21 +221,18 @@ impl Exchange {
             }
             let spec = &self.market(take.market).spec;
             let fee = |ppm| Money(self.fee(take.market, order.price.0.into(), size, ppm));
+            let own =
+                |it| self.own_fees.get(&self.senders[self.account(it).owner.0 as usize].1).copied().flatten();
+            let mut rates = [spec.maker_fee_ppm, take.name.map_or(0, |_| spec.taker_fee_ppm)];
+            own(order.account).inspect(|it| rates[0] = rates[0].min(it.maker_fee_ppm));
+            own(take.account).inspect(|it| rates[1] = rates[1].min(it.taker_fee_ppm));
             let fill = Fill {
                 market: take.market,
                 price: order.price,
                 size: Size(size as u32),
                 taker_side: take.side,
-                maker: Party {
-                    account: order.account,
-                    order: Some(name),
-                    fee: fee(take.name.map_or(spec.maker_fee_ppm.max(0), |_| spec.maker_fee_ppm)),
-                },
-                taker: Party {
-                    account: take.account,
-                    order: take.name,
-                    fee: fee(take.name.map_or(0, |_| spec.taker_fee_ppm)),
-                },
+                maker: Party { account: order.account, order: Some(name), fee: fee(rates[0].max(-rates[1])) },
+                taker: Party { account: take.account, order: take.name, fee: fee(rates[1]) },
             };
             let before = self.clone();
             self.fill(fill, [FillKind::Trade, take.name.map_or(FillKind::Liquidation, |_| FillKind::Trade)]);

@@ -48,6 +48,16 @@ impl Orders<'_> {
                     }
                 }
             }
+            (Action::GrantSupervisor(it), Effect::Done) => {
+                _ = self.supervisors.insert((it.0.agent, it.0.account))
+            }
+            (Action::GrantWithin(it), Effect::Done) => _ = self.supervisors.remove(&(it.agent, it.account)),
+            (
+                &(Action::Grant { account, agent, .. } | Action::Revoke { account, agent }),
+                Effect::Done | Effect::Swept { .. },
+            ) => {
+                self.supervisors.remove(&(agent, account));
+            }
             (&Action::CancelAll { account, market, agent }, Effect::Swept { .. }) => {
                 if agent.is_none_or(|agent| agent == sender) {
                     self.sweeps.cancel_all(
@@ -57,7 +67,11 @@ impl Orders<'_> {
                         self.height,
                     );
                 }
-                if agent != Some(sender) && account.is_some_and(|it| self.authority.controls(sender, it)) {
+                if agent != Some(sender)
+                    && account.is_some_and(|it| {
+                        self.authority.controls(sender, it) || self.supervisors.contains(&(sender, it))
+                    })
+                {
                     self.sweeps.cancel_all((agent, account, market), name(entry), position, self.height);
                 }
             }

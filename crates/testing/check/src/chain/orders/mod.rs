@@ -50,6 +50,8 @@ struct Orders<'a> {
     last_removed: Option<OrderRef>,
     /// The keys that owners cancelled before any order had them.
     cancelled_by_owner: HashSet<(SenderId, Key)>,
+    /// As of this record, unlike `authority`.
+    supervisors: HashSet<(SenderId, AccountId)>,
     sweeps: Sweeps,
     authority: Authority,
     by_key: SpillWriter<'a, KeyRecord>,
@@ -65,6 +67,7 @@ pub(crate) fn replay_orders(stream: &Stream, by_key: &Spill<KeyRecord>) -> io::R
         resting: HashMap::default(),
         last_removed: None,
         cancelled_by_owner: HashSet::default(),
+        supervisors: HashSet::default(),
         sweeps: Sweeps::default(),
         authority: Authority::default(),
         by_key: by_key.writer(),

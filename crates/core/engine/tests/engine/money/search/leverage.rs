@@ -1,12 +1,13 @@
-//! The search's courses again, with isolated positions, chosen leverages, tiers and reduce-only markets.
+//! The search's courses again, with isolated positions, chosen leverages, tiers, reduce-only markets and holders' own fees.
 
 use rand::prelude::*;
 use tidewater_types::action::Operation;
+use tidewater_types::block::Record;
 use tidewater_types::later::Delimited;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
 use tidewater_types::*;
 
-use super::{FEW, Search, Verdict, assert_nothing_found};
+use super::{FEW, Search, Verdict, assert_nothing_found, search};
 use crate::desk::Trader;
 
 impl Search {
@@ -86,6 +87,16 @@ impl Search {
                 self.choose((account, market), isolated);
             }
             (16, _) => self.set_tiers(),
+            (18, _) => {
+                let rates = fees::FeeRates {
+                    maker_fee_ppm: self.pick(&[-50_000, 0]),
+                    taker_fee_ppm: self.pick(&[0, 100, 500]),
+                };
+                self.venue.operate(
+                    fees::HolderFees { holder: HolderId(self.trader(account).0.0), rates: Some(rates) }
+                        .into(),
+                );
+            }
             // That would end a halt, which a course may count on.
             (17, _)
                 if self.rng.random_ratio(1, 4) && !self.watch.audit.markets[usize::from(market.0)].halted =>
@@ -100,4 +111,19 @@ impl Search {
 #[test]
 fn no_gang_gains_by_isolated_margin_or_tiers() {
     assert_nothing_found(FEW, 2, Search::run_with_leverage);
+}
+
+#[test]
+fn margin_that_moves_the_wrong_way_is_found() {
+    let found = search(&FEW, 100, &|search: &mut Search| {
+        search.plant = |records| {
+            for record in records {
+                if let Record::IsolatedMargin(change) = record {
+                    change.0.moved.0 = change.0.moved.0.abs();
+                }
+            }
+        };
+        search.run_with_leverage()
+    });
+    assert!(found.contains_key("an isolated position takes more than its own margin"), "{found:#?}");
 }
