@@ -37,7 +37,7 @@ def test_it_trades(link: Link, other: Link) -> None:
         (ccxt.OrderNotFound, lambda: venue.cancel_order(first, BTC)),
         (ccxt.InsufficientFunds, lambda: venue.create_order(BTC, "limit", "buy", 1_000, 49_000)),
         (ccxt.InvalidOrder, lambda: venue.create_order(BTC, "limit", "buy", 0.001, 50_100, {"postOnly": True})),
-        (ccxt.ExchangeError, lambda: venue.set_leverage(5, BTC)),
+        (ccxt.ExchangeError, lambda: venue.set_leverage(500, BTC)),
     ]:
         with pytest.raises(error):
             call()

@@ -169,7 +169,6 @@ def test_a_throttle_is_explicit_and_leaves_cancels_alone(link: Link) -> None:
 def test_what_is_not_offered_gets_a_clear_error(link: Link) -> None:
     exchange = link.exchange
     for call, named in [
-        (lambda: exchange.update_leverage(5, "BTC", is_cross=False), "`updateLeverage`"),
         (lambda: exchange.withdraw_from_bridge(1, link.address), "`withdraw3`"),
         (lambda: exchange.usd_transfer(1, link.address), "`usdSend`"),
         (lambda: link.info.user_staking_summary(link.address), "`delegatorSummary`"),

@@ -33,6 +33,20 @@ pub enum Request {
     ScheduleCancel {
         time: Option<UnixMillis>,
     },
+    #[serde(rename_all = "camelCase")]
+    UpdateLeverage {
+        asset: u32,
+        is_cross: bool,
+        leverage: i64,
+    },
+    UpdateIsolatedMargin {
+        asset: u32,
+        /// An account has one position in a market, so its side says nothing.
+        #[serde(rename = "isBuy")]
+        _is_buy: bool,
+        /// In millionths. Negative takes margin back.
+        ntli: i64,
+    },
     ApproveAgent(Approval),
     /// ccxt sends it before every order and cancel, until it succeeds. It changes nothing.
     ApproveBuilderFee(BuilderApproval),

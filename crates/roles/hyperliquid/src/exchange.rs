@@ -127,6 +127,12 @@ impl Caller {
             Request::ScheduleCancel { time } => {
                 signed.other(0, Action::DeadMan { at: time }).await.map(|_| DONE.into())
             }
+            Request::UpdateLeverage { asset, is_cross, leverage } => {
+                account.update_leverage(&signed, asset, is_cross, leverage).await.map(|()| DONE.into())
+            }
+            Request::UpdateIsolatedMargin { asset, ntli, .. } => {
+                account.update_margin(&signed, asset, ntli).await.map(|()| DONE.into())
+            }
             Request::ApproveAgent(approval) => approve(&signed, &approval).await.map(|()| DONE.into()),
             Request::ApproveBuilderFee(_) => Ok(DONE.into()),
         }

@@ -1,16 +1,17 @@
 //! Leverage and isolated margin: the two actions, an asset's room for more, and the margin tables.
 
 use serde_json::{Value, json};
-use tidewater_types::Side;
-use tidewater_types::margin::{MarginView, PositionMargin};
+use tidewater_types::margin::{LeverageChoice, MarginMove, MarginView, PositionMargin};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::format_micros;
+use tidewater_types::{Action, MarketId, Money, Side};
 
 use crate::Address;
 use crate::accounts::Account;
 use crate::channel::unpack;
 use crate::coins::Coin;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
+use crate::submit::Signed;
 
 /// A lower id is that of a table with one tier, and is its leverage.
 const FIRST_TIERED_TABLE: u16 = 1_000;
@@ -61,6 +62,37 @@ impl Account {
         Ok(
             unpack!(self.link.channel.query(Query::Margin { account: self.id() }).await?, Answer::Margin(it) => it),
         )
+    }
+
+    async fn change(
+        &self,
+        signed: &Signed<'_>,
+        asset: u32,
+        action: impl FnOnce(MarketId) -> Action,
+    ) -> Result<()> {
+        let market = asset.try_into().map_err(|_| Failure::declined(format!("there is no asset {asset}")))?;
+        signed.other(0, action(MarketId(market))).await.map(drop)
+    }
+
+    pub async fn update_leverage(
+        &self,
+        signed: &Signed<'_>,
+        asset: u32,
+        is_cross: bool,
+        leverage: i64,
+    ) -> Result<()> {
+        let leverage = Some(leverage.try_into().unwrap_or(0));
+        self.change(signed, asset, |market| {
+            LeverageChoice { account: self.id(), market, leverage, isolated: !is_cross }.into()
+        })
+        .await
+    }
+
+    pub async fn update_margin(&self, signed: &Signed<'_>, asset: u32, micros: i64) -> Result<()> {
+        self.change(signed, asset, |market| {
+            MarginMove { account: self.id(), market, amount: Money(micros.into()) }.into()
+        })
+        .await
     }
 
     /// How much it could buy and sell at the mark, before fees.

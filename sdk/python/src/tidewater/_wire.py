@@ -8,7 +8,7 @@ import msgspec
 from . import market, outcomes, past, streams, views
 from ._later import known_part
 from ._tagged import Plain, Tagged
-from .actions import PerClass, FeeRates
+from .actions import FeeRates, PerClass
 
 PROTOCOL_VERSION = 1
 PUBLIC = 2**32 - 2

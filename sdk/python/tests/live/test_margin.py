@@ -26,7 +26,12 @@ async def test_an_isolated_position_gets_margin_and_gives_it_back(client: tw.Cli
         await ann.execute(tw.Place(tw.Order(hers, market, "buy", D(2), D(100))))
     await ann.execute(tw.MoveMargin(hers, market, D(50)))
     (held,) = (await ann.margin(hers)).positions
-    assert (held.entry_price, held.leverage, held.isolated_margin, held.liquidation_price) == (100, 2, 250, 50)
+    assert (held.entry_price, held.leverage, held.isolated_margin, held.liquidation_price) == (
+        100,
+        2,
+        250,
+        50,
+    )
 
     await operator.execute(actions.ReduceOnly(market))
     listed = (await ann.markets())[market]
