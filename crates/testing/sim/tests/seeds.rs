@@ -23,6 +23,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "disks wiped",
         "full disks",
         "holes in logs",
+        "isolated positions closed",
         "late workers",
         "limps",
         "one-way cuts",

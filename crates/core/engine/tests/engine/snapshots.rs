@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "1c13abdad390c6ae1128e4a7e667ae4fe0637f1bfc9cbec583d0b5171074e5bd"
+        "807e4759402ae2877f0918d863896722ef9125850a6124122b4439eeb5030896"
     );
 }
 

@@ -12,6 +12,7 @@ use tidewater_types::TimeInForce::*;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
+use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
 use tidewater_types::query::Query;
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
@@ -43,13 +44,22 @@ struct Trial {
     engine: Engine,
     /// The oracle's price, and the highest that is in range.
     prices: Vec<(u32, u32)>,
+    has_leverage: bool,
 }
 
 impl Trial {
     fn new(seed: u64) -> Self {
         let old = (seed % 2 == 1).then(|| v3::Engine::new(&twin(&genesis())));
         let (rng, engine) = (Xoshiro256PlusPlus::seed_from_u64(seed), Engine::new(&genesis()));
-        let mut it = Self { rng, now: START, keys: 0, old, engine, prices: Vec::new() };
+        let mut it = Self {
+            rng,
+            now: START,
+            keys: 0,
+            old,
+            engine,
+            prices: Vec::new(),
+            has_leverage: seed.is_multiple_of(4),
+        };
         for market in 0..MARKETS {
             let tick_micros = it.pick(&[1, 1_000, 1 << 16, MAX_TICK_VALUE]);
             let highest = (MAX_LOT_VALUE / i128::from(tick_micros)).min(u32::MAX.into()) as u32;
@@ -120,7 +130,9 @@ impl Trial {
         } else {
             self.engine.seal(seal, &mut |_, _| {});
         }
-        let views = (0..ACCOUNTS).map(|account| Query::Account { account: AccountId(account) });
+        let views = (0..ACCOUNTS)
+            .map(AccountId)
+            .flat_map(|account| [Query::Account { account }, Query::Margin { account }]);
         for query in views.chain([Query::Markets, Query::Risk]) {
             assert!(self.engine.query(SenderId::OPERATOR, &query).is_some());
         }
@@ -155,7 +167,24 @@ impl Trial {
         }
     }
 
+    fn use_leverage(&mut self) {
+        let (account, market) =
+            (AccountId(self.rng.random_range(0..ACCOUNTS)), MarketId(self.rng.random_range(0..MARKETS)));
+        let (leverage, isolated) =
+            (self.pick(&[None, None, Some(1), Some(200)]), self.pick(&[true, true, false]));
+        self.send(owner(account), LeverageChoice { account, market, leverage, isolated }.into());
+        let amount = Money(self.money().0 * self.pick(&[1, -1, -1]));
+        self.send(owner(account), MarginMove { account, market, amount }.into());
+        if self.rng.random_ratio(1, 8) {
+            let tier = Tier { above: self.pick(&[1, 1 << 32, 1 << 39]), max_leverage: self.pick(&[1, 199]) };
+            self.operate(MarketTiers { market, tiers: vec![tier] }.into());
+        }
+    }
+
     fn step(&mut self) {
+        if self.has_leverage {
+            self.use_leverage();
+        }
         let market = MarketId(self.rng.random_range(0..MARKETS));
         let pair = rand::seq::index::sample_array(&mut self.rng, ACCOUNTS as usize).unwrap();
         let pair @ [account, _] = pair.map(|it| AccountId(it as u32));

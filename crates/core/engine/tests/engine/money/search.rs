@@ -23,7 +23,7 @@ use tidewater_types::*;
 
 use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
 use crate::desk::{Trader, changes};
-use crate::venue::{DOLLAR, Venue, assert_conserved, order, restored};
+use crate::venue::{DOLLAR, Venue, assert_conserved, fills, order, restored};
 
 const FEW: RangeInclusive<u16> = 5..=5;
 const MANY: RangeInclusive<u16> = 12..=32;
@@ -144,6 +144,11 @@ impl Search {
                 _ => {}
             }
         }
+        // A holder's own rebate comes out of its taker's fee.
+        let taken = fills(&records)
+            .into_iter()
+            .filter(|it| it.taker.account == self.outsider.1 && it.taker.order.is_some());
+        self.taken -= taken.map(|it| (-it.maker.fee.0).clamp(0, it.taker.fee.0)).sum::<i128>();
         if self.always_restores {
             self.restore();
         }
