@@ -101,6 +101,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |
 | Freezing old rules by copy | [frozen-rules](frozen-rules.md) |
+| Upgrading while the venue trades | [live-upgrade](live-upgrade.md) |
 
 ## Speed
 

@@ -62,7 +62,7 @@ An upgrade while trading copies the state ahead, and then needs each block's cha
 | Compare a snapshot after each block with the last | Copies a whole page of 1,024 rows for each scattered write |
 | **Treat watched pages as shared** | Chosen. Reads and writes already branch on that, and every write passes there |
 
-Its cost while it is on has not been measured. Nothing but its test uses it yet.
+[The upgrade](live-upgrade.md) has its cost while it is on.
 
 ## The block that billed for tombstones
 

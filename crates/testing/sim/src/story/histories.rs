@@ -11,7 +11,7 @@ use super::Story;
 use crate::Random;
 use crate::node::Index;
 use crate::outcome::Outcome;
-use crate::scenario::{Profile, Scenario};
+use crate::scenario::{Profile, Scenario, Upgrade};
 use crate::world::{Failure, Unheard};
 
 /// Runs one seed of these stories on this thread.
@@ -21,10 +21,12 @@ pub fn run(seed: u64) -> Outcome {
     if seed % 5 < 2 {
         scenario.add_a_store();
     }
+    scenario.upgrade = (seed % 7 == 3).then_some(Upgrade::Rolled);
     let mut story = Story::new(&scenario, random);
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);
-    let played = story.found().and_then(|()| match seed % 6 {
+    let played = story.found().and_then(|()| story.nemesis.begin_to_upgrade(&mut story.world));
+    let played = played.and_then(|()| match seed % 6 {
         0 => story.restore(&order),
         3 if seed % 18 == 3 => story.restore(&order),
         3 => story.begin_one_epoch_twice(&order, seed % 18 == 9),
