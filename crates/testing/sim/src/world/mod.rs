@@ -208,8 +208,10 @@ impl<'a> World<'a> {
     fn start(&mut self, index: Index) -> Result<(), Failure> {
         let now_us = self.now_us();
         let node = &mut self.nodes[index];
-        node.start(now_us, self.scenario, &self.witness.proofs.disks, &mut self.random)
-            .map_err(|error| format!("{} cannot start: {error}", node.id))?;
+        if let Err(error) = node.start(now_us, self.scenario, &self.witness.proofs.disks, &mut self.random) {
+            let failure = format!("{} cannot start: {error}", node.id);
+            return if self.replace_if_too_old(index, &failure) { Ok(()) } else { Err(failure) };
+        }
         tracing::info!("started");
         match node.id {
             NodeId::Gateway(gateway) => self.clients.connect(gateway),
@@ -291,12 +293,7 @@ impl<'a> World<'a> {
     /// Only a disk that was made to fail, a duplicate, or an upgrade may stop a node. Its supervisor then starts it again.
     fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
         let id = self.nodes[index].id;
-        if self.is_finalized
-            && !self.nodes[index].runs_next
-            && halt.to_string().contains("program is too old")
-        {
-            self.outbox.0.clear();
-            self.replace_old_release(index);
+        if self.replace_if_too_old(index, &halt.to_string()) {
             return Ok(());
         }
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);

@@ -38,8 +38,18 @@ impl World<'_> {
         false
     }
 
-    /// The node has stopped since it is too old, and the operator does as it says.
-    pub(super) fn replace_old_release(&mut self, index: Index) {
+    /// Whether the node was right to stop with these words, as an old release. The operator then does as it says.
+    pub(super) fn replace_if_too_old(&mut self, index: Index, words: &str) -> bool {
+        let is_too_old =
+            self.is_finalized && !self.nodes[index].runs_next && words.contains("program is too old");
+        if is_too_old {
+            self.outbox.0.clear();
+            self.replace_old_release(index);
+        }
+        is_too_old
+    }
+
+    fn replace_old_release(&mut self, index: Index) {
         let id = self.nodes[index].id;
         self.note(format_args!("{id} is too old, and is given the next release"));
         self.coverage.count("old releases refused");
