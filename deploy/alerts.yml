@@ -256,7 +256,9 @@ groups:
           summary: "{{ $labels.node }} has not archived its blocks for {{ $value }} s."
 
       - alert: ArchiveStoreFailing
-        expr: tidewater_archive_store_up == 0 or tidewater_archive_store_lag_seconds > 300
+        expr: >
+          tidewater_archive_store_up == 0 or tidewater_archive_store_lag_seconds > 300
+          or tidewater_archive_spans_failing == 1
         for: 5m
         labels: { severity: ticket }
         annotations:
@@ -284,7 +286,7 @@ groups:
           summary: "{{ $labels.node }} has found damage in its archive. Its disk may be failing."
 
       - alert: IndexBehind
-        expr: tidewater_index_lag_blocks > 5000
+        expr: tidewater_index_lag_blocks > 5000 unless tidewater_index_left_to_others == 1
         for: 10m
         labels: { severity: ticket }
         annotations:

@@ -87,7 +87,8 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Keeping every block, and indexing it | [the-archive](the-archive.md) |
 | The archive on a thread of its own, the last second, and slow transfers | [the-archivist](the-archivist.md) |
 | Reading the past at any load | [cheaper-history](cheaper-history.md) |
-| A design for history in the store, with disks as caches | [history-in-the-store](history-in-the-store.md) |
+| History in the store, with disks as caches | [history-in-the-store](history-in-the-store.md) |
+| Two indexers under load, in place of seven | [two-indexers](two-indexers.md) |
 | Writing history on the disk that the logs need | [history-on-a-shared-disk](history-on-a-shared-disk.md) |
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |

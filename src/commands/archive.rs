@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use anyhow::bail;
 use tidewater_archive::Archive;
-use tidewater_archivist::{Named, join_epochs};
+use tidewater_archivist::{Named, join_epochs, join_recent};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::{ClusterFile, Store};
 use tidewater_store::Folder;
@@ -31,7 +31,7 @@ pub struct Blocks {
 impl Blocks {
     /// Refuses a height that a new epoch has replaced.
     pub fn open(&self) -> anyhow::Result<Archive> {
-        let archive = Archive::open(open(&self.source, &self.dir)?)?;
+        let archive = Archive::open(open(&self.source, &self.dir, false)?)?;
         for (given, is_first) in
             self.from().map(|it| (it, true)).into_iter().chain(self.to().zip(Some(false)))
         {
@@ -55,18 +55,23 @@ pub fn is_store(source: &str) -> bool {
     source.starts_with("s3://")
 }
 
-/// The archive in a folder or a store. `dir` need have no cluster file.
-pub fn open(source: &str, dir: &Path) -> anyhow::Result<Arc<dyn Files>> {
+/// The archive in a folder or a store. `dir` need have no cluster file. If it `is_recent`, the store's spans are left out.
+pub fn open(source: &str, dir: &Path, is_recent: bool) -> anyhow::Result<Arc<dyn Files>> {
     if !is_store(source) {
         return Ok(WithTail::of(Arc::new(Folder(source.into()))));
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
     let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;
-    if stored.is_named {
-        return Ok(join_epochs(&stored.folders, Named::ByPath)?);
-    }
     let path = tidewater_config::Folder::new(dir).cluster_file();
-    let cluster = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
-    let restore = cluster.filter(|it| stored.is_of(&it.genesis())).and_then(|it| it.restore);
-    Ok(join_epochs(&stored.folders, Named::ByClusterFile(restore.map(|it| it.epoch).unwrap_or_default()))?)
+    let is_needed = path.exists() && (is_recent || !stored.is_named);
+    let cluster =
+        is_needed.then(|| ClusterFile::load(&path)).transpose()?.filter(|it| stored.is_of(&it.genesis()));
+    let restored = cluster.as_ref().and_then(|it| it.restore.as_ref()).map(|it| it.epoch).unwrap_or_default();
+    let named = if stored.is_named { Named::ByPath } else { Named::ByClusterFile(restored) };
+    Ok(match cluster.filter(|_| is_recent).map(|it| it.history.span_blocks()) {
+        Some(span) => {
+            join_recent(|from| stored.folders(from), named, |name| stored.file_of_spans(name), span)?
+        }
+        None => join_epochs(&stored.folders([0; 3]), named)?,
+    })
 }

@@ -7,6 +7,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tidewater_archive::Piece;
+use tidewater_archive::spans::Mark;
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, NodeName, Store};
@@ -34,6 +36,9 @@ pub struct BackupArgs {
     /// Copy this archive instead of a node's: s3://BUCKET/PREFIX, or a folder
     #[arg(long, conflicts_with = "node", value_name = "ARCHIVE")]
     from: Option<String>,
+    /// Copy only what a restore needs of a store. The venue then reads its past from there
+    #[arg(long, requires = "from")]
+    recent: bool,
 }
 
 #[derive(clap::Args)]
@@ -52,14 +57,15 @@ pub struct RestoreArgs {
     after_epoch: Option<u16>,
 }
 
-pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
+pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(&dir).cluster_file())?;
     if let Some(from) = from {
+        ensure!(!recent || super::archive::is_store(&from), "`--recent` is for a store, and {from} is none");
         Manifest::check_finished(Path::new(&from))?;
         // The store may be all that is left of the venue.
         let mut has_left_out = false;
         let manifest =
-            backup::back_up_archive(&cluster, &*super::archive::open(&from, &dir)?, &to, |damage| {
+            backup::back_up_archive(&cluster, &*super::archive::open(&from, &dir, recent)?, &to, |damage| {
                 if !super::archive::is_store(&from) {
                     return Err(damage);
                 }
@@ -68,7 +74,7 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
                 Ok(())
             })?;
         print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
-        let verdict = report_gaps(&to);
+        let verdict = report_gaps(&to, &manifest);
         return Ok(if has_left_out { ExitCode::FAILURE } else { verdict });
     }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
@@ -82,11 +88,16 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
     if !is_running && !manifest.has_logs() && node.replica().is_some() {
         remark("Its logs are left out, since not all of its workers are here and stopped.");
     }
-    Ok(report_gaps(&to))
+    Ok(report_gaps(&to, &manifest))
 }
 
 /// A backup with a gap is kept, since there may be no better one.
-fn report_gaps(backup: &Path) -> ExitCode {
+fn report_gaps(backup: &Path, manifest: &Manifest) -> ExitCode {
+    let has_the_first =
+        manifest.files.keys().filter_map(|name| Piece::parse(name)).any(|piece| piece.start == 1);
+    if let Some(mark) = manifest.files.keys().find_map(|name| Mark::parse(name)).filter(|_| !has_the_first) {
+        remark(format_args!("It relies on the store for the blocks up to {}.", mark.height));
+    }
     match check_span(Arc::new(tidewater_store::Folder(backup.to_owned()))) {
         Ok(()) | Err(VerifyError::Empty) => ExitCode::SUCCESS,
         Err(gap) => {

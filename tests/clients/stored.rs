@@ -7,25 +7,32 @@ use std::process::Command;
 use tidewater_cluster::{Disk, Options, Target};
 use tidewater_config::Store;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Action, ReplicaId};
+use tidewater_types::{Action, Key, ReplicaId};
 
 use crate::discarded::{all_exceed, give_a_new_disk, trade_and_withdraw};
 use crate::support::{Http, Venue};
 use crate::weed::{KEY_ID, SECRET, Server, URL};
 use crate::{assert_says, eventually};
 
-/// Each one's first answer that is no failure.
+const SPAN_BLOCKS: u64 = 32;
+
+/// Each one's first answer from an index that has caught up.
 async fn read_all(venue: &Venue, paths: &[String]) -> Vec<String> {
     let (mut http, mut answers) = (Http::login(venue, "alice").await, Vec::new());
     for path in paths {
         eventually(path, async || {
             let (code, answer) = http.get(path).await;
-            answers.extend((code == 200).then(|| answer.to_string()));
-            code == 200
+            let whole = Some(answer.to_string()).filter(|it| code == 200 && !it.contains(r#""more":true"#));
+            whole.map(|it| answers.push(it)).is_some()
         })
         .await;
     }
     answers
+}
+
+async fn await_trading(venue: &Venue, order: Key) {
+    let alice = venue.login("alice", 0).await;
+    eventually("trading", async || alice.execute(Action::Cancel { order }).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -43,7 +50,8 @@ async fn the_past_is_read_from_the_store_as_it_was_from_the_disks_and_is_unavail
     );
     fs::write(&with_keys, script).unwrap();
     fs::set_permissions(&with_keys, fs::Permissions::from_mode(0o700)).unwrap();
-    let history = Retention { snapshot_every_ms: 1_000, span_blocks: Some(128), ..Retention::default() };
+    let history =
+        Retention { snapshot_every_ms: 1_000, span_blocks: Some(SPAN_BLOCKS), ..Retention::default() };
     let options =
         Options { history: Some(history), executable: Some(with_keys.clone()), ..Options::default() };
     let venue = Venue::start_with(options).await;
@@ -74,15 +82,35 @@ async fn the_past_is_read_from_the_store_as_it_was_from_the_disks_and_is_unavail
     eventually("no new disk has the trade", has_let_go).await;
     assert_eq!(read_all(&venue, &paths).await, before);
 
-    let (tables, mut export) = (data.path().join("tables"), Command::new(&with_keys));
-    let output = export.args(["export", URL, "--to", &withdrawn.to_string(), "--out"]).arg(tables).output();
-    assert_says(String::from_utf8(output.unwrap().stdout).unwrap(), "2 sides of fills");
+    let run = |words: &str| {
+        let mut command = Command::new(&with_keys);
+        let output = command
+            .args(words.split(' '))
+            .env("TIDEWATER_DIR", venue.path())
+            .current_dir(&data)
+            .output()
+            .unwrap();
+        let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+        assert!(output.status.success(), "{words}: {said}");
+        said
+    };
+    assert_says(run(&format!("export {URL} --to {withdrawn} --out tables")), "2 sides of fills");
+
+    // All disks are lost at once, when the store has a snapshot besides the first.
+    eventually("a later snapshot", async || all_exceed(&venue, "archive_oldest_block", 20 * SPAN_BLOCKS))
+        .await;
+    venue.cluster.kill(Target::All).unwrap();
+    fs::remove_dir_all(venue.path().join("data")).unwrap();
+    assert_says(run(&format!("backup recent --from {URL} --recent")), "It relies on the store");
+    run("restore recent");
+    venue.cluster.restart(Target::All, Disk::Kept).unwrap();
+    await_trading(&venue, key).await;
+    assert_eq!(read_all(&venue, &paths).await, before);
 
     // A restart empties the caches.
     drop(running);
     restart();
-    let alice = venue.login("alice", 0).await;
-    eventually("trading", async || alice.execute(Action::Cancel { order: key }).await.is_ok()).await;
+    await_trading(&venue, key).await;
     let mut http = Http::login(&venue, "alice").await;
     for page in &pages {
         eventually(page, async || {

@@ -9,10 +9,12 @@ use std::time::Duration;
 use std::{fs, io};
 
 use nix::time::{ClockId, clock_gettime};
-use tidewater_archive::{Archive, Kind, NewPiece};
-use tidewater_past::{Blocks, Index};
+use tidewater_archive::spans::{Cache, InMemory, Mark, Reading, RowsWriter};
+use tidewater_archive::{Archive, Kind, NewPiece, SPANS, Store};
+use tidewater_past::{Blocks, Index, index_span};
 use tidewater_runner::snapshot::Name;
 use tidewater_runner::{Replayer, Sealed};
+use tidewater_store::FakeBucket;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::peer::Notice;
 use tidewater_types::query::QueryError;
@@ -84,6 +86,15 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         drop(index);
         bytes_in(scratch.path())
     })?;
+    time("in a span", messages, || {
+        let (store, cache) = (FakeBucket::default(), Arc::new(Cache::new(Box::new(InMemory), 0)));
+        let put = |name: &str, mut file: &[u8]| store.put(SPANS, name, &mut file);
+        let mut writers = [RowsWriter::new(&put)?, RowsWriter::new(&put)?];
+        let blocks = chain.0.iter().map(|it| Ok(Some(it.block.clone())));
+        index_span((&Reading::new(cache, Mark::default()), &store), blocks, &InMemory, &mut writers)?;
+        writers.into_iter().try_for_each(|writer| writer.finish().map(drop))?;
+        Ok(store.files().values().map(|file| file.len() as u64).sum())
+    })?;
     Ok(())
 }
 
@@ -92,7 +103,7 @@ fn time(name: &str, messages: u64, work: impl FnOnce() -> io::Result<u64>) -> io
     let cpu = || clock_gettime(ClockId::CLOCK_PROCESS_CPUTIME_ID).map(Duration::from);
     let (began, bytes) = (cpu()?, work()?);
     let [ns, bytes] = [(cpu()? - began).as_nanos() as f64, bytes as f64].map(|all| all / messages as f64);
-    println!("{name:8} {ns:5.0} ns {bytes:5.1} bytes");
+    println!("{name:9} {ns:5.0} ns {bytes:5.1} bytes");
     Ok(())
 }
 

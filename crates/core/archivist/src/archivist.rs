@@ -16,11 +16,12 @@ use tidewater_types::machine::{Context, Halt, Links, Outbox, Status};
 use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
-use tidewater_types::{Micros, NodeId, REPLICAS};
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::epochs::{Forks, Reclaim, SetAside};
 use crate::given_hashes::{GivenHashes, Served};
 use crate::history::{Backlog, History};
+use crate::indexers::Indexers;
 use crate::queue::{self, Conditions, Event, Inbox, Queue, Report};
 use crate::reader::ArchiveReader;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
@@ -81,6 +82,8 @@ pub struct Archivist {
     kept: KeptSnapshots,
     space: SpaceWatch,
     reader: ArchiveReader,
+    /// `None` on a follower, which always indexes.
+    indexers: Option<Indexers>,
     snapshot_server: SnapshotServer,
     download: Option<Download>,
     /// Whom to ask for a snapshot or a piece, best first.
@@ -131,6 +134,7 @@ impl Archivist {
             kept: KeptSnapshots::new(Download::new(peers.clone(), round_trip_us)),
             space: SpaceWatch::new(retention.reserve_mb),
             reader: ArchiveReader::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
+            indexers: None,
             snapshot_server: SnapshotServer::default(),
             download: None,
             shelves: disk.background_queue(),
@@ -163,6 +167,12 @@ impl Archivist {
     /// Keeps the index of the past in `store`, and not in memory. Nodes of different `rank` write it by turns.
     pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>, rank: usize) -> Self {
         self.reader.replace_index(Index::new(store).staggered(rank % REPLICAS, REPLICAS));
+        self
+    }
+
+    /// Lets the replica `me` leave the index to others at so many messages a second.
+    pub fn with_indexers(mut self, me: ReplicaId, layout: &Layout, heavy_per_s: u64) -> Self {
+        self.indexers = Some(Indexers::new(me, layout, heavy_per_s));
         self
     }
 
@@ -342,8 +352,17 @@ impl Archivist {
         self.events.extend(
             self.reader.collect(&mut self.history, now_us, &mut self.out).into_iter().map(Event::Loaded),
         );
+        // The rows of blocks that are discarded would be lost.
+        let is_resting =
+            self.history.limit_bytes().is_none() && self.indexers.as_ref().is_some_and(Indexers::may_rest);
+        if let Some(indexers) = &mut self.indexers {
+            let is_indexing = self.conditions.is_serving && !is_resting;
+            for (question, fate) in indexers.poll(self.reader.indexed, is_indexing, now_us, &mut self.out) {
+                self.reader.ask(fate, question, &mut self.out);
+            }
+        }
         if self.conditions.is_serving && !self.is_surging(now_us) {
-            self.reader.index(self.newest.height, self.history.awaited_of_index, now_us);
+            self.reader.index(self.newest.height, self.history.awaited_of_index, is_resting, now_us);
         }
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
         let lender_us = self.snapshot_server.poll(&self.snapshots, &*self.disk.files(), context);
@@ -377,6 +396,8 @@ impl Archivist {
         self.kept.describe(&mut status);
         self.space.describe(&mut status);
         self.reader.describe(self.newest.height, &mut status);
+        let stand_in = self.indexers.as_ref().and_then(Indexers::stand_in);
+        status.add("index_left_to_others", &[], f64::from(u8::from(stand_in.is_some())));
         let (height, bytes) = self.snapshots.newest().map_or((0, 0), |(name, bytes)| (name.height.0, bytes));
         status.add("snapshot_height", &[], height as f64);
         status.add("snapshot_bytes", &[], bytes as f64);

@@ -11,6 +11,7 @@
 //! | `given_hashes` | notes the hashes that this node gave out |
 //! | `snapshot` | stores, lends and downloads snapshots |
 //! | `reader`, `certificates` | answer reads of the past, and keep the index |
+//! | `indexers` | leaves the index to two replicas under heavy load |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
 //! | `spans`, `fetches` | hand the past over to the store, and read it from there |
 //! | `transfer` | copies a file from a peer, on a link of any speed |
@@ -23,6 +24,7 @@ mod epochs;
 mod fetches;
 mod given_hashes;
 mod history;
+mod indexers;
 mod question;
 mod queue;
 mod reader;
@@ -35,9 +37,10 @@ mod task;
 mod transfer;
 
 pub use archivist::{Archivist, STALLED_US, Start};
-pub use epochs::{Forks, Named, SetAside, join_epochs};
+pub use epochs::{Forks, Named, SetAside, join_epochs, join_recent};
 pub use given_hashes::Served;
 pub use history::{Backlog, Item};
+pub use indexers::HEAVY_PER_S;
 pub use question::{Question, header_at};
 pub use queue::{Borrowed, Conditions, Errand, Event, Queue, Recalled, Report, Request};
 pub use reader::Loaded;

@@ -83,7 +83,7 @@ pub struct ArchiveReader {
     allowance: Allowance,
     /// `None` while the index is having its turn.
     index_us: Option<Micros>,
-    indexed: u64,
+    pub indexed: u64,
     /// See [`Index::whole_from`] and [`Index::local_from`]. `None` until the index has had a turn.
     indexed_from: Option<[u64; 2]>,
     /// See [`Index::needs_from`].
@@ -161,9 +161,9 @@ impl ArchiveReader {
     }
 
     /// Gives the index a turn, if one is due. It writes the blocks up to `awaited` as soon as it has them.
-    pub fn index(&mut self, newest: Height, awaited: u64, now_us: Micros) {
+    pub fn index(&mut self, newest: Height, awaited: u64, is_resting: bool, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
-            self.waiting.extend(Client::Index, [ReadJob::Index { awaited }]);
+            self.waiting.extend(Client::Index, [ReadJob::Index { awaited, is_resting }]);
         }
     }
 

@@ -9,7 +9,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_archivist::{
-    Archivist, Borrowed, Conditions, Event, Forks, Loaded, Queue, Report, Request, Start,
+    Archivist, Borrowed, Conditions, Event, Forks, HEAVY_PER_S, Loaded, Queue, Report, Request, Start,
 };
 use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
@@ -119,6 +119,8 @@ impl Executor {
             Role::Replica(replica) => Some(replica),
             Role::Follower { .. } => None,
         };
+        let archivist =
+            replica.into_iter().fold(archivist, |it, me| it.with_indexers(me, &layout, HEAVY_PER_S));
         let feed: Box<dyn Feed> = match role {
             Role::Replica(replica) => {
                 Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))

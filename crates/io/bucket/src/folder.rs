@@ -7,12 +7,12 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::path::Path;
-use tidewater_archive::{Kind, attempt_prefix};
+use tidewater_archive::{Kind, Piece, SPANS, attempt_prefix};
 use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
 use tidewater_types::venue::Genesis;
 
-use crate::{Bucket, venue_folder};
+use crate::{Bucket, folder_name, venue_folder};
 
 /// A reader goes through input and records side by side, in many small reads.
 const CACHED_FILES: usize = 4;
@@ -22,15 +22,18 @@ struct StoredFolder {
     folder: Path,
     /// Of the attempt.
     prefix: String,
+    /// It lists no piece that starts before this, in each kind.
+    from: [u64; 3],
     cache: Mutex<VecDeque<(String, Bytes)>>,
 }
 
 /// The folders of one venue.
 pub struct StoredEpochs {
     /// Newest first. An epoch comes once for each history that it has had.
-    pub folders: Vec<(Epoch, Arc<dyn Files>)>,
+    histories: Vec<(Epoch, Path, String)>,
     /// Whether the path named the first of them.
     pub is_named: bool,
+    bucket: Arc<Bucket>,
     venue: Path,
 }
 
@@ -54,6 +57,19 @@ impl Bucket {
 }
 
 impl StoredEpochs {
+    /// They list no piece that starts before `from`, in each kind.
+    pub fn folders(&self, from: [u64; 3]) -> Vec<(Epoch, Arc<dyn Files>)> {
+        let open = |(epoch, folder, prefix)| {
+            let (bucket, cache) = (self.bucket.clone(), Mutex::default());
+            (epoch, Arc::new(StoredFolder { bucket, folder, prefix, from, cache }) as _)
+        };
+        self.histories.iter().cloned().map(open).collect()
+    }
+
+    pub fn file_of_spans(&self, name: &str) -> io::Result<Vec<u8>> {
+        self.bucket.get_at(&self.venue.clone().join(folder_name(SPANS)).join(name)).map(Vec::from)
+    }
+
     pub fn is_of(&self, genesis: &Genesis) -> bool {
         self.venue.filename() == Some(&venue_folder(genesis))
     }
@@ -76,17 +92,16 @@ impl StoredEpochs {
             epochs.sort_unstable();
             if let Some(&(newest, _)) = epochs.last().filter(|(it, _)| named.is_none_or(|named| named == *it))
             {
-                let mut folders: Vec<(Epoch, Arc<dyn Files>)> = Vec::new();
+                let mut folders = Vec::new();
                 for (epoch, folder) in epochs {
                     for prefix in (0..).map(attempt_prefix) {
                         if !prefix.is_empty() && bucket.list_in(folder, &prefix, None)?.is_empty() {
                             break;
                         }
-                        let (bucket, folder, cache) = (bucket.clone(), folder.clone(), Mutex::default());
-                        folders.push((epoch, Arc::new(StoredFolder { bucket, folder, prefix, cache })));
+                        folders.push((epoch, folder.clone(), prefix));
                     }
                 }
-                let histories = folders.iter().filter(|(epoch, _)| *epoch == newest).count();
+                let histories = folders.iter().filter(|(epoch, ..)| *epoch == newest).count();
                 let Some(attempt) = attempt.or((histories == 1).then_some(0)).filter(|&it| it < histories)
                 else {
                     return Err(io::Error::other(format!(
@@ -98,7 +113,7 @@ impl StoredEpochs {
                 };
                 folders.truncate(folders.len() - histories + attempt + 1);
                 folders.reverse();
-                return Ok(Self { folders, is_named: named.is_some(), venue });
+                return Ok(Self { histories: folders, is_named: named.is_some(), bucket, venue });
             }
             let venues =
                 inside.iter().filter_map(|path| path.filename()).filter(|name| name.starts_with("venue-"));
@@ -134,10 +149,15 @@ impl Files for StoredFolder {
     /// The pages of a listing are of different moments. So each kind of file is listed before those that it rests on.
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = Vec::new();
-        for kind in
-            ["snapshot"].into_iter().chain(Kind::IN_ORDER_OF_WRITING.map(Kind::name).into_iter().rev())
-        {
-            let listing = self.bucket.list_in(&self.folder, &format!("{}{kind}", self.prefix), None)?;
+        let pieces = Kind::IN_ORDER_OF_WRITING.map(|kind| {
+            (
+                kind.name(),
+                Some(format!("{}{}", self.prefix, Piece { kind, start: self.from[kind as usize], end: 0 })),
+            )
+        });
+        for (kind, after) in [("snapshot", None)].into_iter().chain(pieces.into_iter().rev()) {
+            let listing =
+                self.bucket.list_in(&self.folder, &format!("{}{kind}", self.prefix), after.as_deref())?;
             files.extend(
                 listing.into_iter().map(|(mut name, length)| (name.split_off(self.prefix.len()), length)),
             );

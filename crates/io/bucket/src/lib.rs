@@ -94,7 +94,7 @@ impl Bucket {
     }
 
     fn folder(&self, epoch: Epoch) -> Path {
-        self.root.clone().join(if epoch == SPANS { "spans".into() } else { format!("epoch-{:04}", epoch.0) })
+        self.root.clone().join(folder_name(epoch))
     }
 
     /// S3 lists in order of name. A store that does not is sent some pieces twice.
@@ -121,6 +121,10 @@ impl Bucket {
     fn get_at(&self, path: &Path) -> io::Result<Bytes> {
         Ok(self.runtime.block_on(async { self.client.get(path).await?.bytes().await })?)
     }
+}
+
+fn folder_name(epoch: Epoch) -> String {
+    if epoch == SPANS { "spans".into() } else { format!("epoch-{:04}", epoch.0) }
 }
 
 fn venue_folder(genesis: &Genesis) -> String {

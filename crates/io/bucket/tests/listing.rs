@@ -59,7 +59,7 @@ fn page_of_two_histories(request: &str, _: usize) -> String {
 fn of_two_histories_of_one_epoch_the_path_must_name_one() {
     let newest = |path: &str| {
         let found = StoredEpochs::find(open(&format!("s3://record/venue-1{path}"), page_of_two_histories));
-        found.map(|it| it.folders[0].1.list().unwrap().remove(0).0).map_err(|error| error.to_string())
+        found.map(|it| it.folders([0; 3])[0].1.list().unwrap().remove(0).0).map_err(|error| error.to_string())
     };
     for path in ["", "/epoch-0000", "/epoch-0000/attempt-2"] {
         assert!(newest(path).unwrap_err().contains("epoch 0 has had 2 histories"), "{path}");
@@ -71,7 +71,7 @@ fn of_two_histories_of_one_epoch_the_path_must_name_one() {
 #[test]
 fn a_listing_shows_all_that_its_snapshots_rest_on() {
     let bucket = open("s3://record/venue-1", page);
-    let listing = StoredEpochs::find(bucket).unwrap().folders[0].1.list().unwrap();
+    let listing = StoredEpochs::find(bucket).unwrap().folders([0; 3])[0].1.list().unwrap();
     let counts = ["snapshot", "records", "fates", "input"]
         .map(|kind| listing.iter().filter(|(name, _)| name.starts_with(kind)).count());
     assert!(counts[0] > 0 && counts.is_sorted(), "{counts:?}");

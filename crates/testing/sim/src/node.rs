@@ -184,6 +184,11 @@ impl Node {
                 // A run is too short to wait for a turn, so most nodes race.
                 archivist = archivist.with_store(store, Box::new(InMemory), u64::from(self.site.0 / 5));
             }
+            if let NodeId::Executor(replica) = self.id
+                && scenario.is_always_heavy
+            {
+                archivist = archivist.with_indexers(replica, &scenario.layout, 0);
+            }
             io::Result::Ok(Program::Executor(Box::new((executor, archivist).into())))
         };
         let relay = |number| NodeId::Relay(RelayId(number));

@@ -73,6 +73,8 @@ pub struct Scenario {
     pub upgrade: Option<Upgrade>,
     pub retention: Retention,
     pub store: Option<Arc<FakeBucket>>,
+    /// Only two replicas index the past, as under heavy load.
+    pub is_always_heavy: bool,
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
@@ -114,6 +116,7 @@ impl Scenario {
             upgrade: None,
             retention,
             store: None,
+            is_always_heavy: false,
             homes: homes(seed, random),
             followers: pick(random, &[0, 0, 0, 1]),
             relays: 0,
@@ -145,6 +148,7 @@ impl Scenario {
     pub fn add_a_store(&mut self) {
         (self.store, self.retention.span_blocks) = (Some(Arc::default()), Some(8 << (self.seed / 7 % 3)));
         self.retention.snapshot_every_ms = self.retention.snapshot_every_ms.min(200);
+        self.is_always_heavy = self.seed / 4 % 2 == 1;
     }
 
     pub fn set_topology(&mut self, topology: Topology) {

@@ -44,6 +44,7 @@ impl Archivist {
                 );
                 (self.newest, self.sealed_us) = (header, Some(now_us));
                 self.given.note(&header);
+                self.indexers.iter_mut().for_each(|indexers| indexers.note_block(&header));
                 history.push(disk, *sealed, now_us);
             }
             Request::Epoch { first, retired_until, forks } => {
@@ -83,6 +84,7 @@ impl Archivist {
             Request::Link(peer, false) => {
                 self.links.remove(&peer);
                 self.reader.forget(peer);
+                self.indexers.iter_mut().for_each(|indexers| indexers.link_down(peer));
             }
             Request::Recall { from, with_bodies } => {
                 let body = |number| Some(history.archive().block(Height(number)).ok()?.body);
@@ -101,7 +103,13 @@ impl Archivist {
 
     fn run_errand(&mut self, errand: Errand, now_us: Micros) {
         match errand {
-            Errand::Query(question, fate) => self.reader.ask(fate, question, &mut self.out),
+            Errand::Query(question, fate) => {
+                let own = match &mut self.indexers {
+                    Some(indexers) => indexers.pass_on((question, fate), &mut self.out),
+                    None => Some((question, fate)),
+                };
+                own.into_iter().for_each(|(question, fate)| self.reader.ask(fate, question, &mut self.out));
+            }
             Errand::Audit(question, audit) => self.reader.audit(audit, question, &mut self.out),
             Errand::LookUp(gateway, asker, keys) => self.reader.look_up(now_us, gateway, asker, &keys),
             Errand::OfferHeader(peer, height, otherwise) => {
@@ -151,6 +159,11 @@ impl Archivist {
             ToExecutor::Repair(Repair::Read { piece, offset, length }) => {
                 if let Some(piece) = Piece::parse(&piece) {
                     self.reader.send_piece(from, piece, (offset, length), now_us);
+                }
+            }
+            ToExecutor::Repair(Repair::Index(message)) => {
+                if let (Some(indexers), NodeId::Executor(peer)) = (&mut self.indexers, from) {
+                    indexers.handle_message(peer, *message, now_us, &mut self.out);
                 }
             }
             ToExecutor::Repair(reply) => {

@@ -21,7 +21,7 @@ pub enum Named {
 
 /// Each file's folder and length.
 #[derive(Clone, Default)]
-struct Joined(BTreeMap<String, (Arc<dyn Files>, u64)>);
+pub(super) struct Joined(pub BTreeMap<String, (Arc<dyn Files>, u64)>);
 
 /// `folders` come newest first. An epoch that is not `named` is read only if it carries the named one on, as a forced
 /// start does that undoes no stored block.

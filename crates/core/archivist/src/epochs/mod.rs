@@ -9,8 +9,10 @@
 //! | `stored` | a node fetches from the store's earlier folders |
 //! | `undone` | a node finds an undone history's files among its own |
 //! | `joined` | a reader sees the store's folders as one archive |
+//! | `recent` | or as much of that as a restore needs |
 
 mod joined;
+mod recent;
 mod set_aside;
 mod stored;
 mod undone;
@@ -26,6 +28,7 @@ use tidewater_types::epoch::EpochTag;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 
 pub use self::joined::{Named, join_epochs};
+pub use self::recent::join_recent;
 pub use self::set_aside::{Reclaim, SetAside};
 pub use self::stored::{EndedEpochs, Sought, all_stored};
 pub use self::undone::Undone;

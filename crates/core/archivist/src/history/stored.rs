@@ -78,7 +78,7 @@ impl History {
     }
 
     /// The operator's limit. Spans make it needless, except while they have yet to reach what was discarded before.
-    pub(super) fn limit_bytes(&self) -> Option<u64> {
+    pub fn limit_bytes(&self) -> Option<u64> {
         let (held, next) = (self.catalog().held(Kind::Input), self.stored.mark.number() + 1);
         let is_far_ahead = |(_, span_blocks): &(_, u64)| {
             held.first().is_some_and(|run| run.start > next)

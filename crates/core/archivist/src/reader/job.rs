@@ -31,6 +31,8 @@ pub enum ReadJob {
     Replay(Height),
     Index {
         awaited: u64,
+        /// It then files nothing, and only follows the store's spans.
+        is_resting: bool,
     },
 }
 
@@ -59,19 +61,6 @@ pub enum Done {
     },
 }
 
-impl Done {
-    fn is_unavailable(&self) -> bool {
-        match self {
-            Self::Send(_, Message::Gateway(ToGateway::Answer { answer: Answer::Error(error), .. }), _)
-            | Self::Loaded(Loaded::Block(_, Err(error)) | Loaded::Replay(_, Err(error))) => {
-                matches!(error, QueryError::Unavailable | QueryError::Busy)
-            }
-            Self::Fates { lacking, .. } => !lacking.is_empty(),
-            _ => false,
-        }
-    }
-}
-
 /// A node that does not read the store must not call gone what the others find there.
 fn unless_stored<T>(view: &View, read: Result<T, QueryError>) -> Result<T, QueryError> {
     read.map_err(|error| {
@@ -86,10 +75,14 @@ impl ReadJob {
             let bytes = borsh::object_length(&message).unwrap_or(0);
             Done::Send(to, message, bytes)
         };
+        let may_pass =
+            |error: Option<&QueryError>| matches!(error, Some(QueryError::Unavailable | QueryError::Busy));
+        let mut has_failed = false;
         let done = match self {
-            Self::Query(Question { gateway, id, asker, ref query, .. }, fate) => {
+            Self::Query(ref question @ Question { gateway, asker, ref query, .. }, fate) => {
                 let answer = unless_stored(view, answer(view, index, asker.sender, query.clone(), fate));
-                send(gateway, ToGateway::Answer { id, answer: answer.unwrap_or_else(Answer::Error) }.into())
+                has_failed = may_pass(answer.as_ref().err());
+                send(gateway, question.reply(answer.unwrap_or_else(Answer::Error)))
             }
             Self::Audit(Question { gateway, id, .. }, audit) => {
                 let answer = Answer::Audit(audit.gather());
@@ -114,8 +107,9 @@ impl ReadJob {
                 Done::Loaded(Loaded::Block(height, unless_stored(view, view.block(height))))
             }
             Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
-            Self::Index { awaited } => {
-                let has_more = index.advance(view, INDEX_STEP_BYTES);
+            Self::Index { awaited, is_resting } => {
+                let has_more =
+                    index.advance(view, if is_resting { 0 } else { INDEX_STEP_BYTES }) && !is_resting;
                 index.write_through(awaited);
                 index.give_way(view.newest().height);
                 Done::Indexed {
@@ -128,8 +122,14 @@ impl ReadJob {
                 }
             }
         };
-        let again = done.is_unavailable().then_some(self);
-        (done, again)
+        has_failed |= match &done {
+            Done::Loaded(Loaded::Block(_, Err(error)) | Loaded::Replay(_, Err(error))) => {
+                may_pass(Some(error))
+            }
+            Done::Fates { lacking, .. } => !lacking.is_empty(),
+            _ => false,
+        };
+        (done, has_failed.then_some(self))
     }
 }
 

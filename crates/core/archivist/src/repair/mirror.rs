@@ -128,7 +128,8 @@ impl Mirror {
             self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };
             (self.remote, self.is_reachable) = (remote, Some(result.is_ok()));
         }
-        if self.turn.is_some() || now_us < self.turn_us {
+        // A node that has yet to get a snapshot would list the whole past.
+        if self.turn.is_some() || now_us < self.turn_us || newest == Height(0) {
             return;
         }
         if self.remote.epoch != newest.epoch() {

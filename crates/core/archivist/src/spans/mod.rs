@@ -47,6 +47,7 @@ pub struct Keeper {
     /// When the turn began, or the next may.
     turn_us: Micros,
     warn_us: Micros,
+    has_failed: bool,
     made_total: u64,
 }
 
@@ -71,6 +72,7 @@ impl Keeper {
             turn: None,
             turn_us: 0,
             warn_us: 0,
+            has_failed: false,
             made_total: 0,
         }
     }
@@ -134,7 +136,7 @@ impl Keeper {
             None if outcome.next.is_some() || outcome.checked.is_some() => 0,
             None => REST_US,
         };
-        self.turn_us = now_us + rest_us;
+        (self.turn_us, self.has_failed) = (now_us + rest_us, outcome.failure.is_some());
         if let Some(error) = outcome.failure {
             // Nobody else could have made the span while the store was down.
             self.waiting_since.take_if(|_| outcome.is_store_down);
@@ -156,6 +158,7 @@ impl Keeper {
     }
 
     pub fn describe(&self, status: &mut Status) {
+        status.add("archive_spans_failing", &[], f64::from(u8::from(self.has_failed)));
         status.add("archive_spans_made_total", &[], self.made_total as f64);
         status.add("archive_cache_bytes", &[], self.cache.bytes() as f64);
     }

@@ -17,6 +17,9 @@ use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 /// Under all rules since the first, a block retires the keys that are this much older.
 const SETTLED_MS: u64 = KEY_LIFETIME_MS + 3_000;
 
+/// At most, so that short spans also mean a short replay in a restore.
+const SPANS_PER_SNAPSHOT: u64 = 8;
+
 pub struct Turn {
     pub store: Arc<dyn Store>,
     pub cache: Arc<Cache>,
@@ -233,7 +236,11 @@ impl Turn {
             self.snapshots.iter().filter(|it| manifest.span.numbers().contains(&(it.height.number() + 1)))
         {
             let number = own.height.number();
-            let near = number.saturating_sub(if has_gap { 0 } else { KEEP_EVERY_BLOCKS })..=number;
+            let near = number.saturating_sub(if has_gap {
+                0
+            } else {
+                KEEP_EVERY_BLOCKS.min(SPANS_PER_SNAPSHOT * self.span_blocks)
+            })..=number;
             let listing = store.list(epoch, "snapshot", None)?;
             let stored = listing
                 .iter()

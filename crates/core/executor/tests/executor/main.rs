@@ -6,6 +6,7 @@ mod epochs;
 mod failed_reads;
 mod followers;
 mod history;
+mod indexers;
 mod lasting_index;
 mod order_states;
 mod past;

@@ -1,6 +1,7 @@
 //! A node whose past is in the store, beside one that keeps everything.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tidewater_archive::{Kind, Piece, SPANS};
 use tidewater_executor::{Retention, Role};
@@ -437,4 +438,46 @@ fn ten_times_the_age_costs_a_cold_page_only_a_few_more_requests() {
         cold
     });
     assert!(young > 0.0 && old <= young + 12.0, "{young} and {old}");
+}
+
+#[test]
+fn an_empty_replica_lists_nothing_before_it_knows_how_old_the_venue_is() {
+    let mut venue = Venue::new(1);
+    venue.trade(2);
+    [NODE, WHOLE].into_iter().for_each(|node| drop(venue.world.kill(node)));
+    prune(&mut venue.world);
+    venue.store.requests.store(0, Relaxed);
+    venue.world.start_replica(0, in_spans(), FakeDisk::default());
+    venue.world.run_ms(3_000);
+    assert_eq!(venue.store.requests.load(Relaxed), 0);
+}
+
+#[test]
+fn a_venue_whose_store_is_lost_says_unavailable_until_its_marks_are_removed() {
+    let mut venue = Venue::new(7);
+    venue.trade(8);
+    venue.store.files().clear();
+    venue.restart(0, in_spans());
+    venue.trade(2);
+    assert_eq!(venue.ask(NODE, &fills(Span::default())), UNAVAILABLE);
+    assert_eq!(venue.world.metric(NODE, "archive_spans_failing"), 1.0);
+    venue.world.kill(WHOLE);
+    for (replica, disk) in
+        Vec::from_iter((0..7).map(|replica| (replica, venue.world.kill(executor(replica)))))
+    {
+        remove(&disk, "stored-");
+        if replica == 6 {
+            venue.trade(4);
+            // It may have the blocks that the others lack.
+            assert_eq!(venue.world.metric(NODE, "archive_stored_block"), 0.0);
+        }
+        venue.world.start_replica(replica, in_spans(), disk);
+    }
+    venue.trade(8);
+    venue.assert_flat(NODE);
+    let page = venue.ask(NODE, &fills(Span::default()));
+    assert!(
+        matches!(&page, Answer::Past(PastAnswer::Fills(page)) if page.incomplete && page.more),
+        "{page:?}"
+    );
 }

@@ -87,6 +87,7 @@ pub struct World {
     pub tamper: fn(NodeId, &mut Message),
     /// For nodes that start from now on.
     pub backlog: Backlog,
+    pub heavy_per_s: Option<u64>,
     pub restored_into: Epoch,
     pub store: Option<Arc<dyn Store>>,
     pub index: Option<crate::lasting_index::Lasting>,
@@ -121,6 +122,7 @@ impl World {
             tamper: |_, _| {},
             restored_into: Epoch(0),
             backlog: Backlog::default(),
+            heavy_per_s: None,
             store: None,
             index: None,
             set_aside: None,
@@ -152,6 +154,9 @@ impl World {
                 Box::new(InMemory),
                 id.replica().map_or(0, |replica| replica.0.into()),
             );
+        }
+        if let Some((replica, heavy_per_s)) = id.replica().zip(self.heavy_per_s) {
+            archivist = archivist.with_indexers(replica, &layout(), heavy_per_s);
         }
         if let Some(index) = self.index.clone() {
             archivist = archivist.with_index(Box::new(index), 0);

@@ -144,6 +144,8 @@ pub enum Repair {
         offset: u64,
         bytes: Bytes,
     },
+    /// A replica may also lack some of its index.
+    Index(Box<super::Indexing>),
 }
 
 /// The answer to [`ToExecutor::NeedState`].

@@ -2,6 +2,7 @@
 
 mod executor;
 mod gateway;
+mod indexing;
 mod primary;
 mod refused;
 mod relay;
@@ -11,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 pub use self::executor::*;
 pub use self::gateway::*;
+pub use self::indexing::Indexing;
 pub use self::primary::*;
 pub use self::refused::Refused;
 pub use self::relay::*;

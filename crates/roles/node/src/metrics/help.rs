@@ -25,6 +25,7 @@ archive_oldest_block         The number of the oldest block that the archive has
 archive_queued_bytes         Blocks that the archivist's thread has yet to take from the executor
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
+archive_spans_failing        1 while this node cannot make or read back the object store's next span
 archive_spans_made           Spans of the object store that this node has made
 archive_store_damage_found   Files in the object store that failed their checksum
 archive_store_failed_deletes Bad files that the object store would not delete
@@ -78,6 +79,7 @@ gateway_verdicts             Final replies to copies
 height                       The newest block executed, or at a gateway published
 history_bytes                The archive's size on disk
 index_lag_blocks             Blocks that the index by account has yet to cover
+index_left_to_others         1 while another replica answers in place of this one's index
 index_local_from_block       The number of the block from which the index by account is on this disk
 index_whole_from_block       The number of the block from which the index by account has every one
 insurance_fund               The insurance fund, in the quote currency

@@ -1,0 +1,25 @@
+# Two indexers under load
+
+## The problem
+
+Every replica made records, fates and the index at any load. At 500,000 messages a second that took 2.4 of the 32 cores that all
+seven shared. The index is about two thirds of it: 435 ns a message, beside 146 for records and 87 for fates.
+
+| option | why, or why not |
+|---|---|
+| Index only when asked | The first reader after ten busy minutes would wait for minutes |
+| Let gateways find a replica that indexes | A gateway keeps links to four. Only a whole region's replicas are sure to be among them, and a region can be lost |
+| One indexer | No fill could be read from its failure until another had caught up |
+| **Two, and the others pass questions on** | A read may take a round trip to another region. If both fail at once, reads wait for a third |
+
+Only the last was built. No indexer is elected. Each says how far behind it is, and a replica rests while two are better placed.
+That one rule also covers an indexer that is frozen, stuck on a gap or starting from an empty disk. And a replica that is behind
+for any cause now gets its answers from one that is not.
+
+## What it does not save
+
+With a store, a replica that has rested skips to the newest [span](history-in-the-store.md), so those blocks are indexed three
+times: by two replicas, and by the span's maker. With no store the work is only put off, and costs more later, since the blocks must
+be read from the disk. Peers could copy finished spans in its place.
+
+Records and fates are still made seven times. Look-ups of old keys, which are part of trading, read them on every replica.
