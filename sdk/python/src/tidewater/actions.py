@@ -461,6 +461,8 @@ class Admin(Tagged):
         "disconnect",
         "open_account",
         "fund_insurance",
+        "add_oracle",
+        "remove_oracle",
     ]
     sender: int | UnsetType = UNSET
     holder: int | UnsetType = UNSET
@@ -474,6 +476,7 @@ class Admin(Tagged):
     frozen: bool | UnsetType = UNSET
     to_insurance: bool | UnsetType = UNSET
     per_second: int | UnsetType | None = UNSET
+    oracle: int | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         self.deposit = UNSET if self.deposit is UNSET else _plain(self.deposit)
