@@ -1,5 +1,7 @@
 //! How far this replica's executor and workers are behind, and what the executor gets done.
 
+mod top_speed;
+
 use std::cmp::Reverse;
 
 use tidewater_dag::quorum_reaches;
@@ -7,10 +9,17 @@ use tidewater_types::peer::Done;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Micros, Shard};
 
+use self::top_speed::TopSpeed;
+use crate::pacer::TARGET_US;
+
 /// The time over which the executor's rate is averaged.
 const RATE_US: f64 = 80_000.0;
 /// An executor that is less busy says little of its speed.
 const LEAST_BUSY_PERCENT: u8 = 25;
+/// Executors with time to spare are taken to run at least so many bytes a microsecond, and to be this many times faster
+/// than they seem. Small commits find the caches cold, and each costs a wake-up.
+const LEAST_IDLE_SPEED: f64 = 50.0;
+const WARM_FACTOR: f64 = 2.0;
 
 #[derive(Clone, Copy, Default)]
 struct Worker {
@@ -37,8 +46,12 @@ impl Rate {
     }
 
     fn per_us(&self, now_us: Micros) -> f64 {
-        self.per_us * (-((now_us - self.at_us) as f64) / RATE_US).exp()
+        faded(self.per_us, now_us - self.at_us)
     }
+}
+
+fn faded(value: f64, age_us: Micros) -> f64 {
+    value * (-(age_us as f64) / RATE_US).exp()
 }
 
 pub struct Load {
@@ -48,6 +61,7 @@ pub struct Load {
     cost: Rate,
     bytes: Rate,
     busy: Rate,
+    top_speed: TopSpeed,
 }
 
 impl Load {
@@ -59,6 +73,7 @@ impl Load {
             workers,
             cost: Rate::default(),
             bytes: Rate::default(),
+            top_speed: TopSpeed::default(),
         }
     }
 
@@ -76,6 +91,9 @@ impl Load {
     pub fn note_backlog(&mut self, now_us: Micros, backlog_us: Option<Micros>) {
         let was_busy = std::mem::replace(&mut self.backlog_us, backlog_us).is_some();
         self.busy.add(now_us, if was_busy { now_us - self.busy.at_us } else { 0 });
+        if let Some(total_bytes) = self.bytes.total {
+            self.top_speed.note(now_us, total_bytes, backlog_us.is_some());
+        }
     }
 
     pub fn note_done(&mut self, now_us: Micros, done: Done) {
@@ -88,12 +106,25 @@ impl Load {
         self.workers.iter().any(|worker| worker.is_throttling)
     }
 
+    /// The speed to plan by, in bytes a microsecond. Too low a guess fulfils itself, since the executor then gets too
+    /// little to show more. So it is the top speed while nothing waits, and nears the mean as the wait nears its target.
+    fn speed(&self, now_us: Micros) -> f64 {
+        let (busy_part, top) = (self.busy.per_us(now_us), self.top_speed.bytes_per_us(now_us));
+        let mean = self.bytes.per_us(now_us) / busy_part.max(0.01);
+        let waited_part = (self.backlog_us.unwrap_or(0) as f64 / TARGET_US).min(1.0);
+        if busy_part < 0.5 && waited_part < 0.25 {
+            (WARM_FACTOR * top.max(mean)).max(LEAST_IDLE_SPEED)
+        } else {
+            mean + (top - mean).max(0.0) * (1.0 - waited_part)
+        }
+    }
+
     pub fn pressure(&self, now_us: Micros) -> Pressure {
         Pressure {
             executor_us: self.backlog_us.unwrap_or(0).try_into().unwrap_or(u32::MAX),
             workers_ms: self.workers.iter().map(|worker| worker.backlog_ms).max().unwrap_or(0),
             cost_per_ms: (self.cost.per_us(now_us) * 1e3).round() as u16,
-            bytes_per_10_us: (self.bytes.per_us(now_us) * 10.0) as u16,
+            bytes_per_10_us: (self.speed(now_us) * 10.0) as u16,
             busy_percent: (self.busy.per_us(now_us) * 100.0) as u8,
         }
     }

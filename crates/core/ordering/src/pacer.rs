@@ -15,27 +15,17 @@ use tidewater_types::vertex::Pressure;
 
 /// The wait at the executors to aim for. A shorter one is mostly noise, and leaves them idle while heavy cancels wait
 /// (`journal/pacing-heavy-cancels.md`).
-const TARGET_US: f64 = 20_000.0;
+pub const TARGET_US: f64 = 20_000.0;
 /// A longer wait is worked off over about this time.
 const WORK_OFF_US: f64 = 80_000.0;
 /// In bytes of batches a microsecond. A cancel is about 45 bytes.
 const LEAST_SPEED: f64 = 4.0;
-/// Executors with time to spare are taken to be at least this fast, and this many times faster than they seem. Small
-/// commits find the caches cold, and each costs a wake-up.
-const LEAST_IDLE_SPEED: f64 = 50.0;
-const WARM_FACTOR: f64 = 2.0;
 /// How long a committed proposal is remembered.
 const KEPT_US: Micros = 500_000;
 
-/// The executors' measured speed.
+/// The executors' speed.
 pub fn bytes_per_us(pressure: Pressure) -> f64 {
-    (f64::from(pressure.bytes_per_10_us) * 10.0 / f64::from(pressure.busy_percent.max(1))).max(LEAST_SPEED)
-}
-
-fn expected_bytes_per_us(pressure: Pressure) -> f64 {
-    let has_time = pressure.busy_percent < 50 && f64::from(pressure.executor_us) < TARGET_US / 4.0;
-    let measured = bytes_per_us(pressure);
-    if has_time { (WARM_FACTOR * measured).max(LEAST_IDLE_SPEED) } else { measured }
+    (f64::from(pressure.bytes_per_10_us) / 10.0).max(LEAST_SPEED)
 }
 
 /// What was let through at one time, for the anchor with this index.
@@ -74,7 +64,7 @@ impl Pacer {
 
     /// Call it before anything is let through for the anchor at `index`.
     pub fn refill(&mut self, now_us: Micros, pressure: Pressure, committed: u64, index: u64) {
-        (self.index, self.speed) = (index, expected_bytes_per_us(pressure));
+        (self.index, self.speed) = (index, bytes_per_us(pressure));
         self.wait_us = self.predict_wait_us(now_us, committed, pressure.executor_us.into());
         let rate = self.speed * (1.0 - (self.wait_us - TARGET_US) / WORK_OFF_US).clamp(0.25, 1.0);
         let elapsed_us = (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us);
@@ -138,11 +128,12 @@ mod tests {
 
     /// A calm second, and then `offered` bytes a microsecond for `span_us`, to executors of this `speed`.
     fn play(speed: u64, offered: u64, span_us: Micros) -> Run {
-        play_with_seals(speed, offered, span_us, 0)
+        play_with(speed, offered, span_us, (0, 0))
     }
 
-    /// After the calm second, they spend `seal_us` of each block on its seal.
-    fn play_with_seals(speed: u64, offered: u64, span_us: Micros, seal_us: Micros) -> Run {
+    /// After the calm second, they spend `seal_us` of each block on its seal, and a commit's batches reach them
+    /// `late_us` after it.
+    fn play_with(speed: u64, offered: u64, span_us: Micros, (seal_us, late_us): (Micros, Micros)) -> Run {
         let (mut pacer, mut load, mut run) = (Pacer::new(0, PACE_US), Load::new(1), Run::default());
         let mut news = VecDeque::from([Pressure::default(); NEWS_PACES]);
         let (mut commits, mut held, mut done) = (VecDeque::<(Micros, u64)>::new(), 0, Done::default());
@@ -162,8 +153,9 @@ mod tests {
             let wait_us = commits.front().and_then(|&(at_us, _)| now_us.checked_sub(at_us));
             load.note_backlog(now_us, wait_us);
             let is_sealing = now_us >= CALM_US && now_us % BLOCK_US < seal_us;
+            let due_us = now_us - if now_us >= CALM_US { late_us } else { 0 };
             for _ in 0..if is_sealing { 0 } else { speed * STEP_US / 1_000 } {
-                done.bytes += commits.pop_front_if(|(at_us, _)| *at_us <= now_us).map_or(0, |it| it.1);
+                done.bytes += commits.pop_front_if(|(at_us, _)| *at_us <= due_us).map_or(0, |it| it.1);
             }
             load.note_done(now_us, done);
             run.last_wait_us = wait_us.unwrap_or(0);
@@ -181,6 +173,12 @@ mod tests {
     }
 
     #[test]
+    fn executors_that_wait_for_their_batches_are_not_taken_for_slow() {
+        let run = play_with(300, 225, 200_000, (3_000, 2_000));
+        assert!(run.most_held_bytes < 225 * PACE_US, "{run:?}");
+    }
+
+    #[test]
     fn executors_far_faster_than_they_seem_lose_less_than_one_commits_time() {
         assert!(play(1_000, 900, 200_000).most_held_bytes < 900 * COMMIT_US);
     }
@@ -188,7 +186,7 @@ mod tests {
     #[test]
     fn long_seals_hold_a_steady_load_back_for_less_than_a_block() {
         for (speed, offered, seal_us) in [(100, 36, 40_000), (100, 50, 40_000), (200, 50, 60_000)] {
-            let run = play_with_seals(speed, offered, 5_000_000, seal_us);
+            let run = play_with(speed, offered, 5_000_000, (seal_us, 0));
             assert!(run.most_held_bytes < offered * BLOCK_US, "{speed} {offered} {run:?}");
         }
     }

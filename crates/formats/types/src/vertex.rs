@@ -88,9 +88,11 @@ pub struct Pressure {
     /// How far its executor trails its commits, and how far behind its fullest worker is.
     pub executor_us: u32,
     pub workers_ms: u16,
-    /// What its executor has lately run, and for how much of the time it had a commit to run.
+    /// What its executor has lately run.
     pub cost_per_ms: u16,
+    /// How fast it could run batches, if it never had to wait for one.
     pub bytes_per_10_us: u16,
+    /// For how much of the time it has had a commit to run.
     pub busy_percent: u8,
 }
 
