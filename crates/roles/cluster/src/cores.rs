@@ -3,8 +3,9 @@
 //! Twenty-one logs sync some ten thousand times a second. Where one core takes all of those
 //! interrupts, a thread that lands on it stands still for tens of milliseconds at a time.
 //!
-//! In a burst, executors and gateways hardly sleep. The kernel now and then puts two of them on one core,
-//! and one waits for milliseconds while other cores idle. So each gets a core that no other of them uses.
+//! Under load, executors, gateways and workers hardly sleep. The kernel now and then puts two of them on one core,
+//! and one waits for milliseconds while other cores idle. So each gets a core that no other of them uses. The venue
+//! goes no faster than its executors, so on a large machine nothing else uses theirs (`journal/sharing-one-machine.md`).
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -18,11 +19,15 @@ use tidewater_types::NodeId;
 
 /// A smaller machine cannot spare one.
 const LEAST_CORES: usize = 16;
+const LEAST_CORES_TO_SET_APART: usize = 28;
 
 #[derive(Default)]
 pub(crate) struct Cores {
     /// By process.
     pub reserved: BTreeMap<NodeId, usize>,
+    /// Where the nodes' other threads run, or none for anywhere.
+    pub shared: Vec<usize>,
+    /// Those that no executor or gateway has.
     pub others: Vec<usize>,
     /// A second cluster on the machine would choose the same cores, so it reserves none.
     _claim: Option<UnixDatagram>,
@@ -44,20 +49,27 @@ impl Cores {
         confine(&cores).ok()?;
 
         let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("tidewater-cores").ok()?).ok()?;
-        let busy = busiest(processes, usable / 2);
-        let others = cores.split_off(busy.len());
-        Some(Self { reserved: busy.into_iter().zip(cores).collect(), others, _claim: Some(claim) })
+        Some(Self { _claim: Some(claim), ..Self::deal(processes.collect(), cores, usable) })
     }
-}
 
-/// The processes with an executor, and the gateways too if all fit in `most` cores.
-pub(crate) fn busiest(processes: impl Iterator<Item = NodeId>, most: usize) -> Vec<NodeId> {
-    let mut busy: Vec<_> =
-        processes.filter(|it| matches!(it, NodeId::Primary(_) | NodeId::Gateway(_))).collect();
-    if busy.len() > most {
-        busy.retain(|it| matches!(it, NodeId::Primary(_)));
+    /// The kernel fills the lowest cores first, so the busiest threads get the highest.
+    pub(crate) fn deal(processes: Vec<NodeId>, mut free: Vec<usize>, usable: usize) -> Self {
+        let mut plan = Self::default();
+        let mut give = |is_its: fn(&NodeId) -> bool, most: usize| {
+            if plan.reserved.len() + processes.iter().copied().filter(is_its).count() <= most {
+                let cores = std::iter::from_fn(|| free.pop());
+                plan.reserved.extend(processes.iter().copied().filter(is_its).zip(cores));
+            }
+            free.clone()
+        };
+        let shared = give(|it| matches!(it, NodeId::Primary(_)), usable / 2);
+        let others = give(|it| matches!(it, NodeId::Gateway(_)), usable / 2);
+        if usable >= LEAST_CORES_TO_SET_APART {
+            give(|it| matches!(it, NodeId::Worker(..)), usable * 3 / 4);
+            plan.shared = shared;
+        }
+        Self { others, ..plan }
     }
-    busy
 }
 
 /// The core that has taken more than half of all devices' interrupts, if there is one.

@@ -48,7 +48,7 @@ impl LocalCluster {
         let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
         let cores = Cores::plan(file.processes()).unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
-        let spawner = Spawner::new(&executable, cores.reserved.clone())?;
+        let spawner = Spawner::new(&executable, &cores)?;
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),

@@ -13,8 +13,10 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tidewater_config::Folder;
-use tidewater_node::{Directives, Usage};
+use tidewater_node::{Directives, Usage, confine};
 use tidewater_types::{NodeId, codec};
+
+use crate::cores::Cores;
 
 /// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
 pub(crate) struct Spawner {
@@ -25,11 +27,18 @@ pub(crate) struct Spawner {
 }
 
 impl Spawner {
-    pub(crate) fn new(executable: &Path, cores: BTreeMap<NodeId, usize>) -> io::Result<Self> {
+    pub(crate) fn new(executable: &Path, cores: &Cores) -> io::Result<Self> {
         let ((commands, asked), (spawned, children)) = (bounded::<Command>(0), bounded(0));
-        let serve = move || asked.iter().try_for_each(|mut command| spawned.send(command.spawn()));
+        let shared = cores.shared.clone();
+        let serve = move || {
+            // The children inherit this. A failure costs only time.
+            if !shared.is_empty() {
+                confine(&shared).ok();
+            }
+            asked.iter().try_for_each(|mut command| spawned.send(command.spawn()))
+        };
         thread::Builder::new().name("spawner".to_owned()).spawn(serve)?;
-        Ok(Self { executable: executable.to_owned(), cores, commands, children })
+        Ok(Self { executable: executable.to_owned(), cores: cores.reserved.clone(), commands, children })
     }
 
     fn spawn(&mut self, folder: &Folder, node: NodeId) -> Result<Child> {

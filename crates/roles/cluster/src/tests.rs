@@ -113,15 +113,14 @@ fn only_a_core_that_takes_most_device_interrupts_is_avoided() {
 }
 
 #[test]
-fn gateways_get_cores_only_if_all_of_them_fit() {
-    let primaries = || ReplicaId::all().map(NodeId::Primary);
-    let others = || {
-        (0..8)
-            .map(|number| NodeId::Gateway(GatewayId(number)))
-            .chain([NodeId::Worker(ReplicaId(0), Shard(0))])
+fn each_role_gets_cores_only_if_all_of_it_fits_and_only_a_large_machine_sets_any_apart() {
+    let plan = |cores: usize| {
+        let gateways = (0..8).map(|number| NodeId::Gateway(GatewayId(number)));
+        let replicas = ReplicaId::all().flat_map(|it| [NodeId::Primary(it), NodeId::Worker(it, Shard(0))]);
+        let plan = crate::cores::Cores::deal(gateways.chain(replicas).collect(), (0..cores).collect(), cores);
+        (plan.reserved.len(), plan.shared.len(), plan.others.len())
     };
-    assert_eq!(crate::cores::busiest(primaries().chain(others()), 15).len(), 15);
-    assert_eq!(crate::cores::busiest(primaries().chain(others()), 14), primaries().collect::<Vec<_>>());
+    assert_eq!([16, 28, 32].map(plan), [(7, 0, 9), (14, 21, 21), (22, 25, 17)]);
 }
 
 #[test]
