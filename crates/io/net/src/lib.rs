@@ -26,7 +26,7 @@ mod watch;
 pub use admission::News;
 pub use clock::{mono_us, now};
 pub use emulation::{Faults, Limp};
-pub use net::{Event, Net, TURNS_PER_PACE};
+pub use net::{Event, Net, TURN_PER_WORK, TURNS_PER_PACE};
 pub use poller::{Poller, Readiness, Wake};
 pub use priority::give_way;
 pub use socket::{listen, network};

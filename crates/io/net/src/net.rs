@@ -24,6 +24,9 @@ use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
 /// A wake-up costs far more than a message does, so a loop with many senders takes its input this many
 /// times a pace.
 pub const TURNS_PER_PACE: u64 = 4;
+/// Much of a turn's work is the same however little has come. So a turn is drawn out to this many times its work, and to
+/// twice its usual length at most.
+pub const TURN_PER_WORK: u64 = 3;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -217,7 +220,9 @@ impl Net {
         let own_us = self.deadline_us();
         // Resting outside the poller also spares each sender the cost of waking this thread.
         if own_us > 0 && self.is_busy {
-            let rest_us = deadline_us.min(self.woke_us + self.rest_us).saturating_sub(mono_us());
+            let now_us = mono_us();
+            let turn_us = (TURN_PER_WORK * (now_us - self.woke_us)).clamp(self.rest_us, 2 * self.rest_us);
+            let rest_us = deadline_us.min(self.woke_us + turn_us).saturating_sub(now_us);
             thread::sleep(Duration::from_micros(rest_us));
         }
         self.poller.wait(deadline_us.min(own_us), &mut self.ready)?;
