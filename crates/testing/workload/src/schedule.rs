@@ -49,7 +49,8 @@ pub struct Schedule {
     population: Arc<Population>,
     senders: Vec<Sender>,
     bursts: Vec<BurstWalk>,
-    places: HashMap<Member, usize>,
+    /// By each sender's number in the workload: its place here, if it has one.
+    places: Vec<Option<u32>>,
     upcoming: BinaryHeap<Reverse<(Micros, Origin)>>,
     prices: Prices,
 }
@@ -97,7 +98,10 @@ impl Schedule {
             let mean_gap_us = 1e6 * group.mix.messages_per_draw() / population.rate_per_s(member);
             senders.push(Sender { member, random, markets, mean_gap_us, next_us: 0.0 });
         }
-        let places: HashMap<Member, usize> = members.iter().copied().zip(0..).collect();
+        let mut places = vec![None; population.members().count()];
+        for (&member, place) in members.iter().zip(0..) {
+            places[population.number(member) as usize] = Some(place);
+        }
         let bursts = population.workload.bursts().zip(0..);
         let mut bursts: Vec<BurstWalk> = bursts
             .filter(|((_, burst), _)| members.iter().any(|member| member.group == burst.group))
@@ -192,17 +196,21 @@ impl BurstWalk {
     }
 
     /// Moves on to the next draw of one of `places`, and returns when it is due.
-    fn step(&mut self, population: &Population, places: &HashMap<Member, usize>) -> Micros {
+    fn step(&mut self, population: &Population, places: &[Option<u32>]) -> Micros {
         let Burst { group, messages, over_us, ref mix } = self.burst;
+        let senders = population.workload.groups[group].senders;
+        let places = &places[population.number(Member { group, rank: 0 }) as usize..];
         while self.sent < messages {
-            let offset_us = u128::from(over_us) * u128::from(self.sent) / u128::from(messages);
+            let earlier = self.sent;
             let drawn = mix.kind_at(self.random.random());
             let kind = if self.sent + drawn.messages() > messages { Kind::Quote } else { drawn };
             self.sent += kind.messages();
-            self.rank = (self.rank + self.stride) % population.workload.groups[group].senders;
-            if let Some(&place) = places.get(&Member { group, rank: self.rank }) {
-                self.next = (place, kind);
-                return self.at_us + offset_us as Micros;
+            self.rank += self.stride;
+            self.rank -= if self.rank >= senders { senders } else { 0 };
+            if let Some(place) = places[self.rank as usize] {
+                self.next = (place as usize, kind);
+                return self.at_us
+                    + (u128::from(over_us) * u128::from(earlier) / u128::from(messages)) as Micros;
             }
         }
         Micros::MAX

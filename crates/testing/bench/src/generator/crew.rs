@@ -1,6 +1,6 @@
 //! Divides a process's senders over threads, and lays out each thread's senders and connections.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tidewater_config::ClusterFile;
 use tidewater_net::TURNS_PER_PACE;
@@ -125,7 +125,7 @@ impl Crew {
             }
         }
         for (signers, &(home, _)) in logins.into_iter().zip(&bundle.connections) {
-            let route = route(roster, group.api, &signers);
+            let route = route(group.api, &signers);
             self.lines.push(Line::new(route, home, Some(index), group.reads));
         }
         self.lines[first_line].feeds = feeds;
@@ -168,13 +168,13 @@ impl Crew {
         owners.sort_unstable_by_key(|owner| owner.number);
         owners.dedup_by_key(|owner| owner.number);
         if !owners.is_empty() {
-            let route = route(roster, Api::Binary, &owners);
+            let route = route(Api::Binary, &owners);
             self.lines.push(Line::new(route, bundle.connections[0].0, None, true));
         }
     }
 }
 
-fn route(roster: &Roster, api: Api, signers: &[Signer]) -> Arc<Route> {
-    let keys = signers.iter().map(|signer| roster.secret.key(signer.number)).collect();
-    Arc::new(Route { api, keys })
+fn route(api: Api, signers: &[Signer]) -> Arc<Route> {
+    let signers = signers.iter().map(|signer| signer.number).collect();
+    Arc::new(Route { api, signers, keys: OnceLock::new() })
 }

@@ -6,8 +6,9 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail, ensure};
 use tidewater_check::history::Recorder;
+use tidewater_net::TURN_PER_WORK;
 use tidewater_types::{Effect, Entry, Micros};
-use tidewater_workload::{Intent, Retry, RetryTo, RetryUntil, Schedule};
+use tidewater_workload::{Intent, Prices, Retry, RetryTo, RetryUntil, Schedule};
 
 use super::connections::Connections;
 use super::crew::{Crew, Cue};
@@ -21,14 +22,19 @@ const INSIST: Retry = Retry { after_us: 500_000, copies: 18, to: RetryTo::Same, 
 const RESTING_IN_FLIGHT: usize = 8192;
 /// Bounds on one turn, so that a thread that is behind still reads its replies.
 const DRAWS_PER_TURN: usize = 4096;
+/// So many wait for memory together.
+const DRAWS_AT_ONCE: usize = 16;
 const LOOK_UPS_PER_TURN: usize = 32;
 const HANG_UPS_PER_TURN: usize = 64;
+/// A busy thread draws a turn out to this many, so that more messages share a write. The wait counts as latency.
+const LONGEST_TURNS: Micros = 3;
 const TENDING_US: Micros = 5_000;
 
 pub(super) struct Driver {
     shared: Arc<Shared>,
     published: Arc<Mutex<Progress>>,
     schedule: Schedule,
+    prices: Prices,
     senders: usize,
     traders: Traders,
     connections: Connections,
@@ -51,6 +57,7 @@ impl Driver {
         let ledger = Ledger::new(policies, (crew.peak_per_s as usize).clamp(1 << 16, 1 << 22));
         Ok(Self {
             schedule: Schedule::new(shared.population.clone(), &crew.members),
+            prices: Prices::new(&shared.population.workload),
             senders: crew.members.len(),
             traders: Traders::new(shared.roster.clone(), crew.traders, thread),
             connections: Connections::new(crew.lines, ledger, shared.gateways.clone(), recorder)?,
@@ -112,12 +119,8 @@ impl Driver {
         loop {
             let now_us = clock::now_us();
             self.take_cues(start_us, now_us);
-            for _ in 0..DRAWS_PER_TURN {
-                if self.schedule.next_due_us().is_some_and(|due_us| start_us + due_us <= now_us)
-                    && let Some(intent) = self.schedule.next()
-                {
-                    self.act(intent, start_us + intent.due_us);
-                } else {
+            for _ in 0..DRAWS_PER_TURN / DRAWS_AT_ONCE {
+                if !self.draw(start_us, now_us) {
                     break;
                 }
             }
@@ -132,6 +135,22 @@ impl Driver {
         }
     }
 
+    /// Acts on the next few draws that are due. Says whether more may be.
+    fn draw(&mut self, start_us: Micros, now_us: Micros) -> bool {
+        let mut drawn = [None; DRAWS_AT_ONCE];
+        for intent in &mut drawn {
+            if self.schedule.next_due_us().is_none_or(|due_us| start_us + due_us > now_us) {
+                break;
+            }
+            *intent = self.schedule.next().inspect(|intent| self.traders.prefetch(intent));
+        }
+        for &intent in drawn.iter().flatten() {
+            self.prices.advance(intent.due_us);
+            self.act(intent, start_us + intent.due_us);
+        }
+        drawn[DRAWS_AT_ONCE - 1].is_some()
+    }
+
     /// Writes what is queued, and then reads until the next turn: at `wanted_us`, or sooner for timers.
     fn turn(&mut self, now_us: Micros, wanted_us: Micros) -> Result<()> {
         self.follow_up(now_us);
@@ -142,11 +161,13 @@ impl Driver {
         }
         self.connections.write()?;
         // A thread that is behind reads for as long as it wrote, or its replies would wait in its sockets.
-        let reading_us = clock::now_us().saturating_sub(now_us).max(self.turn_us / 2);
+        let writing_us = clock::now_us().saturating_sub(now_us);
+        let reading_us = writing_us.max(self.turn_us / 2);
+        let turn_us = (TURN_PER_WORK * writing_us).clamp(self.turn_us, LONGEST_TURNS * self.turn_us);
         let wanted_us = wanted_us.min(self.connections.next_timer_us()).min(self.next_tending_us);
         loop {
             let urgent = self.connections.has_work() || !self.to_hang_up.is_empty();
-            let deadline_us = (now_us + self.turn_us).max(if urgent { 0 } else { wanted_us });
+            let deadline_us = (now_us + turn_us).max(if urgent { 0 } else { wanted_us });
             self.connections.wait(deadline_us)?;
             self.connections.read(deadline_us.max(clock::now_us() + reading_us))?;
             if clock::now_us() >= deadline_us {
@@ -157,7 +178,7 @@ impl Driver {
 
     #[inline]
     fn act(&mut self, intent: Intent, due_us: Micros) {
-        self.traders.act(intent, &self.schedule, due_us, |message| {
+        self.traders.act(intent, &self.prices, due_us, |message| {
             send(&self.shared, &mut self.connections, message, due_us)
         });
     }

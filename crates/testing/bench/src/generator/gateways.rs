@@ -7,7 +7,7 @@ use std::io;
 use std::net::SocketAddr;
 use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, Once};
+use std::sync::{Arc, Mutex, Once, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -39,8 +39,10 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// What one of a workload's connections is made from, however often it is made.
 pub(super) struct Route {
     pub api: Api,
-    /// Deriving a key costs as much as signing with it, so it is done once.
-    pub keys: Vec<SigningKey>,
+    /// The roster's numbers for its senders' keys.
+    pub signers: Vec<u32>,
+    /// Deriving a key costs as much as signing with it, so it is done once, at the first dial.
+    pub keys: OnceLock<Vec<SigningKey>>,
 }
 
 struct Gateway {
@@ -183,7 +185,9 @@ impl Gateways {
             Api::Binary => Link::binary(stream),
             Api::WebSocket => Link::websocket(stream, address, self.catalog.clone())?,
         };
-        let mut awaited = route.keys.len();
+        let keys =
+            route.keys.get_or_init(|| route.signers.iter().map(|&it| self.roster.secret.key(it)).collect());
+        let mut awaited = keys.len();
         while awaited > 0 {
             for reply in timeout(SILENCE, exchange(&socket, &mut link)).await.context("it is silent")?? {
                 match reply {
@@ -193,7 +197,7 @@ impl Gateways {
                         let shown = link.stream.peer_certificate().context("it showed no certificate")?;
                         let message = login_message(&challenge, CertificateHash::of(shown));
                         link.send(&Request::Extend);
-                        for key in &route.keys {
+                        for key in keys {
                             link.send(&login(key, &message));
                         }
                     }

@@ -4,12 +4,12 @@
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
-use slab::Slab;
 use tidewater_check::history::{ConnectionId, CopyId};
 use tidewater_types::client::Verdict;
-use tidewater_types::{Action, Effect, Fate, GatewayId, Key, Micros, TimeInForce, cache};
+use tidewater_types::{Action, Effect, Fate, GatewayId, Key, Micros, TimeInForce};
 use tidewater_workload::{Retry, RetryUntil};
 
+use super::shelf::Shelf;
 use super::trader::Message;
 
 /// A key's place in the ledger. It is used again once the key is closed.
@@ -60,7 +60,7 @@ struct RetryQueue {
 }
 
 pub(super) struct Ledger {
-    flights: Slab<Flight>,
+    flights: Shelf<Flight>,
     /// The key and the connection of each unanswered copy, from `first_copy` on.
     copies: VecDeque<Option<(Slot, ConnectionId)>>,
     first_copy: u32,
@@ -75,7 +75,7 @@ impl Ledger {
     pub fn new(policies: impl IntoIterator<Item = Option<Retry>>, capacity: usize) -> Self {
         let queue = |policy: Retry| RetryQueue { policy, timers: touched_ring(capacity / 2) };
         Self {
-            flights: Slab::with_capacity(capacity),
+            flights: Shelf::with_capacity(capacity),
             copies: touched_ring(capacity),
             first_copy: 0,
             retries: policies
@@ -150,7 +150,7 @@ impl Ledger {
     #[inline]
     pub fn prefetch(&self, copy: CopyId) {
         if let Some(Some((slot, _))) = self.copies.get(copy.0.wrapping_sub(self.first_copy) as usize) {
-            self.flights.get(*slot as usize).inspect(|flight| cache::prefetch_all(*flight));
+            self.flights.prefetch(*slot as usize);
         }
     }
 

@@ -36,6 +36,7 @@ mod ledger;
 mod line;
 mod link;
 mod requote;
+mod shelf;
 mod trader;
 mod websocket;
 

@@ -8,9 +8,9 @@ use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
 use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::{
     AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Price, Rejection, SenderId, Side, Size,
-    TimeInForce,
+    TimeInForce, cache,
 };
-use tidewater_workload::{Intent, Kind, Prices, Schedule};
+use tidewater_workload::{Intent, Kind, Prices};
 
 use super::requote::Requoter;
 use crate::Roster;
@@ -41,6 +41,12 @@ pub(super) struct Trader {
 impl Trader {
     pub fn new(voices: Vec<Voice>) -> Self {
         Self { voices, live: Vec::new(), last_gone: None, ladders: Vec::new(), turn: 0 }
+    }
+
+    /// Which live order a draw names. It hardly moves when a few come or go, so it can be loaded ahead.
+    #[inline]
+    fn picked(&self, pick: u32) -> usize {
+        (pick as usize * self.live.len()) >> u32::BITS
     }
 
     /// An owner that minted agents trades through them only.
@@ -133,20 +139,20 @@ impl Traders {
         }
     }
 
+    /// Starts loading the order that this draw may take away.
+    #[inline]
+    pub fn prefetch(&self, intent: &Intent) {
+        let trader = &self.traders[intent.sender];
+        cache::prefetch(trader.live.as_ptr().wrapping_add(trader.picked(intent.pick)));
+    }
+
     /// Calls `send` with the message that `intent` stands for, or the two of a flash.
     #[inline]
-    pub fn act(
-        &mut self,
-        intent: Intent,
-        schedule: &Schedule,
-        due_us: Micros,
-        mut send: impl FnMut(Message),
-    ) {
+    pub fn act(&mut self, intent: Intent, prices: &Prices, due_us: Micros, mut send: impl FnMut(Message)) {
         let Intent { sender, kind, market, side, pick, .. } = intent;
         let key = self.fresh_key(due_us);
         let account = self.roster.accounts[intent.account as usize].0;
         let drawn = Live { key, voice: self.traders[sender].voice(pick), account, market, side };
-        let prices = schedule.prices();
         let (voice, action, removes) = match kind {
             Kind::Take | Kind::Probe => {
                 let lasts =
@@ -312,7 +318,7 @@ impl Traders {
     fn take_live(&mut self, sender: usize, pick: u32) -> Option<Live> {
         let trader = &mut self.traders[sender];
         while !trader.live.is_empty() {
-            let order = trader.live.swap_remove(pick as usize % trader.live.len());
+            let order = trader.live.swap_remove(trader.picked(pick));
             trader.last_gone = Some(order);
             let (word, bit) = position(order.key);
             if self.gone[word] & bit == 0 {
