@@ -48,13 +48,14 @@ pub fn prepare_for(bytes: usize) -> io::Result<()> {
 }
 
 /// Keeps this much free memory touched. It goes by whole chunks, since a burst asks for blocks of every size.
-pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
+pub fn stay_ahead_of_the_heap(megabytes: fn() -> usize, delay: Duration) -> io::Result<()> {
     // By the end of the delay the heap has left its first chunks, with parts of them still untouched.
     let start = next_address(64) / CHUNK_BYTES;
     let (mut touched, mut short_since) = (BTreeSet::from([start]), None);
     spawn(delay, move || {
         touch(start * CHUNK_BYTES, CHUNK_BYTES);
         loop {
+            let megabytes = megabytes();
             let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
             let short = !touched.contains(&(far / CHUNK_BYTES));
             short_since = short.then(|| short_since.unwrap_or_else(Instant::now));

@@ -137,7 +137,7 @@ pub fn serve_as_generator() -> Result<ExitCode> {
 /// A generator's heap grows in a burst, just as a node's does, and a pause there would count as latency.
 fn avoid_page_faults() -> Result<()> {
     memory::keep_freed_memory();
-    Ok(memory::stay_ahead_of_the_heap(128, std::time::Duration::ZERO)?)
+    Ok(memory::stay_ahead_of_the_heap(|| 128, std::time::Duration::ZERO)?)
 }
 
 fn conclude(args: &Args, report: &Report) -> Result<ExitCode> {

@@ -17,6 +17,8 @@ use crate::memory;
 const RESTART: Duration = Duration::from_secs(3);
 /// A loaded snapshot takes at least this much.
 const MEMORY_PER_SNAPSHOT_BYTE: usize = 3;
+/// What a cancel leaves in an executor's memory: its entry, its record and its key.
+const BYTES_PER_CANCEL: usize = 200;
 /// `EX_CONFIG`, for a node that would only stop again, or do harm.
 const DO_NOT_RESTART: u8 = 78;
 
@@ -75,16 +77,21 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
     if cluster.pace_us <= longest_pace_us {
         match args.name.0 {
-            NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(32, RESTART)?,
-            NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
+            NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(|| 32, RESTART)?,
+            NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(|| 150, RESTART)?,
             node => {
                 memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(cluster, node))?;
-                memory::stay_ahead_of_the_heap(90, Duration::ZERO)?;
+                memory::stay_ahead_of_the_heap(megabytes_for_a_burst, Duration::ZERO)?;
             }
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
     tidewater_node::run(cluster, args.name.0, options)
+}
+
+/// Every resting order may be cancelled at once.
+fn megabytes_for_a_burst() -> usize {
+    ((tidewater_node::resting_orders() * BYTES_PER_CANCEL) >> 20).clamp(32, 256)
 }
 
 fn exit_code(error: &anyhow::Error) -> ExitCode {

@@ -2,8 +2,8 @@
 
 use std::collections::VecDeque;
 
-use bytes::Bytes;
 use tidewater_types::batch::{Batch, LaneId, Tip};
+use tidewater_types::packed::PackedBatch;
 use tidewater_types::{Height, Micros};
 
 /// A batch is cut early at this size.
@@ -47,13 +47,15 @@ impl Author {
         self.tip.seq
     }
 
-    pub fn cut(&mut self, now_us: Micros, since: u64, watermark: Option<Height>) -> Batch {
-        let batch = Batch::new(self.lane, since, self.tip, watermark, Bytes::copy_from_slice(&self.body));
-        self.uncommitted.push_back((batch.tip.seq, now_us, self.body.len()));
-        self.uncommitted_bytes += self.body.len();
+    pub fn cut(&mut self, now_us: Micros, since: u64, watermark: Option<Height>) -> PackedBatch {
+        let batch = Batch::new(self.lane, since, self.tip, watermark, std::mem::take(&mut self.body).into());
+        let packed = PackedBatch::of(&batch);
+        self.uncommitted.push_back((batch.tip.seq, now_us, batch.body.len()));
+        self.uncommitted_bytes += batch.body.len();
+        // Nothing else holds the body, so its memory serves the next batch too.
+        (self.tip, self.body) = (batch.tip, batch.body.into());
         self.body.clear();
-        self.tip = batch.tip;
-        batch
+        packed
     }
 
     pub fn commit(&mut self, seq: u64) {

@@ -118,6 +118,18 @@ impl DuplicateFilter {
 
     #[inline]
     fn bucket(&mut self, key: Key) -> Option<&mut Bucket> {
-        self.buckets.get_mut((key.created() / BUCKET_MS).wrapping_sub(self.first) as usize)
+        let place = (key.created() / BUCKET_MS).wrapping_sub(self.first) as usize;
+        if self.buckets.get(place)?.listed.capacity() == 0 {
+            self.open(place);
+        }
+        self.buckets.get_mut(place)
+    }
+
+    /// A table that had to grow would cost twice as much, so it begins at the size of the one before.
+    #[cold]
+    fn open(&mut self, place: usize) {
+        let room = self.buckets[place.saturating_sub(1)].indexed.len();
+        self.buckets[place] =
+            Bucket { indexed: HashTable::with_capacity(room), listed: Vec::with_capacity(1) };
     }
 }

@@ -64,7 +64,7 @@ pub struct Worker {
     transits: BTreeMap<GatewayId, Transit>,
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
-    arrived: Vec<Batch>,
+    arrived: Vec<PackedBatch>,
     /// While the primary leads: the cancel batches that have arrived since it was last told.
     to_show: Option<Vec<Receipt>>,
     /// The watermark that the primary last heard.
@@ -302,11 +302,10 @@ impl Worker {
         if lane.shard != self.shard {
             tracing::warn!(?lane, seq = tip.seq, "dropped a batch of another shard");
         } else if self.batch_store.store(packed)? && current {
-            let batch = packed.unpack()?;
-            if !self.has_ended(batch.lane) {
-                self.intake.observe(now_us, &batch);
+            if !self.has_ended(lane) {
+                self.intake.observe(now_us, &packed.unpack()?);
             }
-            self.pass_on(batch);
+            self.pass_on(packed);
         }
         Ok(())
     }
@@ -332,15 +331,15 @@ impl Worker {
     }
 
     /// For a batch that has just been stored, and is not committed.
-    fn pass_on(&mut self, batch: Batch) {
-        let Batch { lane, tip, watermark, .. } = batch;
+    fn pass_on(&mut self, packed: &PackedBatch) {
+        let Batch { lane, tip, watermark, .. } = packed.0;
         if let Some(to_show) = &mut self.to_show
             && lane.kind != LaneKind::Orders
             && self.batch_store.tip(lane) >= tip.seq
         {
-            to_show.push(Receipt { lane, tip, watermark, bytes: batch.body.len() as u32 });
+            to_show.push(Receipt { lane, tip, watermark, bytes: packed.unpacked_bytes() as u32 });
         }
-        self.arrived.push(batch);
+        self.arrived.push(packed.clone());
     }
 
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
@@ -396,10 +395,9 @@ impl Worker {
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
-                let batch = author.cut(now_us, since, watermark);
-                let packed = PackedBatch::of(&batch);
+                let packed = author.cut(now_us, since, watermark);
                 assert!(self.batch_store.store(&packed)?, "a lane has one batch at each place");
-                self.pass_on(batch);
+                self.pass_on(&packed);
                 out.multicast(self.peers(), ToWorker::Batch { batch: packed });
                 if round {
                     self.cut_due_us = now_us + self.timers.pace_us;
@@ -575,7 +573,7 @@ impl Machine for Worker {
             self.stream_due_us = now_us + self.timers.pace_us;
             out.multicast(
                 self.streams.iter().copied(),
-                ToExecutor::Batches(std::mem::take(&mut self.arrived)),
+                ToExecutor::PackedBatches(std::mem::take(&mut self.arrived)),
             );
         }
         if now_us >= self.usage_due_us + self.timers.pace_us {

@@ -91,6 +91,11 @@ impl Routed {
         signatory: Option<&Signatory>,
         writer: &mut impl io::Write,
     ) -> io::Result<()> {
+        if let (Some(attempt), None) = (attempt, signatory)
+            && let Some(written) = Self::write_common((gateway, stamp, attempt), entry, writer)
+        {
+            return written;
+        }
         (gateway, stamp, entry.sender, entry.key).serialize(writer)?;
         if let Some(attempt) = attempt {
             writer.write_all(&attempt.to_bytes())?;

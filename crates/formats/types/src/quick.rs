@@ -82,6 +82,22 @@ impl Routed {
         })
     }
 
+    /// As [`Self::write`], if the entry is an order or a cancel.
+    #[inline]
+    pub(crate) fn write_common(
+        (gateway, stamp, attempt): (GatewayId, Stamp, Attempt),
+        entry: &Entry,
+        writer: &mut impl io::Write,
+    ) -> Option<io::Result<()>> {
+        let mut bytes = [0; MOST_BYTES];
+        let head = Cursor::new(&mut bytes).put(gateway.0.to_le_bytes()).put(stamp.0.to_le_bytes());
+        head.put(entry.sender.0.to_le_bytes()).put(entry.key.0).put(attempt.to_bytes()).action(
+            &entry.action,
+            #[inline(always)]
+            |cursor| cursor.write_to(writer),
+        )
+    }
+
     /// Replaces the attempt of an encoded entry that has one.
     #[inline]
     pub fn rewrite(encoded: &mut [u8], attempt: Attempt) {

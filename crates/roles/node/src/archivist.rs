@@ -1,7 +1,7 @@
 //! Runs an executor's archivist on a thread of its own.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::thread;
 use std::time::Duration;
 
@@ -21,6 +21,13 @@ use crate::shutdown::Shutdown;
 
 /// How long an ending process waits for the archivist's last writes.
 const CLOSING: Duration = Duration::from_secs(10);
+
+static RESTING_ORDERS: AtomicUsize = AtomicUsize::new(0);
+
+/// In the books of this process's executor.
+pub fn resting_orders() -> usize {
+    RESTING_ORDERS.load(Relaxed)
+}
 
 /// Wakes the archivist's thread. Its disk needs this before there is such a thread.
 pub(crate) struct Bell {
@@ -95,6 +102,7 @@ impl Machine for WithArchivist {
 
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let again_us = self.executor.poll(now, out)?;
+        RESTING_ORDERS.store(self.executor.resting_orders(), Relaxed);
         if self.executor.take_has_sent() {
             (self.ring)();
         }

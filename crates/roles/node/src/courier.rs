@@ -183,6 +183,8 @@ impl StandIn {
 
 impl Machine for StandIn {
     fn handle_message(&mut self, _: Now, from: NodeId, message: Message, _: &mut Outbox) {
+        let message =
+            if let Message::Executor(message) = message { message.unpacked().into() } else { message };
         self.gathered.push(Input::Message(from, message));
     }
 

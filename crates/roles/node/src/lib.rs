@@ -36,6 +36,7 @@ use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use admin::Report;
+pub use archivist::resting_orders;
 use driver::Driver;
 use epochs::Epochs;
 pub use finalize::Finalize;

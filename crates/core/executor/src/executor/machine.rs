@@ -19,6 +19,10 @@ impl Drain for Executor {
 }
 
 impl Executor {
+    pub fn resting_orders(&self) -> usize {
+        self.runner.engine.live().map_or(0, |engine| engine.resting_orders())
+    }
+
     /// Sends a gateway that asks about keys all that their fates will not show.
     fn tell_again(&mut self, asker: NodeId, keys: &[(SenderId, Key)], out: &mut Outbox) {
         if let NodeId::Gateway(gateway) = asker {
@@ -31,6 +35,7 @@ impl Executor {
 impl Machine for Executor {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
         let Message::Executor(message) = message else { return };
+        let message = message.unpacked();
         let context = &mut Context { now_us: now.mono_us, links: &self.links, out };
         match message {
             ToExecutor::Attach(attached) => {

@@ -9,6 +9,7 @@ use crate::batch::{Batch, LaneId};
 use crate::block::BlockHeader;
 use crate::dag::Anchor;
 use crate::login::Generation;
+use crate::packed::PackedBatch;
 use crate::query::Query;
 use crate::replay::Replay;
 use crate::venue::Identity;
@@ -34,7 +35,7 @@ pub enum ToExecutor {
     StoreSnapshot {
         base: u64,
     },
-    /// From a worker: batches as they arrive, committed or not.
+    /// What [`Self::unpacked`] makes of `PackedBatches`.
     Batches(Vec<Batch>),
     /// As [`super::ToWorker::Fetched`].
     Fetched {
@@ -113,6 +114,20 @@ pub enum ToExecutor {
     DiskLow(bool),
     /// From a gateway to a relay: cut blocks and tickers down to these topics.
     Follow(super::Follow),
+    /// From a worker: batches as they arrive, committed or not.
+    PackedBatches(Vec<PackedBatch>),
+}
+
+impl ToExecutor {
+    /// Work that another thread may spare the executor's. A batch that does not unpack is left out, and so fetched.
+    pub fn unpacked(self) -> Self {
+        match self {
+            Self::PackedBatches(batches) => {
+                Self::Batches(batches.iter().flat_map(PackedBatch::unpack).collect())
+            }
+            other => other,
+        }
+    }
 }
 
 /// The answer to [`ToExecutor::NeedHeader`].

@@ -31,7 +31,7 @@ pub enum ToWorker {
     Fetch { lane: LaneId, from: u64, to: u64 },
     /// The start of what a `Fetch` asked for, up to a size limit. Empty if the sender lacks `from`.
     Fetched { lane: LaneId, batches: Vec<Batch> },
-    /// From an executor: start or stop sending [`ToExecutor::Batches`] for all that arrives from now on.
+    /// From an executor: start or stop sending [`ToExecutor::PackedBatches`] for all that arrives from now on.
     Stream(bool),
     /// From its executor, when the link comes up and at each change, or in answer to `AskSettings`.
     Policy(Policy),
