@@ -1,5 +1,6 @@
 use std::backtrace::{Backtrace, BacktraceStatus};
 use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
@@ -32,6 +33,10 @@ pub struct Args {
     /// For a primary, once: start the venue in a new epoch, although too few replicas remain to prove that it is safe
     #[arg(long)]
     force_start: bool,
+    /// For a primary or a follower: the most threads that its engine uses while it is behind. It has work for five
+    /// [default: half of its share of the machine's cores]
+    #[arg(long, env = "TIDEWATER_THREADS")]
+    threads: Option<NonZeroUsize>,
     #[arg(long, hide = true)]
     launched: bool,
     #[arg(long, hide = true)]
@@ -85,7 +90,12 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
             }
         }
     }
-    let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
+    let options = Options {
+        launched: args.launched,
+        force_start: args.force_start,
+        core: args.core,
+        threads: args.threads,
+    };
     tidewater_node::run(cluster, args.name.0, options)
 }
 

@@ -18,7 +18,7 @@ use crate::controls::Controls;
 use crate::fences::Fences;
 use crate::keys::{Keys, RetiredKeys};
 use crate::markets::Markets;
-use crate::messages::SealQueues;
+use crate::messages::{Lean, SealQueues};
 use crate::policy::VersionedPolicy;
 use crate::risk::{Risk, RiskPass};
 use crate::shares::FairShares;
@@ -47,6 +47,7 @@ pub struct Engine {
     pub(crate) later_rules: Option<Rules>,
     /// Not state.
     pub(crate) refusals: Vec<Refused>,
+    pub(crate) lean: Lean,
 }
 
 impl Engine {
@@ -80,6 +81,7 @@ impl Engine {
             queues: SealQueues::default(),
             later_rules: None,
             refusals: Vec::new(),
+            lean: Lean::default(),
         }
     }
 

@@ -51,6 +51,7 @@ mod books;
 mod changes;
 mod clock;
 mod controls;
+mod crew;
 mod engine;
 mod fences;
 mod import;
@@ -71,6 +72,7 @@ mod store;
 mod successor;
 
 pub use changes::{Changes, Watch};
+pub use crew::{Crew, Helpers};
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use messages::Applied;

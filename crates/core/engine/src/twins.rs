@@ -4,12 +4,12 @@
 //! has large sweeps, overdue timers, refusals, takes that are cut or wait, and rows that are dropped. `TWIN_SEEDS=100000` runs more.
 
 mod copy;
+mod lean;
 mod rough;
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
-use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::detail::Detail;
 use tidewater_types::query::{Answer, Query};
@@ -91,35 +91,6 @@ fn nothing_that_a_snapshot_leaves_out_reaches_a_block() {
                 assert_same(account_views(&engine), account_views(twin));
                 assert_same(market_views(&engine), market_views(twin));
             }
-        }
-    });
-}
-
-/// One twin decodes every entry, loads nothing ahead and never takes the short way.
-#[test]
-fn the_lean_path_makes_the_same_blocks_and_notices_as_the_full_rules() {
-    for_each_seed(300, |seed| {
-        let mut rough = Rough::new(seed);
-        let [mut lean, mut full] = [(); 2].map(|()| Engine::new(&genesis()));
-        for _ in 0..BLOCKS {
-            let Input { commits, epoch, seal } = rough.block();
-            for (time, batch) in commits {
-                // A batch keeps waits only roughly.
-                let batch: Vec<Routed> = borsh::from_slice(&borsh::to_vec(&batch).unwrap()).unwrap();
-                let mut told = Vec::new();
-                lean.advance(time);
-                lean.apply(&batch, &mut |gateway, notice| told.push((gateway, notice.key, notice.fate)));
-                full.advance(time);
-                let run = |it: &Routed| {
-                    Some((it.gateway, it.entry.key, full.run_in_full(it, &Default::default())?))
-                };
-                assert_same(told, batch.iter().filter_map(run));
-                assert_same(lean.take_refusals(), full.take_refusals());
-            }
-            let end = Input { commits: Vec::new(), epoch, seal };
-            let [block, fulls] = [&mut lean, &mut full].map(|engine| play(engine, &end));
-            assert_same(records(&block), records(&fulls));
-            assert_eq!(block.header, fulls.header);
         }
     });
 }

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use tidewater_archivist::{
     Archivist, Borrowed, Conditions, Event, Forks, HEAVY_PER_S, Loaded, Queue, Report, Request, Start,
 };
+use tidewater_engine::Crew;
 use tidewater_runner::{Progress, Runner, Sealed};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
@@ -56,6 +57,7 @@ pub struct Executor {
     is_draining: bool,
     feed: Box<dyn Feed>,
     runner: Runner,
+    crew: Crew,
     /// To the archivist, with what it last said and what it was last told.
     queue: Queue,
     report: Report,
@@ -147,6 +149,7 @@ impl Executor {
             is_draining: false,
             feed,
             runner,
+            crew: Crew::default(),
             surge: Surge::default(),
             notices: Notices::default(),
             requests: Requests::new(),
@@ -168,6 +171,11 @@ impl Executor {
         self
     }
 
+    /// The threads that its engine may use.
+    pub fn with_crew(self, crew: Crew) -> Self {
+        Self { crew, ..self }
+    }
+
     /// Whether the archivist has been sent anything since the last call, and so must be polled.
     pub fn take_has_sent(&mut self) -> bool {
         self.queue.take_has_sent()
@@ -185,6 +193,9 @@ impl Executor {
 
     /// Runs committed work for a short while, and says whether more may be ready.
     fn execute(&mut self, now_us: Micros, out: &mut Outbox) -> Result<bool, Halt> {
+        self.crew.set_behind(self.feed.has_backlog());
+        // A snapshot, or a change of rules, brings another engine.
+        self.runner.engine.live_mut().into_iter().for_each(|engine| engine.set_crew(self.crew.clone()));
         let (mut work, mut sealed) = (0, None);
         let more = loop {
             let mut notify = |gateway, notice, quiet| self.notices.push(gateway, notice, quiet);

@@ -72,7 +72,7 @@ impl AnyEngine {
     pub fn apply<'a>(
         &mut self,
         bodies: impl Iterator<Item = &'a Bytes>,
-        notify: &mut impl FnMut(GatewayId, Notice),
+        notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> (usize, u64) {
         // Every node holds the same bytes, so all stop at the same entry of a malformed body.
         let report = |error| tracing::error!(%error, "a batch is malformed");

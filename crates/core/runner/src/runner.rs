@@ -12,8 +12,8 @@ use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Done, Notice, Replay, Step, ToGateway};
 use tidewater_types::{GatewayId, Key, SenderId, codec};
 
-/// Batches run together up to this size, since the engine overlaps the cache misses of those that do.
-const GROUP_BYTES: usize = 24 << 10;
+/// Batches run together up to this size, since the engine shares out the work of those that do.
+const GROUP_BYTES: usize = 160 << 10;
 
 /// The steps that lead up to `anchor`. If it raises the height, a seal follows them.
 pub struct Job {
@@ -115,7 +115,7 @@ impl Runner {
     pub fn step(
         &mut self,
         next_job: impl FnOnce() -> Option<Job>,
-        notify: &mut impl FnMut(GatewayId, Notice, bool),
+        notify: &mut (impl FnMut(GatewayId, Notice, bool) + Send),
     ) -> Result<Progress, SwitchError> {
         if self.job.is_none()
             && let Some(job) = next_job()
@@ -125,6 +125,7 @@ impl Runner {
                 self.listed = self.done();
             }
             self.engine.follow(job.anchor.rules, self.done.is_empty())?;
+            self.engine.live().inspect(|engine| engine.expect(job.steps.iter().map(Step::bytes).sum()));
             self.job = Some(job);
         }
         let Some(job) = &mut self.job else { return Ok(Progress::Idle) };

@@ -16,6 +16,19 @@ pub fn prefetch<T>(value: *const T) {
     let _ = value;
 }
 
+/// As [`prefetch`], for a line that another core may have read, and that this one is about to write.
+#[inline(always)]
+pub fn prefetch_to_write<T>(value: *const T) {
+    #[cfg(target_arch = "x86_64")]
+    #[allow(unsafe_code)]
+    // SAFETY: as above. A processor that lacks the instruction passes over it. No stable intrinsic gives it.
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) value.addr(), options(nomem, nostack, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    let _ = value;
+}
+
 /// As [`prefetch`], for every line of `value`.
 #[inline(always)]
 pub fn prefetch_all<T>(value: &T) {

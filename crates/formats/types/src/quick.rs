@@ -17,7 +17,7 @@ pub(crate) use self::records::Records;
 use crate::action::SelfTrade;
 use crate::attempt::Attempt;
 use crate::balance::{BalanceChange, Cause};
-use crate::batch::{Routed, SIGNATORY_TAG};
+use crate::batch::{Plain, PlainKind, Routed, SIGNATORY_TAG};
 use crate::block::{Fill, OrderRef, Party, Removal};
 use crate::login::Signatory;
 use crate::stamp::Stamp;
@@ -165,10 +165,28 @@ impl<'a> Cursor<'a> {
     #[inline(always)]
     pub fn ran(self, entry: &Entry, account: Option<AccountId>, effect: Effect) -> Option<usize> {
         let head = self.put([RAN_TAG]).put(entry.sender.0.to_le_bytes()).put(entry.key.0);
-        let cursor = head.action(&entry.action, |cursor| cursor)?;
+        head.action(&entry.action, |cursor| cursor)?.outcome(account, effect)
+    }
+
+    /// Likewise, for an entry that has not been decoded. `kind` is its own.
+    #[inline(always)]
+    pub fn ran_plain(
+        self,
+        (plain, kind): (&Plain, PlainKind),
+        account: Option<AccountId>,
+        effect: Effect,
+    ) -> Option<usize> {
+        let (head, action) =
+            (self.put([RAN_TAG]).put(plain.sender().0.to_le_bytes()).put(plain.key().0), plain.action(kind));
+        head.bytes[head.len..][..action.len()].copy_from_slice(action);
+        Self { len: head.len + action.len(), ..head }.outcome(account, effect)
+    }
+
+    #[inline(always)]
+    fn outcome(self, account: Option<AccountId>, effect: Effect) -> Option<usize> {
         let cursor = match account {
-            Some(account) => cursor.put([1]).put(account.0.to_le_bytes()),
-            None => cursor.put([0]),
+            Some(account) => self.put([1]).put(account.0.to_le_bytes()),
+            None => self.put([0]),
         };
         let cursor = match effect {
             Effect::Placed { market, filled, resting } => cursor

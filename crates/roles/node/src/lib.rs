@@ -23,6 +23,7 @@ mod stop;
 mod throttles;
 mod usage;
 
+use std::num::NonZeroUsize;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -58,6 +59,8 @@ pub struct Options {
     pub force_start: bool,
     /// The core for the process's busiest thread, which in a primary is its executor's.
     pub core: Option<usize>,
+    /// The most threads for an engine. By default, as suits the machine.
+    pub threads: Option<NonZeroUsize>,
 }
 
 /// Runs `node` until SIGTERM, or until it cannot go on.

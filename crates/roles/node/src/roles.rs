@@ -69,6 +69,7 @@ pub(crate) fn run(
                 Role::Replica(replica),
                 cluster.history,
                 disk_waking(&mut driver, bell.ring.clone())?,
+                options,
             )?;
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
@@ -94,8 +95,14 @@ pub(crate) fn run(
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            let (executor, mut archivist) =
-                executor(cluster, node, role, history, disk_waking(&mut driver, bell.ring.clone())?)?;
+            let (executor, mut archivist) = executor(
+                cluster,
+                node,
+                role,
+                history,
+                disk_waking(&mut driver, bell.ring.clone())?,
+                options,
+            )?;
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
                 .map_err(|it| Stop::for_good(it.into()))?;
@@ -127,12 +134,20 @@ fn open_store(cluster: &ClusterFile, epoch: Epoch) -> Result<Option<Arc<dyn tide
     Ok(Some(Arc::new(StoreFrom { store: bucket.of_venue(&cluster.genesis()), epoch })))
 }
 
+fn suitable_threads(cluster: &ClusterFile, node: NodeId) -> usize {
+    let here = &cluster.nodes_by_host()[cluster.host(node)];
+    tidewater_threads::suitable(
+        here.iter().filter(|it| matches!(it, NodeId::Executor(_) | NodeId::Follower(_))).count(),
+    )
+}
+
 fn executor(
     cluster: &ClusterFile,
     node: NodeId,
     role: Role,
     history: Retention,
     disk: Box<RealDisk>,
+    options: Options,
 ) -> Result<(Executor, Archivist)> {
     let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
     let folder = cluster.folder.data(node);
@@ -140,6 +155,8 @@ fn executor(
     let index = tidewater_index::OnDisk::new(folder.join("index")).discarding(discards);
     let (executor, archivist) = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?;
     let executor = executor.restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default());
+    let threads = options.threads.map_or_else(|| suitable_threads(cluster, node), usize::from);
+    let executor = executor.with_crew(tidewater_threads::start(threads)?);
     let archivist = archivist.with_index(Box::new(index), rank);
     Ok((
         executor,

@@ -78,6 +78,7 @@
 
 mod agenda;
 mod clients;
+mod crews;
 mod disks;
 mod nemesis;
 mod network;

@@ -35,7 +35,11 @@ impl Access {
 
     /// Makes the timers that are still due overdue.
     pub fn note_overdue(&mut self, now: UnixMillis) {
-        self.overdue_before = if self.senders.switches.any_due() || self.grants.any_due() { now } else { 0 };
+        self.overdue_before = if self.any_due() { now } else { 0 };
+    }
+
+    pub fn any_due(&self) -> bool {
+        self.senders.switches.any_due() || self.grants.any_due()
     }
 
     /// Disarms the sender's switch if it is overdue, and returns its time.

@@ -11,7 +11,7 @@ use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, U
 use super::versions::Versions;
 use crate::clock::Timers;
 use crate::limits::MAX_GRANTS_PER_OWNER;
-use crate::store::{Bits, Keyed, Row, Table};
+use crate::store::{Bits, Keyed, Row, Table, prefetch};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct GrantTerms {
@@ -67,6 +67,8 @@ pub struct Grants {
     agents: BTreeMap<(SenderId, SenderId), u32>,
     /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
     owners: Bits,
+    /// By account: one agent whose listed grant covers every market and has no limits, or the operator for none.
+    unrestricted: Vec<SenderId>,
     pub versions: Versions,
 }
 
@@ -88,6 +90,19 @@ impl Grants {
     /// Of the grant in force.
     pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&GrantTerms> {
         self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
+    }
+
+    /// If so, the grant is in force, covers every market and has no limits. It reads no row.
+    #[inline(always)]
+    pub fn is_surely_unrestricted(&self, account: AccountId, agent: SenderId) -> bool {
+        self.unrestricted.get(account.0 as usize) == Some(&agent)
+            && agent != SenderId::OPERATOR
+            && !self.any_due()
+    }
+
+    #[inline(always)]
+    pub fn prefetch_unrestricted(&self, account: AccountId) {
+        prefetch(self.unrestricted.as_ptr().wrapping_add(account.0 as usize));
     }
 
     /// Whether the grant has expired, and its orders wait for their turn to be removed.
@@ -193,6 +208,11 @@ impl Grants {
         if let Some(terms) = &grant.terms {
             terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
             self.in_force.insert((account, agent));
+            if terms.markets.is_empty() && terms.limits.is_none() {
+                self.unrestricted
+                    .resize(self.unrestricted.len().max(account.0 as usize + 1), SenderId::OPERATOR);
+                self.unrestricted[account.0 as usize] = agent;
+            }
             *self.counts.entry(grant.owner).or_default() += 1;
         } else {
             self.ended.insert((grant.latest.deadline(), account, agent));
@@ -209,6 +229,9 @@ impl Grants {
                 self.expiries.remove(terms.grantor, at, (account, agent));
             }
             self.in_force.remove(&(account, agent));
+            if self.unrestricted.get(account.0 as usize) == Some(&agent) {
+                self.unrestricted[account.0 as usize] = SenderId::OPERATOR;
+            }
             self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
             self.versions.outdate(account);
         } else {

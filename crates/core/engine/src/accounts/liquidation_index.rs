@@ -3,16 +3,20 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, VecDeque};
 
+use tidewater_types::cache::prefetch_all;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::account::{Guard, Position, closable};
+use crate::limits::sized;
 use crate::markets::{Leverage, Market};
 use crate::store::{Heap, Places, Slot, Tally, prefetch};
 
 /// Changes between one step of loading a change's memory and the next.
 const AHEAD: usize = 3;
-/// As deep as the sizes of 300,000 positions.
 const STEPS: usize = 4;
+/// That of the sizes of 300,000 positions.
+const DEPTH: usize = 4;
+const RESIZED_TOGETHER: usize = sized(128, 3);
 
 type ByPrice = Heap<Reverse<(i64, AccountId)>>;
 
@@ -24,11 +28,28 @@ struct Holders {
     /// Those that guard the maintenance margin of a tier, since a lot's health depends on that.
     by_tier: BTreeMap<Leverage, ByPrice>,
     /// By account.
-    sizes: Tally,
+    sizes: Box<Tally>,
+    /// Sizes that have yet to be set. Only deleveraging reads them, and many together cost little more than one.
+    resized: Vec<(u32, u64)>,
     lots: u64,
 }
 
 impl Holders {
+    fn resize(&mut self, account: AccountId, lots: u64) {
+        self.resized.push((account.0, lots));
+        if self.resized.len() >= RESIZED_TOGETHER {
+            self.sizes();
+        }
+    }
+
+    fn sizes(&mut self) -> &mut Tally {
+        for depth in 1..DEPTH {
+            self.resized.iter().for_each(|&(account, _)| self.sizes.prefetch(account, depth));
+        }
+        self.resized.drain(..).for_each(|(account, lots)| _ = self.sizes.set(account, lots));
+        &mut self.sizes
+    }
+
     #[inline]
     fn heap(&mut self, (guard, tier): (Guard, Leverage)) -> &mut ByPrice {
         match guard {
@@ -117,7 +138,7 @@ impl LiquidationIndex {
                 holders.heap(old).remove(&mut self.price_places, position);
             }
             if before != after {
-                holders.sizes.set(account.0, 0);
+                holders.resize(account, 0);
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
@@ -125,27 +146,32 @@ impl LiquidationIndex {
                 let rank = Reverse((liquidation_price, account));
                 holders.heap(new).set(&mut self.price_places, position, rank);
             }
-            holders.sizes.set(account.0, change.lots);
+            holders.resize(account, change.lots);
         }
     }
 
     fn prefetch(&self) {
         for step in 0..STEPS {
             let Some(change) = self.changes.get((STEPS - step) * AHEAD) else { continue };
-            let Change { position, account, market, before, after, .. } = *change;
+            let Change { position, market, before, after, .. } = *change;
             for side in [before, after.filter(|_| after != before)].into_iter().flatten() {
                 let holders = self.holders(market, side);
-                holders.sizes.prefetch(account.0, step);
                 let heap = &holders.by_price[Guard::Maintenance as usize];
                 match step {
+                    0 => prefetch_all(holders),
+                    3 => prefetch(holders.resized.as_ptr_range().end),
                     _ if change.liquidation_price.is_none() => {}
-                    0 => prefetch(heap),
                     1 => self.price_places.prefetch(position),
                     2 => heap.prefetch(&self.price_places, position),
                     _ => {}
                 }
             }
         }
+    }
+
+    /// Starts loading what each seal reads of every market.
+    pub fn prefetch_most_exposed(&self) {
+        self.markets.iter().flatten().flat_map(|holders| &holders.by_price).for_each(Heap::prefetch_least);
     }
 
     pub(super) fn is_balanced(&self) -> bool {
@@ -225,7 +251,7 @@ impl LiquidationIndex {
         read: impl FnOnce(&Tally) -> R,
     ) -> R {
         self.catch_up(usize::MAX);
-        let sizes = &mut self.markets[usize::from(market.0)][side as usize].sizes;
+        let sizes = self.markets[usize::from(market.0)][side as usize].sizes();
         let hidden = Vec::from_iter(passed.iter().map(|account| (account.0, sizes.set(account.0, 0))));
         let result = read(sizes);
         hidden.into_iter().for_each(|(account, lots)| _ = sizes.set(account, lots));

@@ -40,7 +40,8 @@ pub use self::pool::Pool;
 use self::settings::Setting;
 use self::treasury::Treasury;
 use crate::markets::{MILLION, Market, Markets};
-use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, prefetch};
+use crate::pipeline::Prefetch;
+use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, prefetch, prefetch_to_write};
 
 /// A pool's equity in millionths of its maintenance margin, and the pool. The worst sort first.
 pub type Rank = (i32, Pool);
@@ -292,8 +293,14 @@ impl Accounts {
     /// No more than its cross pool's free margin, and exactly that if it is below `wanted`. It seldom reads a position.
     #[inline(always)]
     pub fn least_free(&mut self, markets: &Markets, account: AccountId, wanted: i128) -> i128 {
-        let known = self.margins[account.0].least_free(markets).filter(|&free| free >= wanted);
+        let known = self.known_free(markets, account, wanted);
         known.unwrap_or_else(|| self.standing(markets, account.into()).free())
+    }
+
+    /// Likewise, if that needs no position to be read.
+    #[inline(always)]
+    pub fn known_free(&self, markets: &Markets, account: AccountId, wanted: i128) -> Option<i128> {
+        self.margins[account.0].least_free(markets).filter(|&free| free >= wanted)
     }
 
     /// The pool's standing, for a caller that cannot keep it.
@@ -489,6 +496,25 @@ impl Accounts {
     #[inline(always)]
     pub fn prefetch_margin(&self, account: AccountId) {
         self.margins.prefetch(account.0);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_margin_to_write(&self, account: AccountId) {
+        self.margins.prefetch_by(account.0, prefetch_to_write);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_owner(&self, account: AccountId) {
+        self.accounts.prefetch_row(account.0);
+    }
+}
+
+/// An account that is to be appraised.
+impl Prefetch<Accounts> for AccountId {
+    type Notes = ();
+
+    fn prefetch(&self, accounts: &Accounts, stage: usize, (): &mut ()) {
+        accounts.prefetch_appraisal(*self, stage.max(1));
     }
 }
 

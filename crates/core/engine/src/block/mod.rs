@@ -4,7 +4,7 @@ mod body;
 mod details;
 mod meter;
 
-use std::mem::{self, ManuallyDrop};
+use std::mem;
 
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::batch::{Plain, PlainKind};
@@ -159,12 +159,17 @@ impl OpenBlock {
 
     /// Writes a [`Record::Ran`] of a plain entry, which so is never built in memory.
     #[inline(always)]
-    pub fn ran_plain(&mut self, (plain, kind): (&Plain, PlainKind), account: AccountId, effect: Effect) {
+    pub fn ran_plain(
+        &mut self,
+        (plain, kind): (&Plain, PlainKind),
+        account: Option<AccountId>,
+        effect: Effect,
+    ) {
         let is_written = self.body.try_append(
             #[inline(always)]
-            |cursor| cursor.ran(&ManuallyDrop::new(plain.decode(kind)).entry, Some(account), effect),
+            |cursor| cursor.ran_plain((plain, kind), account, effect),
         );
-        assert!(is_written, "it placed or cancelled an order");
+        assert!(is_written, "it placed or cancelled an order, or was rejected");
         self.executed += 1;
     }
 

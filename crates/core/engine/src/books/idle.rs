@@ -5,6 +5,8 @@
 //! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
 
 use super::Trading;
+use super::stakes::Stakes;
+use crate::accounts::Accounts;
 use crate::limits::sized;
 use crate::store::Cursor;
 
@@ -19,21 +21,30 @@ const ORDERS_TOGETHER: usize = sized(16, 2);
 pub struct EvictionCursors {
     stakes: Cursor,
     positions: Cursor,
+    /// Those whose looks have yet to be taken.
     orders: usize,
 }
 
+impl EvictionCursors {
+    /// For so many more orders. The caller must hold no slot of an empty stake or a blank position.
+    pub(super) fn drop_idle(&mut self, orders: usize, stakes: &mut Stakes, accounts: &mut Accounts) {
+        self.orders += orders;
+        if self.orders < ORDERS_TOGETHER {
+            return;
+        }
+        let (looks, kept) =
+            (LOOKS * std::mem::take(&mut self.orders), KEPT_ROWS.max(KEPT_ROWS_PER_ACCOUNT * accounts.len()));
+        if stakes.slab.len() >= kept {
+            stakes.drop_idle(stakes.slab.next_slots(&mut self.stakes, looks));
+        }
+        if accounts.positions().len() >= kept {
+            accounts.drop_idle(accounts.positions().next_slots(&mut self.positions, looks));
+        }
+    }
+}
+
 impl Trading<'_> {
-    /// The caller must hold no slot of an empty stake or a blank position.
     pub(super) fn drop_idle_rows(&mut self) {
-        let EvictionCursors { stakes, positions, orders } = &mut self.books.eviction;
-        let kept = KEPT_ROWS.max(KEPT_ROWS_PER_ACCOUNT * self.accounts.len());
-        *orders = (*orders + 1) % ORDERS_TOGETHER;
-        if *orders == 0 && self.books.stakes.slab.len() >= kept {
-            self.books.stakes.drop_idle(self.books.stakes.slab.next_slots(stakes, LOOKS * ORDERS_TOGETHER));
-        }
-        if *orders == 0 && self.accounts.positions().len() >= kept {
-            let slots = self.accounts.positions().next_slots(positions, LOOKS * ORDERS_TOGETHER);
-            self.accounts.drop_idle(slots);
-        }
+        self.books.eviction.drop_idle(1, &mut self.books.stakes, self.accounts);
     }
 }

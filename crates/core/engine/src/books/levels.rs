@@ -13,6 +13,7 @@ use std::hash::Hash;
 use std::iter;
 
 use tidewater_types::block::Record;
+use tidewater_types::cache::prefetch_all;
 use tidewater_types::{MarketId, Price, Side, Size};
 
 use super::order::Resting;
@@ -82,6 +83,8 @@ pub fn rank(side: Side, price: u32) -> u32 {
 struct Ladder {
     by_rank: BTreeMap<u32, Slot>,
     best: Option<Price>,
+    /// No order here is larger.
+    largest: Size,
 }
 
 #[derive(Default)]
@@ -214,11 +217,26 @@ impl Levels {
         self.ladders[usize::from(market.0)][side as usize].best
     }
 
+    /// At least the size of every order on that side. It differs between replicas.
+    #[inline(always)]
+    pub fn largest(&self, market: MarketId, side: Side) -> Size {
+        self.ladders[usize::from(market.0)][side as usize].largest
+    }
+
+    #[inline(always)]
+    pub fn prefetch_sides(&self, market: MarketId) {
+        self.ladders.get(usize::from(market.0)).into_iter().for_each(prefetch_all);
+    }
+
     /// Puts the order last at its price. Returns its level, and its place there.
     #[inline(always)]
     pub fn add(&mut self, order: &Resting, slot: Slot, guess: Slot) -> (Slot, QueuePlace) {
         let id = level_id(order.market, order.side, order.price);
         let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
+        let Ladder { largest, .. } = &mut self.ladders[usize::from(order.market.0)][order.side as usize];
+        if order.remaining > *largest {
+            *largest = order.remaining;
+        }
         self.change(
             at,
             #[inline(always)]

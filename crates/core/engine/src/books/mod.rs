@@ -4,6 +4,7 @@
 
 mod ahead;
 mod authority;
+mod behind;
 mod idle;
 mod labels;
 mod levels;
@@ -32,6 +33,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::{MarketId, Price, Side, UnixMillis};
 
 use self::ahead::Unplaced;
+pub use self::behind::{MOVES_PER_CHANGE, Moves, OrderRows};
 use self::idle::EvictionCursors;
 use self::labels::Labels;
 use self::levels::{Level, Levels};
@@ -40,6 +42,7 @@ pub use self::matching::Taker;
 use self::notes::Note;
 use self::order::OrderId;
 pub use self::order::{Location, Resting, order_id};
+pub use self::plain::Part;
 pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
@@ -47,8 +50,7 @@ use self::stakes::Stakes;
 use self::stops::Stops;
 pub use self::stops::{Stage, Waiting};
 use self::sweeps::Sweeps;
-pub use self::ticks::Priority;
-use self::ticks::Ticks;
+pub use self::ticks::{Priority, Ticks};
 use crate::access::Access;
 use crate::accounts::Accounts;
 use crate::block::OpenBlock;

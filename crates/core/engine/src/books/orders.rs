@@ -22,8 +22,12 @@ impl Trading<'_> {
 
     /// `level` is a guess.
     #[inline]
-    pub(super) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
-        let slot = self.rest_plain(order, level, 0);
+    pub(super) fn rest(&mut self, mut order: Resting, level: Slot) -> Slot {
+        let slot = self.books.orders.next_slot();
+        self.expose(&order, order.remaining.0.into());
+        order.location.cell = self.books.stakes.add(order.stake(), &order, slot);
+        order.location.enqueue(self.books.levels.add(&order, slot, level));
+        self.books.orders.insert(order);
         if order.reduce_only {
             self.books.reduce_only.add(&order, slot);
         }
@@ -33,30 +37,15 @@ impl Trading<'_> {
         slot
     }
 
-    /// All that a [plain](super::plain) order needs to rest. `hash` is that of its name, or 0.
-    #[inline(always)]
-    pub fn rest_plain(&mut self, mut order: Resting, level: Slot, hash: u32) -> Slot {
-        let slot = self.books.orders.next_slot();
-        self.expose(&order, order.remaining.0.into());
-        order.location.cell = self.books.stakes.add(&order, slot);
-        order.location.enqueue(self.books.levels.add(&order, slot, level));
-        self.books.orders.insert_by(hash, order)
-    }
-
-    /// All that a plain order needs to leave.
-    #[inline(always)]
-    pub fn unrest_plain(&mut self, found: Sighting) -> Resting {
-        let order = self.books.orders.remove_found(found);
-        self.books.levels.remove(&order);
-        self.books.stakes.remove(&mut self.books.orders, &order);
-        self.expose(&order, -i64::from(order.remaining.0));
-        order
-    }
-
     /// Takes a live order that was just located off the books.
     #[inline(always)]
     pub fn unrest(&mut self, found: Sighting) -> Resting {
-        let order = self.unrest_plain(found);
+        let order = self.books.orders.remove_found(found);
+        self.books.levels.remove(&order);
+        if self.books.stakes.remove(&order) {
+            self.books.stakes.tighten(&mut self.books.orders, order.stake());
+        }
+        self.expose(&order, -i64::from(order.remaining.0));
         self.books.drop_notes(&order);
         if order.reduce_only {
             self.books.reduce_only.reduce(&{ order }, order.remaining);

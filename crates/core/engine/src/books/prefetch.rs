@@ -259,6 +259,7 @@ impl Loader<'_> {
             } else {
                 self.books.prefetch_removal(self.accounts, maker, 1);
                 look_up(&self.books.orders, maker.id());
+                look_up(&self.books.notes, maker.name());
             }
         }
     }
@@ -337,7 +338,7 @@ impl Prefetch<Trading<'_>> for (StakeId, Slot) {
 
 /// Starts loading the id's cell of the index, and returns its hash.
 #[inline(always)]
-fn look_up<T: Keyed>(slab: &Slab<T>, id: T::Id) -> u32 {
+pub(super) fn look_up<T: Keyed>(slab: &Slab<T>, id: T::Id) -> u32 {
     let hash = slab.hash(id);
     slab.prefetch_index(hash);
     hash
@@ -345,6 +346,6 @@ fn look_up<T: Keyed>(slab: &Slab<T>, id: T::Id) -> u32 {
 
 /// Starts loading the row that the cell points to, and returns its slot or `NONE`.
 #[inline(always)]
-fn guess<T: Keyed>(slab: &Slab<T>, hash: u32) -> Slot {
+pub(super) fn guess<T: Keyed>(slab: &Slab<T>, hash: u32) -> Slot {
     slab.guess(hash).inspect(|&slot| slab.prefetch_row(slot)).unwrap_or(NONE)
 }

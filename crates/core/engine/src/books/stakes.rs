@@ -58,6 +58,11 @@ impl Stake {
         ((self.sums[0] >> LOT_BITS) + (self.sums[1] >> LOT_BITS)) as u32
     }
 
+    #[inline(always)]
+    fn is_loose(&self) -> bool {
+        self.orders.capacity() > LOOSEST_BAG * (self.len() as usize + 1)
+    }
+
     pub fn lots(&self, side: Side) -> i64 {
         (self.sums[side as usize] % (1 << LOT_BITS)) as i64
     }
@@ -101,19 +106,22 @@ impl Stakes {
         self.scopes.grow(senders, accounts);
     }
 
-    pub fn find_or_open(&mut self, id @ (account, sender, market): StakeId) -> Slot {
-        self.slab.find(id).unwrap_or_else(|| {
-            self.slab.insert(Stake {
-                account,
-                sender,
-                market,
-                is_limited: false,
-                is_listed: false,
-                position: NONE,
-                since: 0,
-                sums: [0; 2],
-                orders: Bag::default(),
-            })
+    pub fn find_or_open(&mut self, id: StakeId) -> Slot {
+        self.slab.find(id).unwrap_or_else(|| self.open(id))
+    }
+
+    /// There must be none.
+    pub fn open(&mut self, (account, sender, market): StakeId) -> Slot {
+        self.slab.insert(Stake {
+            account,
+            sender,
+            market,
+            is_limited: false,
+            is_listed: false,
+            position: NONE,
+            since: 0,
+            sums: [0; 2],
+            orders: Bag::default(),
         })
     }
 
@@ -134,26 +142,34 @@ impl Stakes {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, order: &Resting, slot: Slot) -> Cell {
+    pub fn add(&mut self, at: Slot, order: &Resting, slot: Slot) -> Cell {
         self.by_account[order.account.0 as usize] += 1;
         self.by_sender[order.sender.0 as usize] += 1;
-        let stake = &mut self.slab[order.stake()];
+        let stake = &mut self.slab[at];
         assert!(!stake.is_dead(), "no order joins the dead");
         stake.sums[order.side as usize] += 1 << LOT_BITS | u64::from(order.remaining.0);
         if !stake.is_listed {
-            self.scopes.insert(stake, order.stake());
+            self.scopes.insert(stake, at);
         }
         stake.orders.insert(slot)
     }
 
-    /// For an order that is alive, and has just left `orders`.
+    /// For an order that is alive, and has just left. True if its stake must then be [tightened](Self::tighten).
     #[inline(always)]
-    pub fn remove(&mut self, orders: &mut Table<Resting>, order: &Resting) {
+    pub fn remove(&mut self, order: &Resting) -> bool {
         self.by_account[order.account.0 as usize] -= 1;
         self.by_sender[order.sender.0 as usize] -= 1;
-        let stake = self.take_out(order);
-        if stake.orders.capacity() > LOOSEST_BAG * (stake.len() as usize + 1) {
-            repack(&mut stake.orders, orders);
+        self.take_out(order).is_loose()
+    }
+
+    /// Makes the bag of the stake in this slot anew, if there is one and it is loose.
+    #[cold]
+    pub fn tighten(&mut self, orders: &mut Table<Resting>, at: Slot) {
+        if self.slab.get(at).is_some_and(Stake::is_loose) {
+            let bag = &mut self.slab[at].orders;
+            let loose = std::mem::take(bag);
+            loose.iter().for_each(|slot| orders.prefetch_row(slot));
+            loose.iter().for_each(|slot| orders.derived_mut(slot).cell = bag.insert(slot));
         }
     }
 
@@ -236,14 +252,12 @@ impl Stakes {
 
     #[inline(always)]
     pub fn prefetch_counts(&self, account: AccountId, sender: SenderId) {
+        self.prefetch_counts_by(account, sender, prefetch);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_counts_by(&self, account: AccountId, sender: SenderId, prefetch: impl Fn(*const u32)) {
         prefetch(self.by_account.as_ptr().wrapping_add(account.0 as usize));
         prefetch(self.by_sender.as_ptr().wrapping_add(sender.0 as usize));
     }
-}
-
-#[cold]
-fn repack(bag: &mut Bag, orders: &mut Table<Resting>) {
-    let loose = std::mem::take(bag);
-    loose.iter().for_each(|slot| orders.prefetch_row(slot));
-    loose.iter().for_each(|slot| orders.derived_mut(slot).cell = bag.insert(slot));
 }

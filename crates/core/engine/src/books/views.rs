@@ -84,6 +84,9 @@ impl Books {
 
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
+        if !self.sweeps.any() && !access.any_due() {
+            return level.lots;
+        }
         let is_live = |it: &&Resting| !self.is_dead(it) && access.why_due(it.account, it.sender).is_none();
         let mut lots = 0;
         for order in self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {

@@ -60,12 +60,15 @@ impl EarlyCancels {
         }
     }
 
+    #[inline(always)]
+    pub fn has(&self, key: Key) -> bool {
+        self.endings.get(ending(key)).is_some_and(|&count| count > 0) && self.keys.contains(&key)
+    }
+
     /// Finding the owner misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
     pub fn stops(&self, key: Key, owner: impl FnOnce() -> Option<SenderId>) -> bool {
-        self.endings.get(ending(key)).is_some_and(|&count| count > 0)
-            && self.keys.contains(&key)
-            && owner().is_some_and(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
+        self.has(key) && owner().is_some_and(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.

@@ -219,8 +219,16 @@ impl Keys {
     }
 
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
-        let stage = |bucket: &Bucket| Some(bucket.rows[bucket.find(sender, key).ok()?].stage());
-        self.bucket(key).and_then(stage) == Some(Stage::QueuedAndCancelled)
+        self.stage(sender, key) == Some(Stage::QueuedAndCancelled)
+    }
+
+    /// Whether a cancel has named the key, and no copy of it has come.
+    pub fn is_awaited(&self, sender: SenderId, key: Key) -> bool {
+        self.stage(sender, key) == Some(Stage::Awaited)
+    }
+
+    fn stage(&self, sender: SenderId, key: Key) -> Option<Stage> {
+        self.bucket(key).and_then(|bucket| Some(bucket.rows[bucket.find(sender, key).ok()?].stage()))
     }
 
     /// The ticket of a key that is queued with this content, and not cancelled.
@@ -306,6 +314,17 @@ impl Keys {
     pub fn prefetch(&self, Probe { created, hash }: Probe) {
         if let Ok(place) = self.place(created / BUCKET_MS) {
             self.buckets[place].index.prefetch(hash);
+        }
+    }
+
+    /// Keys that come together mostly share a bucket.
+    #[inline(always)]
+    pub fn prefetch_each(&self, probes: impl Iterator<Item = Probe>) {
+        let mut last: Option<&Bucket> = None;
+        for Probe { created, hash } in probes {
+            last = last.filter(|it| it.number == created / BUCKET_MS);
+            last = last.or_else(|| Some(&self.buckets[self.place(created / BUCKET_MS).ok()?]));
+            last.inspect(|bucket| bucket.index.prefetch(hash));
         }
     }
 

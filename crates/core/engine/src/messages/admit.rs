@@ -5,9 +5,12 @@ use tidewater_shares::{Offer, Throttle};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::batch::Routed;
+use tidewater_types::block::OrderRef;
 use tidewater_types::peer::Refused;
 use tidewater_types::{Class, Entry, Fate, HolderId, Key};
 
+use super::cost::offer;
+use super::desk::Desk;
 use crate::Engine;
 use crate::books::Notes;
 
@@ -23,6 +26,29 @@ impl Engine {
         self.refusals.drain(..)
     }
 
+    /// A mass quote is judged again as its pull, and then gets an outcome or that refusal.
+    #[inline(never)]
+    pub(super) fn refuse(
+        &mut self,
+        routed: &Routed,
+        refused: Refused,
+        content: Fingerprint,
+        tell: &mut dyn FnMut(Fate),
+    ) {
+        if routed.entry.action.has_pull() && !refused.is_trial() {
+            let mut pull = routed.clone();
+            pull.entry.action.keep_only_cancels();
+            return self.commit(&pull, content, &Notes::default(), tell);
+        }
+        self.refusals.push(refused);
+        if Bug::RunWhatWasRefused.is_planted() {
+            let again = [Routed { attempt: None, ..routed.clone() }];
+            self.apply(&again, &mut |_, _| {});
+        }
+    }
+}
+
+impl Desk<'_> {
     /// Only an entry that would claim its key is judged, so a duplicate, a reused key and an expired one get their
     /// own answers and use no share. A trial is always refused.
     #[inline(always)]
@@ -32,7 +58,7 @@ impl Engine {
         if self.admit_unjudged((key, attempt, class), action.cost()) {
             return Ok(());
         }
-        if !attempt.is_trial && self.fate(sender, key) != Fate::Unseen {
+        if !attempt.is_trial && self.fate(OrderRef { sender, key }) != Fate::Unseen {
             return Ok(());
         }
         self.judge_share(routed, attempt, class)
@@ -54,7 +80,7 @@ impl Engine {
     ) -> Result<(), Refused> {
         let Routed { gateway, stamp, entry: ref entry @ Entry { sender, key, .. }, .. } = *routed;
         let Attempt { serial, waited_ms, is_repeat, is_heavy, is_trial } = attempt;
-        let offer = self.offer(entry, stamp);
+        let offer = offer((self.access, self.policy, self.clock), entry, stamp);
         let verdict = match offer {
             _ if is_doomed((key, attempt, class)) => Err(Throttle { rate_per_s: 0, retry_after_ms: 1 }),
             Some(offer) => {
@@ -67,26 +93,5 @@ impl Engine {
             let cost = if is_trial { 0 } else { entry.action.cost() };
             Refused { gateway, serial, sender, key, holder, class, cost, rate_per_s, retry_after_ms }
         })
-    }
-
-    /// A mass quote is judged again as its pull, and then gets an outcome or that refusal.
-    #[inline(never)]
-    pub(super) fn refuse(
-        &mut self,
-        routed: &Routed,
-        refused: Refused,
-        content: Fingerprint,
-        tell: &mut dyn FnMut(Fate),
-    ) {
-        if routed.entry.action.has_pull() && !refused.is_trial() {
-            let mut pull = routed.clone();
-            pull.entry.action.keep_only_cancels();
-            return self.commit(&pull, content, &Notes::default(), tell);
-        }
-        self.refusals.push(refused);
-        if Bug::RunWhatWasRefused.is_planted() {
-            let again = [Routed { attempt: None, ..routed.clone() }];
-            self.apply(&again, &mut ((|_, _| {}) as fn(_, _)));
-        }
     }
 }

@@ -6,7 +6,6 @@
 //! message turns out to be.
 
 use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId, Size};
@@ -36,18 +35,13 @@ impl Engine {
         let is_queued = self.is_queued(sender, order);
         // The operator may cancel anybody's order, so a key alone does not say which.
         if sender == SenderId::OPERATOR && !is_queued {
-            self.check_cancellable(key, order)?;
-            _ = self.cancel_early(sender, order);
+            self.desk().check_cancellable(key, order)?;
+            _ = self.desk().cancel_early(sender, order);
             return Err(Rejection::Ambiguous);
         }
         if self.access.grants().agents(sender).next().is_none() || is_queued {
-            self.check_cancellable(key, order)?;
-            self.cancel_early(sender, order)?;
-            // The order may be of an agent whose grant is on its way too.
-            if self.accounts.owns_any(sender) && !self.is_queued(sender, order) {
-                self.bar(sender, order);
-            }
-            return Ok(None);
+            let is_owner = self.accounts.owns_any(sender);
+            return self.desk().cancel_own(OrderRef { sender, key }, order, is_owner).map(|()| None);
         }
         let agents: Vec<SenderId> =
             self.access.grants().agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
@@ -59,9 +53,9 @@ impl Engine {
         if first.is_some() && searched.len() == agents.len() {
             return Ok(first);
         }
-        self.check_cancellable(key, order)?;
-        let early = self.cancel_early(sender, order);
-        self.bar(sender, order);
+        self.desk().check_cancellable(key, order)?;
+        let early = self.desk().cancel_early(sender, order);
+        self.desk().bar(sender, order);
         match searched.iter().any(|&agent| matches!(self.fate(agent, order), Fate::Ran { .. })) {
             _ if first.is_some() => Ok(first),
             _ if searched.len() < agents.len() => Err(Rejection::Ambiguous),
@@ -72,31 +66,6 @@ impl Engine {
 
     pub(super) fn is_queued(&self, sender: SenderId, key: Key) -> bool {
         matches!(self.fate(sender, key), Fate::Committed { .. })
-    }
-
-    /// A cancel is remembered until the order's deadline, which must not be far off.
-    fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
-        let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.clock.now().max(key.created());
-        in_range(order != key && (is_near || self.clock.is_spent(order)))
-    }
-
-    /// Stops any order with this key on the owner's accounts. A spent key can no longer run, so no cancel of it is kept.
-    fn bar(&mut self, owner: SenderId, order: Key) {
-        if !self.clock.is_spent(order) {
-            self.fences.cancel_for_owner(owner, order);
-        }
-    }
-
-    /// Cancels an order that is queued or still on its way.
-    #[inline]
-    pub(super) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
-        if !self.clock.is_spent(order)
-            && self.keys.cancel(sender, order, self.clock.now(), self.block.height())
-        {
-            Ok(())
-        } else {
-            Err(Rejection::OrderGone)
-        }
     }
 
     /// The operator may do all that an owner may to end orders.
@@ -123,7 +92,7 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         in_range(names.len() <= MAX_CANCELS)?;
         for name in names {
-            self.check_cancellable(key, name.key)?;
+            self.desk().check_cancellable(key, name.key)?;
         }
         let mut orders = 0;
         pipeline(self, names, |engine, _, &name, _| {
@@ -135,9 +104,9 @@ impl Engine {
             if is_removed {
                 orders += 1;
             } else if name.sender == sender || sender == SenderId::OPERATOR {
-                _ = engine.cancel_early(name.sender, name.key);
+                _ = engine.desk().cancel_early(name.sender, name.key);
             } else {
-                engine.bar(sender, name.key);
+                engine.desk().bar(sender, name.key);
             }
         });
         Ok(Effect::Swept { orders })
@@ -153,7 +122,7 @@ impl Engine {
             } else if self.is_queued(sender, key) {
                 // It keeps its label until the seal, so another cancel meets it again.
                 self.block.meter.steps += 1;
-                _ = self.cancel_early(sender, key);
+                _ = self.desk().cancel_early(sender, key);
             }
         }
         Effect::Swept { orders }

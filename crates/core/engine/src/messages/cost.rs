@@ -3,15 +3,19 @@
 use std::mem;
 
 use tidewater_shares::Offer;
-use tidewater_types::batch::{Plain, PlainKind, Routed};
+use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
 use tidewater_types::stamp::{Stamp, TICK_MS};
-use tidewater_types::{Class, Entry, GatewayId};
+use tidewater_types::venue::Policy;
+use tidewater_types::{Class, Entry, GatewayId, SenderId};
 
 use super::claim::Claim;
 use crate::Engine;
+use crate::access::Access;
 use crate::block::name_of;
+use crate::clock::Clock;
+use crate::shares::FairShares;
 
 /// See [`Claim::arrived`].
 #[inline(always)]
@@ -19,36 +23,50 @@ pub(super) fn arrival(routed: &Routed) -> Stamp {
     Stamp(routed.stamp.0.wrapping_sub(routed.attempt.map_or(0, |it| it.waited_ms / TICK_MS as u16)))
 }
 
+/// `None` for a message that draws on no share.
+#[inline]
+pub(super) fn offer(
+    (access, policy, clock): (&Access, &Policy, &Clock),
+    entry: &Entry,
+    stamp: Stamp,
+) -> Option<Offer> {
+    let (class, holder) = (entry.action.class()?, access.senders().holder(entry.sender)?);
+    Some(Offer {
+        holder,
+        sender: entry.sender,
+        weight: policy.weight(holder),
+        class,
+        cost: entry.action.cost(),
+        stamp_ms: stamp.time(clock.now()),
+        waited_ms: 0,
+        is_repeat: false,
+        is_heavy: false,
+        is_pull: entry.action.is_pull(),
+    })
+}
+
+/// Loads what the ledger's verdict will read, in stages 0 to 2.
+#[inline(always)]
+pub(super) fn prefetch_share(
+    (shares, access): (&FairShares, &Access),
+    sender: SenderId,
+    class: Class,
+    stage: usize,
+) {
+    let (ledger, senders) = (&shares.ledger, access.senders());
+    match stage {
+        _ if !ledger.is_awake() => {}
+        0 => senders.table.prefetch_row(sender.0),
+        1 if let Some(holder) = senders.holder(sender) => ledger.prefetch_place(holder, class),
+        2 if let Some(holder) = senders.holder(sender) => ledger.prefetch_row(holder, class),
+        _ => {}
+    }
+}
+
 impl Engine {
-    /// `None` for a message that draws on no share.
     #[inline]
     pub(crate) fn offer(&self, entry: &Entry, stamp: Stamp) -> Option<Offer> {
-        let (class, holder) = (entry.action.class()?, self.access.senders().holder(entry.sender)?);
-        Some(Offer {
-            holder,
-            sender: entry.sender,
-            weight: self.policy().weight(holder),
-            class,
-            cost: entry.action.cost(),
-            stamp_ms: stamp.time(self.clock.now()),
-            waited_ms: 0,
-            is_repeat: false,
-            is_heavy: false,
-            is_pull: entry.action.is_pull(),
-        })
-    }
-
-    /// Loads what the ledger's verdict will read, in the stages of the [pipeline](crate::pipeline).
-    #[inline(always)]
-    pub(super) fn prefetch_share(&self, plain: &Plain, stage: usize) {
-        let (ledger, senders, sender) = (&self.shares.ledger, self.access.senders(), plain.sender());
-        let class = || if plain.kind == PlainKind::Cancel { Class::Cancel } else { plain.order().class() };
-        match stage {
-            0 => senders.table.prefetch_row(sender.0),
-            1 if let Some(holder) = senders.holder(sender) => ledger.prefetch_place(holder, class()),
-            2 if let Some(holder) = senders.holder(sender) => ledger.prefetch_row(holder, class()),
-            _ => {}
-        }
+        offer((&self.access, self.policy(), &self.clock), entry, stamp)
     }
 
     #[inline]

@@ -1,114 +1,171 @@
-//! The short way through a commit, for nearly all cancels and post-only orders.
+//! The short way through a commit, for nearly all orders, cancels and replaces. It uses several threads, and makes the
+//! blocks that [`Engine::commit`] would make on one. A test of twins holds the two together.
 //!
-//! It takes only a message that is sure to succeed with nothing unusual about it, and changes no state before it knows
-//! that. All others go through [`Engine::commit`], which has the rules. A test holds the two to the same blocks.
+//! Plain entries that follow one another are a *wave*, which takes three steps:
+//!
+//! 1. All threads [`vet`] its entries against the state as it stands, and change nothing.
+//! 2. One thread [`decide`]s them in order. It reads and writes only keys, shares and the orders' own rows.
+//! 3. A *piece* behind it, the others bring one table each up to date: the stakes, the positions, the levels, and the
+//!    block's records with the notices, which the [`scribe`] writes.
+//!
+//! An entry that needs any of those tables waits for them, and goes through the full rules.
 
-use tidewater_types::attempt::Attempt;
-use tidewater_types::batch::{Plain, PlainKind};
-use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::{Class, Effect, Fate, Order, Outcome, SenderId, Size};
+mod decide;
+mod scribe;
+mod since;
+mod vet;
 
-use crate::Engine;
-use crate::books::{Guesses, Location, Notes, Resting, order_id};
-use crate::clock::KEY_LEAD_MS;
-use crate::fences::Candidate;
-use crate::keys::Probe;
-use crate::messages::cancels::cancelled;
+use std::mem;
+
+use tidewater_types::GatewayId;
+use tidewater_types::peer::Notice;
+
+use self::decide::Decider;
+use self::scribe::Piece;
+use self::since::Since;
+use self::vet::{Vetted, Vetter};
+use super::desk::Desk;
+use super::intake::Reader;
+use crate::books::{MOVES_PER_CHANGE, Part};
+use crate::pipeline::pipeline;
+use crate::{Crew, Engine};
+
+/// The pieces of a wave. On one thread, so few that what is vetted stays in the cache.
+const MOST_PIECES: [usize; 2] = [4, 32];
+/// An order that is placed or cancelled, in a batch.
+const ENTRY_BYTES: usize = 48;
+
+/// None of it is state.
+#[derive(Default)]
+pub struct Lean {
+    pub crew: Crew,
+    /// Kept between waves for its allocation.
+    wave: Vec<Vetted>,
+    /// How many entries it has decided: in all, and by the start of this commit.
+    decided: [u64; 2],
+}
+
+impl Lean {
+    /// Call at each commit. Returns about how many changes the last one let the index of liquidation prices take in.
+    pub fn take_changes_followed(&mut self) -> usize {
+        let [now, before] = &mut self.decided;
+        (*now - mem::replace(before, *now)) as usize / MOVES_PER_CHANGE
+    }
+}
 
 impl Engine {
-    /// `kind` is the entry's, and an order must be post-only. `None` if the entry must go the long way.
-    #[inline(always)]
-    pub(super) fn commit_lean(
+    pub fn set_crew(&mut self, crew: Crew) {
+        self.lean.crew = crew;
+    }
+
+    /// Says that batches of so many bytes are about to be applied, so that helpers can wake meanwhile.
+    pub fn expect(&self, bytes: usize) {
+        self.lean.crew.expect(bytes / ENTRY_BYTES / self.lean.crew.grain());
+    }
+
+    /// How many entries have gone the lean way, since this engine started.
+    pub fn lean_total(&self) -> u64 {
+        self.lean.decided[0]
+    }
+
+    /// A shorter one does not pay for its start and its end.
+    pub(super) fn least_wave(&self) -> usize {
+        self.lean.crew.grain().div_ceil(4)
+    }
+
+    /// Returns how many entries it had.
+    pub(super) fn run_wave(
         &mut self,
-        (plain, kind): (&Plain, PlainKind),
-        notes: &Notes,
-        mut tell: impl FnMut(Fate),
-    ) -> Option<()> {
-        let (sender, key, now) = (plain.sender(), plain.key(), self.clock.now());
-        if sender == SenderId::OPERATOR
-            || self.access.any_overdue()
-            || key.deadline() < now
-            || self.clock.is_spent(key)
-            || key.created() > now + KEY_LEAD_MS
-            || self.access.registry().is_rekeyed(sender)
-        {
-            return None;
+        reader: &mut Reader,
+        notify: &mut (impl FnMut(GatewayId, Notice) + Send),
+    ) -> usize {
+        self.expect(reader.bytes());
+        let mut storage = mem::take(&mut self.lean.wave);
+        let wave = self.vet(reader, &mut storage);
+        let (entries, mut rest, mut since) = (wave.len(), wave, Since::new(self.markets.len()));
+        while !rest.is_empty() {
+            let decided = self.decide(rest, &mut since, notify);
+            self.lean.decided[0] += decided as u64;
+            // Where many entries need the full rules, they are best loaded together.
+            let in_full = if decided < self.least_wave() / 2 { 2 * self.least_wave() } else { 1 };
+            let (done, later) = rest.split_at(rest.len().min(decided + in_full));
+            let decoded = Vec::from_iter(done[decided..].iter().map(Vetted::decode));
+            self.run_each_in_full(&decoded, notify);
+            done[decided..].iter().for_each(|entry| since.follow_full_rules(entry, &self.books));
+            rest = later;
         }
-        let old = match kind {
-            PlainKind::Place => None,
-            _ => Some(self.books.plain_order(order_id(sender, plain.named()), notes.named.slot)?),
-        };
-        let terms = (kind != PlainKind::Cancel).then_some(plain.order());
-        let (mut kept, mut location) = (None, Location::default());
-        if let Some(terms) = &terms {
-            if let Some(old) = old
-                && old.has_all_of(terms, terms.size)
-            {
-                kept = Some(old.priority);
-            }
-            location = self.surely_rests(OrderRef { sender, key }, terms, notes)?;
-        }
-        let opening = self.keys.opening(Probe::new(key, notes.hash))?;
+        self.lean.wave = storage;
+        entries
+    }
 
-        let content = plain.fingerprint(kind);
-        let class = if kind == PlainKind::Cancel { Class::Cancel } else { Class::Make };
-        if let Some(attempt) = plain.attempt()
-            && !self.admit_unjudged((key, attempt, class), 1)
-            && self.is_refused(plain, attempt, class)
+    /// Reads a wave.
+    fn vet<'a>(&mut self, reader: &mut Reader, storage: &'a mut Vec<Vetted>) -> &'a [Vetted] {
+        let (crew, mut starts, mut entries) = (&self.lean.crew, Vec::new(), 0);
+        while starts.len() < MOST_PIECES[usize::from(crew.threads() > 1)]
+            && entries == starts.len() * crew.grain()
         {
-            return Some(());
+            starts.push(*reader);
+            entries += reader.skip(crew.grain());
         }
-        let old =
-            if kind == PlainKind::Place { None } else { Some(self.trading().unrest_plain(notes.named)) };
-        let (account, effect) = match terms {
-            None => old.map(|old| (old.account, cancelled(&old))).expect("a cancel names an order"),
-            Some(Order { account, market, side, price, size, .. }) => {
-                if let Some(old) = old {
-                    old.record_removal(&mut self.block, Removal::Replaced { by: key });
-                }
-                let priority = kept.unwrap_or(self.books.ticks().admit(plain.stamp(), plain.gateway(), now));
-                let (remaining, reduce_only) = (size, false);
-                let order = Resting {
-                    key,
-                    priority,
-                    sender,
-                    account,
-                    price,
-                    remaining,
-                    market,
-                    side,
-                    reduce_only,
-                    location,
+        storage.resize_with(storage.len().max(entries), Vetted::default);
+        let wave = &mut storage[..entries];
+        let vetter = self.vetter(entries);
+        crew.each(wave.chunks_mut(crew.grain()).zip(starts), |(piece, start)| vetter.vet(start, piece));
+
+        // Appraising an account changes its cache, which the vetting could not.
+        let pieces = wave.chunks_mut(crew.grain()).filter(|piece| piece[0].is_any_unknown);
+        let unknown = Vec::from_iter(pieces.flatten().filter(|entry| entry.part == Part::UNKNOWN));
+        let accounts = Vec::from_iter(unknown.iter().map(|entry| entry.plain.order().account));
+        pipeline(&mut self.accounts, &accounts, |all, _, &it, ()| _ = all.standing(&self.markets, it.into()));
+        unknown.into_iter().for_each(|entry| self.vetter(entries).vet_order(entry));
+        wave
+    }
+
+    fn vetter(&self, entries: usize) -> Vetter<'_> {
+        let Self { clock, controls, keys, fences, .. } = self;
+        Vetter { loader: self.loader(), clock, controls, keys, fences, ahead: entries as u32 - 1 }
+    }
+
+    /// Runs the first of these entries, up to one that needs the full rules. Returns how many.
+    fn decide(
+        &mut self,
+        entries: &[Vetted],
+        since: &mut Since,
+        notify: &mut (impl FnMut(GatewayId, Notice) + Send),
+    ) -> usize {
+        let Self { clock, block, policy, shares, keys, access, fences, queues, refusals, .. } = self;
+        let (crew, height, mut unwritten, mut decided) = (&self.lean.crew, block.height(), entries, 0);
+        let mut scribe = move |piece: &Piece| piece.write(&mut unwritten, block, notify);
+        self.books.write_behind(
+            (&mut self.accounts, &self.markets),
+            access.grants().version(),
+            |rows, ticks, followers| {
+                let desk = Desk {
+                    clock,
+                    height,
+                    policy: policy.get(),
+                    shares,
+                    keys,
+                    access,
+                    fences,
+                    ticks,
+                    queues,
+                    refusals,
                 };
-                self.trading().rest_plain(order, Guesses::of(notes).level, notes.hash);
-                (account, Effect::Placed { market, filled: Size(0), resting: size })
-            }
-        };
-        let outcome = Outcome { height: self.block.height(), effect };
-        self.keys.fill(opening, (sender, key), content, outcome);
-        self.block.ran_plain((plain, kind), account, effect);
-        tell(Fate::Ran { content, outcome });
-        Some(())
-    }
-
-    #[inline(never)]
-    fn is_refused(&mut self, plain: &Plain, attempt: Attempt, class: Class) -> bool {
-        let routed = plain.decode(plain.kind);
-        let Err(refused) = self.judge_share(&routed, attempt, class) else { return false };
-        self.refuse(&routed, refused, plain.fingerprint(plain.kind), &mut |_| {});
-        true
-    }
-
-    #[inline(always)]
-    fn surely_rests(&mut self, name: OrderRef, terms: &Order, notes: &Notes) -> Option<Location> {
-        let (&Order { account, market, .. }, committed) = (terms, self.fences.moment());
-        let stake = self.trading().authorise(name.sender, account, market, Guesses::of(notes).stake).ok()?;
-        self.check_uncancelled(Candidate { name, account, market, label: None, ticket: None, committed })
-            .ok()?;
-        self.access.check_unprotected(name.sender).ok()?;
-        if self.books.stops().awaits(name) {
-            return None;
-        }
-        self.trading().surely_rests(terms, stake)
+                let (mut decider, [stakes, levels, sums]) = (Decider::new(desk, rows, since), followers);
+                let most = entries.len().div_ceil(crew.grain());
+                crew.relay(most, [stakes, &mut scribe, levels, sums], |hand_out| {
+                    for end in (1..=most).map(|pieces| entries.len().min(pieces * crew.grain())) {
+                        let piece = decider.decide(&entries[decided..end]);
+                        decided += piece.len();
+                        hand_out(piece);
+                        if decided < end {
+                            break;
+                        }
+                    }
+                });
+            },
+        );
+        decided
     }
 }

@@ -7,6 +7,7 @@ mod admit;
 mod cancels;
 mod claim;
 mod cost;
+mod desk;
 mod grants;
 mod intake;
 mod lean;
@@ -23,7 +24,7 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
-use tidewater_types::{Action, Class, Effect, Entry, Fate, Outcome, Rejection, SenderId};
+use tidewater_types::{Action, Effect, Entry, Fate, Outcome, Rejection, SenderId};
 
 pub use self::admin::hash_of;
 use self::cancels::cancelled;
@@ -31,6 +32,7 @@ use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
 use self::grants::Role;
 pub use self::intake::Applied;
+pub use self::lean::Lean;
 use self::outcome::Verdict;
 pub use self::queues::SealQueues;
 use crate::Engine;
@@ -44,9 +46,9 @@ impl Engine {
     fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {
         let Routed { gateway, stamp, ref entry, .. } = *routed;
         if self.clock.is_spent(entry.key) {
-            return tell(self.skip(routed, content));
+            return tell(self.skip(routed));
         }
-        if let Err(refused) = self.admit(routed) {
+        if let Err(refused) = self.desk().admit(routed) {
             return self.refuse(routed, refused, content, &mut tell);
         }
         let void = self.access.why_void(routed, self.clock.now());
@@ -67,7 +69,7 @@ impl Engine {
         let Some((ticket, is_cancelled)) =
             self.keys.claim(entry.sender, entry.key, content, self.clock.now(), self.block.height())
         else {
-            return tell(self.skip(routed, content));
+            return tell(self.skip(routed));
         };
         if entry.sender == SenderId::OPERATOR {
             self.access.note_activity(self.block.height(), self.clock.now());
@@ -79,7 +81,7 @@ impl Engine {
         }
         if let Some(order) = Incoming::of(entry) {
             claim.guesses = Guesses::of(notes);
-            claim.priority = self.books.ticks().admit(stamp, gateway, self.clock.now());
+            claim.priority = self.desk().priority(stamp, gateway);
             self.receive_order(&order, notes.named, &mut claim);
             let (phase, account) = (Phase::of_order(order.terms), Some(order.terms.account));
             if phase == Phase::Makes && self.access.senders().check(entry.sender).is_ok() {
@@ -97,7 +99,7 @@ impl Engine {
             self.queues.push(phase, entry, claim);
         } else {
             if let Action::Quote(_) = entry.action {
-                claim.priority = self.books.ticks().admit(stamp, gateway, self.clock.now());
+                claim.priority = self.desk().priority(stamp, gateway);
             }
             return tell(self.run(entry, claim));
         }
@@ -105,15 +107,9 @@ impl Engine {
     }
 
     /// Passes over a copy that repeats a key or comes too late.
-    fn skip(&mut self, &Routed { gateway, stamp, ref entry, .. }: &Routed, content: Fingerprint) -> Fate {
-        let name @ OrderRef { sender, key } = name_of(entry);
-        let fate = self.fate(sender, key);
-        if let Fate::Committed { content: first } = fate {
-            self.queues.echoes.push((gateway, name));
-            if first == content && entry.action.order().is_some_and(|order| order.class() == Class::Take) {
-                self.queues.retries.push((name, self.books.ticks().admit(stamp, gateway, self.clock.now())));
-            }
-        }
+    fn skip(&mut self, routed: &Routed) -> Fate {
+        let (name @ OrderRef { sender, key }, fate) =
+            (name_of(&routed.entry), self.desk().note_repeat(routed));
         if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
             self.block.duplicate(name);
         } else {

@@ -26,7 +26,8 @@ impl Engine {
         self.shares.advance(self.clock.now(), self.policy.get());
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
-        self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT);
+        let followed = self.lean.take_changes_followed();
+        self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT.saturating_sub(2 * followed));
     }
 
     /// What the primary should do with the clock.
@@ -82,6 +83,7 @@ impl Engine {
         self.run_phase(Phase::Deposits, notify);
         self.queues.of(Phase::Makes).sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
+        self.accounts.index().prefetch_most_exposed();
         let messages = self.block.executed() as usize + self.queues.len();
         let mut distressed = self.risk_pass().appraise(messages);
         self.run_ready_transfers(notify);

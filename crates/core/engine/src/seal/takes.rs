@@ -15,6 +15,7 @@ use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
 use crate::block::name_of;
+use crate::books::Guesses;
 use crate::fences::Moment;
 use crate::incoming::Incoming;
 use crate::limits::STEPS_PER_SEAL;
@@ -48,7 +49,8 @@ impl Engine {
             .collect();
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
         let most_steps = self.block.meter.steps_total() + STEPS_PER_SEAL;
-        pipeline(self, &takes, |engine, _, &(ref entry, mut claim), _| {
+        pipeline(self, &takes, |engine, _, &(ref entry, mut claim), notes| {
+            claim.guesses = Guesses::of(notes);
             if engine.block.meter.steps_total() >= most_steps && !engine.is_hopeless(entry, claim) {
                 if entry.key.deadline() >= engine.clock.now() {
                     return waiting.push((entry.clone(), Claim { has_waited: true, ..claim }));

@@ -1,12 +1,14 @@
 //! Slots in no order. Each keeps its cell until it leaves, which touches no other.
 
+use std::ops::{Deref, DerefMut};
+
 use super::{Slot, prefetch};
 
 /// So many cells have a bit that says whether they are used, so a slot leaves one without touching it.
 const MARKED: u32 = u64::BITS;
 /// Marks a later cell that holds no slot. Its other bits are the next such cell, or 0.
 const VACANT: u32 = 1 << 31;
-const LEAST_CELLS: usize = 4;
+const LEAST_CELLS: usize = 8;
 
 /// A slot's place in its bag.
 #[derive(Clone, Copy, Default)]
@@ -24,7 +26,42 @@ impl Cell {
 pub struct Bag {
     used: u64,
     /// The first after those that are marked is always vacant, and leads to the others that are.
-    cells: Box<[u32]>,
+    cells: Cells,
+}
+
+/// Most bags of a large venue never hold more than two.
+#[derive(Clone)]
+enum Cells {
+    Inside([u32; 2]),
+    Apart(Box<[u32]>),
+}
+
+impl Default for Cells {
+    fn default() -> Self {
+        Self::Inside([0; 2])
+    }
+}
+
+impl Deref for Cells {
+    type Target = [u32];
+
+    #[inline(always)]
+    fn deref(&self) -> &[u32] {
+        match self {
+            Self::Inside(cells) => cells,
+            Self::Apart(cells) => cells,
+        }
+    }
+}
+
+impl DerefMut for Cells {
+    #[inline(always)]
+    fn deref_mut(&mut self) -> &mut [u32] {
+        match self {
+            Self::Inside(cells) => cells,
+            Self::Apart(cells) => cells,
+        }
+    }
 }
 
 impl Bag {
@@ -80,7 +117,7 @@ impl Bag {
     fn grow(&mut self) {
         let (len, new_len) = (self.cells.len() as u32, (2 * self.cells.len()).max(LEAST_CELLS) as u32);
         let added = (len..new_len).map(|cell| VACANT | (cell + 1) & (new_len - 1));
-        self.cells = self.cells.iter().copied().chain(added).collect();
+        self.cells = Cells::Apart(self.cells.iter().copied().chain(added).collect());
         if len > MARKED {
             self.cells[MARKED as usize] = VACANT | len;
         }

@@ -40,6 +40,11 @@ impl<Rank: Copy + Ord> Heap<Rank> {
         self.cells.first().map(|&(rank, _)| rank)
     }
 
+    #[inline]
+    pub fn prefetch_least(&self) {
+        self.cells.first().inspect(|&cell| prefetch(cell));
+    }
+
     /// From the least, at a cost that depends only on how many are taken.
     pub fn ascending(&self) -> impl Iterator<Item = Rank> {
         let cell = |at: usize| self.cells.get(at).map(|&(rank, _)| Reverse((rank, at)));

@@ -27,7 +27,7 @@ pub use slab::{Beside, Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tally::Tally;
-pub use tidewater_types::cache::prefetch;
+pub use tidewater_types::cache::{prefetch, prefetch_to_write};
 
 #[inline(always)]
 pub fn pair(high: u32, low: u32) -> u64 {

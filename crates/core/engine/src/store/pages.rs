@@ -109,6 +109,11 @@ impl<T, const N: usize> Pages<T, N> {
 
     #[inline(always)]
     pub fn prefetch(&self, place: u32) {
+        self.prefetch_by(place, prefetch);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_by(&self, place: u32, prefetch: impl Fn(*const T)) {
         if let Some(&page) = self.addresses.get(place as usize / N) {
             let item = std::ptr::without_provenance::<T>(page).wrapping_add(place as usize % N);
             prefetch(item);

@@ -173,7 +173,13 @@ impl<T: Keyed> Slab<T> {
     }
 
     #[inline(always)]
-    pub(super) fn hide_found(&mut self, Sighting { slot, hash }: Sighting) {
+    pub fn remove_found(&mut self, found: Sighting) -> T {
+        self.hide_found(found);
+        self.remove_hidden(found.slot)
+    }
+
+    #[inline(always)]
+    fn hide_found(&mut self, Sighting { slot, hash }: Sighting) {
         self.index.take(hash, |held| held == slot.0).expect("the row is in its index");
     }
 

@@ -62,6 +62,13 @@ impl Sum {
     }
 }
 
+impl std::iter::Sum for Sum {
+    #[inline(always)]
+    fn sum<I: Iterator<Item = Self>>(sums: I) -> Self {
+        Self(sums.fold(0, |total, sum| total.wrapping_add(sum.0)))
+    }
+}
+
 /// A slab of state. Every change goes through here, so the sum is always that of the rows.
 pub struct Table<T> {
     slab: Slab<T>,
@@ -123,8 +130,7 @@ impl<T: Row> Table<T> {
     /// Removes a row that was just located.
     #[inline(always)]
     pub fn remove_found(&mut self, found: Sighting) -> T {
-        self.slab.hide_found(found);
-        let row = self.slab.remove_hidden(found.slot);
+        let row = self.slab.remove_found(found);
         self.sum.subtract(row.sum());
         row
     }
@@ -142,6 +148,11 @@ impl<T: Row> Table<T> {
         let result = change(row);
         self.sum.add(row.sum());
         result
+    }
+
+    /// For changes whose hashes are worked out elsewhere. `change` returns those of the rows that came, less those that went.
+    pub fn change_unsummed(&mut self, change: impl FnOnce(&mut Slab<T>) -> Sum) {
+        self.sum.add(change(&mut self.slab));
     }
 
     #[inline(always)]

@@ -1,5 +1,5 @@
 //! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
-//! `MIMALLOC_PURGE_DELAY=-1 taskset -c 0-3 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
+//! `MIMALLOC_PURGE_DELAY=-1 THREADS=1,4 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
 //! A workload with bursts is played in real time, and any other as fast as the executor takes it.
 
@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 
 use nix::time::{ClockId, clock_gettime};
 use replica::Replica;
-use tidewater_workload::Workload;
+use tidewater_engine::Crew;
 use traffic::{BEAT_US, Commit};
 
 #[global_allocator]
@@ -24,15 +24,28 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const TOUCHED_MB: usize = 2_500;
 /// A commit with more cancels than this, and few other entries, is part of a burst.
 const BURST_CANCELS: usize = 1_000;
+/// The commits that wait, where they are played as fast as they run.
+const BACKLOG: u64 = 10;
 
 fn main() {
     let mut chosen: Vec<String> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
     if chosen.is_empty() {
         chosen = rows::ROWS.map(|row| row.0.to_owned()).into();
     }
+    let threads = std::env::var("THREADS").unwrap_or_else(|_| "1,2,4".into());
     for word in chosen {
-        println!("{word}");
-        measure(rows::load(&word));
+        let workload = rows::load(&word);
+        let is_paced = workload.bursts().next().is_some();
+        let (setup, commits) = traffic::commits(workload);
+        for count in threads.split(',').map(|it| it.parse().expect("THREADS lists numbers")) {
+            let run = || {
+                let crew = tidewater_threads::start(count).expect("threads can be started");
+                println!("{word}, on up to {count} threads");
+                measure((&setup, &commits), is_paced, &crew);
+            };
+            let engine = thread::Builder::new().name(format!("engine-{count}"));
+            thread::scope(|scope| drop(engine.spawn_scoped(scope, run).expect("a thread can be started")));
+        }
     }
 }
 
@@ -71,44 +84,51 @@ impl Part {
     }
 }
 
-fn measure(workload: Workload) {
-    let is_paced = workload.bursts().next().is_some();
-    let (setup, commits) = traffic::commits(workload);
+/// All that the helpers' threads have used.
+fn helpers_cpu() -> Duration {
+    let tasks = procfs::process::Process::myself().and_then(|it| it.tasks()).expect("/proc can be read");
+    let helpers = tasks.flatten().filter(|task| task.stat().is_ok_and(|it| it.comm.starts_with("helper")));
+    helpers.flat_map(|task| task.schedstat()).map(|it| Duration::from_nanos(it.sum_exec_runtime)).sum()
+}
+
+fn measure((setup, commits): (&[Commit], &[Commit]), is_paced: bool, crew: &Crew) {
     drop(black_box((0..TOUCHED_MB).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
     let folder = tempfile::tempdir().expect("there is a folder for temporary files");
-    let mut replica = Replica::open(folder.path());
-    setup.iter().for_each(|commit| replica.run(commit));
+    let mut replica = Replica::open(folder.path(), crew);
+    setup.iter().for_each(|commit| replica.run(commit, 0));
     assert_eq!(replica.rejections, 0, "the set-up failed");
     replica.outcomes = 0;
 
     let (began, began_cpu) = (Instant::now(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID));
-    let [burst, rest] = play(&mut replica, &commits, is_paced);
+    let helped = helpers_cpu();
+    let [burst, rest] = play(&mut replica, commits, is_paced);
     let (took, all_cpu) = (began.elapsed(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - began_cpu);
     let entries = burst.entries + rest.entries;
     burst.print("its thread, in bursts", is_paced);
     rest.print("its thread", is_paced);
     println!(
-        "  all threads: {} ns each; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; state {}",
+        "  helpers: {} ns each; all threads, with the disk's: {}; {:.0} entries a second; {:.1}% answered here, {:.1}% of them rejected; state {}",
+        (helpers_cpu() - helped).as_nanos() / entries as u128,
         all_cpu.as_nanos() / entries as u128,
         entries as f64 / took.as_secs_f64(),
         100.0 * replica.outcomes as f64 / entries as f64,
         100.0 * replica.rejections as f64 / replica.outcomes as f64,
         &replica.machine.executor.header().state.to_string()[..8],
     );
-    restart(replica, folder.path(), setup.iter().chain(&commits));
+    restart(replica, (folder.path(), crew), setup.iter().chain(commits));
 }
 
 /// Opens the folder again, and runs the commits after its newest snapshot.
-fn restart<'a>(replica: Replica, folder: &Path, commits: impl Iterator<Item = &'a Commit>) {
+fn restart<'a>(replica: Replica, (folder, crew): (&Path, &Crew), commits: impl Iterator<Item = &'a Commit>) {
     let last = replica.machine.executor.header();
     drop(replica);
     let began = Instant::now();
-    let mut replica = Replica::open(folder);
+    let mut replica = Replica::open(folder, crew);
     let (loaded, stored) = (began.elapsed(), replica.machine.executor.header().height);
     let mut entries = 0;
     for commit in commits.skip_while(|commit| commit.anchor.height < stored) {
         entries += commit.entries;
-        replica.run(commit);
+        replica.run(commit, BACKLOG);
     }
     // A seal waits for the disk, to compare its block with the archived one.
     while replica.machine.executor.header().height < last.height && began.elapsed().as_secs() < 600 {
@@ -133,7 +153,8 @@ fn play(replica: &mut Replica, commits: &[Commit], is_paced: bool) -> [Part; 2] 
         let is_burst = commit.cancels > BURST_CANCELS.max(commit.entries * 3 / 4);
         let (start_cpu, height) =
             (cpu(ClockId::CLOCK_THREAD_CPUTIME_ID), replica.machine.executor.header().height);
-        replica.run(commit);
+        let late_beats = due.elapsed().as_micros() as u64 / BEAT_US;
+        replica.run(commit, if is_paced { late_beats } else { BACKLOG });
         let (part, took) =
             (&mut parts[usize::from(!is_burst)], cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu);
         part.entries += commit.entries;

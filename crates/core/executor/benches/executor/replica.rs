@@ -5,6 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
+use tidewater_engine::Crew;
 use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::RealDisk;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
@@ -28,7 +29,7 @@ pub struct Replica {
 
 impl Replica {
     /// As on a venue with seven gateways, it serves one, and stands by for another.
-    pub fn open(folder: &Path) -> Self {
+    pub fn open(folder: &Path, crew: &Crew) -> Self {
         let layout =
             Layout { shards: SHARDS, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: BEAT_US };
         let disk = Box::new(RealDisk::open(folder, Arc::new(|| {})).expect("the folder can be written"));
@@ -36,7 +37,7 @@ impl Replica {
             Executor::open(Role::Replica(ME), layout, &genesis(), Retention::default(), disk)
                 .expect("the folder is this venue's");
         let index = tidewater_index::OnDisk::new(folder.join("index"));
-        let machine = (executor, archivist.with_index(Box::new(index), 0)).into();
+        let machine = (executor.with_crew(crew.clone()), archivist.with_index(Box::new(index), 0)).into();
         let (began, out) = (Instant::now(), Outbox::default());
         let mut replica = Self { machine, outcomes: 0, rejections: 0, began, out, wire: Vec::new() };
         replica.receive(NodeId::Gateway(GatewayId(0)), ToExecutor::Attach(true));
@@ -48,15 +49,15 @@ impl Replica {
         Now { mono_us: self.began.elapsed().as_micros() as Micros, wall_ms: 0 }
     }
 
-    /// Returns once the commit's notices are encoded.
-    pub fn run(&mut self, commit: &Commit) {
+    /// Returns once the commit's notices are encoded. So many more are `waiting`.
+    pub fn run(&mut self, commit: &Commit, waiting: u64) {
         for shard in (0..SHARDS).map(Shard) {
             let batches = commit.batches.iter().filter(|batch| batch.lane.shard == shard).cloned().collect();
             // Through its encoding, as from a socket.
             let bytes = codec::encode(&ToExecutor::Batches(batches));
             self.receive(NodeId::Worker(ME, shard), borsh::from_slice(&bytes).expect("it was just encoded"));
         }
-        let (anchors, newest) = (vec![commit.anchor.clone()], commit.anchor.id.index);
+        let (anchors, newest) = (vec![commit.anchor.clone()], commit.anchor.id.index + waiting);
         self.receive(NodeId::Primary(ME), ToExecutor::Committed { anchors, newest, active: true });
         while self.poll() {}
     }

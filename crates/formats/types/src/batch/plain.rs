@@ -82,27 +82,6 @@ impl Plain {
         Some(())
     }
 
-    /// One with the entry's gateway and name and, if this says true, with its order's terms and the order that it names.
-    pub fn like(Routed { gateway, stamp, entry, .. }: &Routed) -> (Self, bool) {
-        let action = match (&entry.action, entry.action.order(), entry.action.predecessor()) {
-            (&Action::Cancel { order }, ..) => Some((PlainKind::Cancel, Action::Cancel { order })),
-            (_, Some(&order), None) => Some((PlainKind::Place, Action::Place(order))),
-            (_, Some(&order), Some(old)) => {
-                Some((PlainKind::Replace, Action::Replace { old: old.key(), order }))
-            }
-            _ => None,
-        };
-        let mut plain = Self::default();
-        borsh::to_writer(&mut plain.first[..], &(gateway, stamp, entry.sender, entry.key))
-            .expect("a name fits");
-        if let Some((kind, action)) = &action {
-            plain.kind = *kind;
-            borsh::to_writer(&mut plain.last[REPLACE_BYTES - kind.action_bytes()..], action)
-                .expect("it fits");
-        }
-        (plain, action.is_some())
-    }
-
     #[inline(always)]
     pub fn gateway(&self) -> GatewayId {
         GatewayId(u16::from_le_bytes(field(&self.first, 0)))
@@ -182,7 +161,13 @@ impl Plain {
     /// Of its action. `kind` is as for [`decode`](Self::decode).
     #[inline(always)]
     pub fn fingerprint(&self, kind: PlainKind) -> Fingerprint {
-        Fingerprint(xxh3_64(&self.last[REPLACE_BYTES - kind.action_bytes()..]) as u32)
+        Fingerprint(xxh3_64(self.action(kind)) as u32)
+    }
+
+    /// Its action's encoding. `kind` is as for [`decode`](Self::decode).
+    #[inline(always)]
+    pub(crate) fn action(&self, kind: PlainKind) -> &[u8] {
+        &self.last[REPLACE_BYTES - kind.action_bytes()..]
     }
 
     /// An order's terms end its entry.
