@@ -47,6 +47,12 @@ async fn a_trader_and_an_agent() {
     assert_says(ok("stops"), "47000, stop 48500");
     assert_says(ok("stops"), "market, take_profit 52000  position");
     assert_says(ok("cancel-all"), "orders cancelled: 2");
+    assert_says(ok("place buy 0.1 BTC-PERP 49000 --expires-in 600"), "resting 0.1");
+    ok("prevent-self-trades");
+    let opened: Value = serde_json::from_str(&ok("add-account --json")).unwrap();
+    let second = &opened["outcome"]["effect"]["account"];
+    ok(&format!("transfer 5000 {second}"));
+    assert_says(ok(&format!("place sell 0.1 BTC-PERP 49000 --tif ioc --account {second}")), "filled 0,");
 
     let as_agent = "place sell 0.1 BTC-PERP 51000 --as agent";
     assert_says(run(venue.path(), as_agent, 1), "no authority");

@@ -150,6 +150,14 @@ pub enum Command {
     },
     /// Open another account, with no money
     AddAccount(Sending),
+    /// Keep all of your accounts from trading with each other
+    PreventSelfTrades {
+        /// Let them trade with each other again
+        #[arg(long)]
+        off: bool,
+        #[command(flatten)]
+        sending: Sending,
+    },
     /// Move money from your account to another of yours
     Transfer {
         amount: String,
@@ -240,6 +248,9 @@ pub struct Order {
     /// Reject it unless it runs within this many milliseconds
     #[arg(long, value_name = "MS")]
     within_ms: Option<u32>,
+    /// Remove it after this many seconds
+    #[arg(long, value_name = "SECONDS")]
+    expires_in: Option<u32>,
     /// Your own name for it, which passes to the order that replaces it
     #[arg(long)]
     label: Option<Label>,
@@ -297,6 +308,7 @@ impl Order {
             self_trade: self.self_trade,
             deadline_ms: self.within_ms.map(|ms| made + u64::from(ms)),
             label: self.label.map(json::Label),
+            expires_ms: self.expires_in.map(|seconds| made + u64::from(seconds) * 1000),
             trigger,
         }
     }
@@ -317,6 +329,7 @@ impl Command {
             | Self::MintAgent { sending, .. }
             | Self::RetireKey { sending, .. }
             | Self::AddAccount(sending)
+            | Self::PreventSelfTrades { sending, .. }
             | Self::Leverage { sending, .. }
             | Self::MoveMargin { sending, .. }
             | Self::Transfer { sending, .. }
@@ -405,6 +418,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::MoveMargin { account: on.account, market, amount: Decimal(amount) }
         }
         Command::AddAccount(_) => Action::AddAccount {},
+        Command::PreventSelfTrades { off, .. } => Action::PreventSelfTrades { across_accounts: !off },
         Command::Transfer { amount, to, on, .. } => {
             Action::Transfer { from: on.account, to, amount: Decimal(amount) }
         }

@@ -18,6 +18,8 @@ pub struct Incoming<'a> {
     pub amends: bool,
     /// It is rejected if it has not run by this time.
     pub deadline: Option<&'a UnixMillis>,
+    /// Likewise, and it is removed after this time.
+    pub expires: Option<&'a UnixMillis>,
     /// Without one, it has that of the order that it takes over from.
     pub label: Option<&'a Label>,
 }
@@ -26,25 +28,26 @@ impl<'a> Incoming<'a> {
     /// With nothing but its terms, as a slot of a mass quote is.
     #[inline(always)]
     pub fn plain(name: OrderRef, terms: &'a Order) -> Self {
-        Self { name, terms, after: None, amends: false, deadline: None, label: None }
+        Self { name, terms, after: None, amends: false, deadline: None, expires: None, label: None }
     }
 
     /// `None` if the message is not one order.
     #[inline(always)]
     pub fn of(entry: &'a Entry) -> Option<Self> {
         let name = name_of(entry);
-        let (Placement { order: terms, after, deadline }, label) = match &entry.action {
+        let (Placement { order: terms, after, deadline }, label, expires) = match &entry.action {
             Action::Place(terms) => return Some(Self::plain(name, terms)),
             Action::Replace { old, order } => {
                 return Some(Self { after: Some(old), ..Self::plain(name, order) });
             }
-            Action::PlaceWith(placement) => (&**placement, None),
-            Action::PlaceLabelled(it) => (&it.placement, Some(&it.label)),
+            Action::PlaceWith(placement) => (&**placement, None, None),
+            Action::PlaceLabelled(it) => (&it.placement, Some(&it.label), None),
+            Action::PlaceUntil(it) => (&it.0.placement, it.0.label.as_ref(), Some(&it.0.expires)),
             _ => return None,
         };
         let amends = matches!(after, Some(Predecessor::Amend(_)));
         let after = after.as_ref().map(|(Predecessor::Replace(old) | Predecessor::Amend(old))| old);
-        Some(Self { name, terms, after, amends, deadline: deadline.as_ref(), label })
+        Some(Self { name, terms, after, amends, deadline: deadline.as_ref(), expires, label })
     }
 
     #[inline(always)]

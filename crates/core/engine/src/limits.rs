@@ -113,6 +113,7 @@ pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
 /// A seal clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
 pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
 pub const CLEARING_MS: u64 = 1_750;
+pub const EXPIRED_PER_BLOCK: usize = 4096;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);

@@ -107,6 +107,10 @@ pub enum Action {
     },
     /// Opens another account, with no money, for a holder that owns one.
     AddAccount {},
+    /// Says whether all of the sender's accounts count as one for self-trade prevention.
+    PreventSelfTrades {
+        across_accounts: bool,
+    },
     /// A gateway sends it for a link, when the link's wallet approves an agent.
     SetSigner {
         signer: crate::link::Signer,
@@ -288,6 +292,9 @@ impl Action {
                 operate(HolderFees { holder: HolderId(holder), rates: rates.map(Into::into) }.into())
             }
             Self::AddAccount {} => A::AddAccount,
+            &Self::PreventSelfTrades { across_accounts } => {
+                A::PreventSelfTrades(wire::later::Delimited(across_accounts))
+            }
             &Self::SetSigner { signer } => A::SetSigner(Box::new(signer.into())),
             &Self::Transfer { from, to, ref amount } => A::Transfer(Box::new(Transfer {
                 from: AccountId(from),
@@ -390,8 +397,17 @@ impl Action {
                 expires_ms: grant.expires,
                 limits: Some(grant.limits.into()),
             },
-            A::PlaceWith(placement) => Order::describe_placement(placement, None, catalog)?,
-            A::PlaceLabelled(it) => Order::describe_placement(&it.placement, Some(Label(it.label)), catalog)?,
+            A::PlaceWith(placement) => Order::describe_placement(placement, None, None, catalog)?,
+            A::PlaceLabelled(it) => {
+                Order::describe_placement(&it.placement, Some(Label(it.label)), None, catalog)?
+            }
+            A::PlaceUntil(it) => Order::describe_placement(
+                &it.0.placement,
+                it.0.label.map(Label),
+                Some(it.0.expires),
+                catalog,
+            )?,
+            A::PreventSelfTrades(it) => Self::PreventSelfTrades { across_accounts: it.0 },
             A::PlaceStop(stop) => Self::describe_stop(&stop.0, catalog)?,
             A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
             A::SetLeverage(it) => {

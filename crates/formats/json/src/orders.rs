@@ -36,6 +36,9 @@ pub struct Order {
     /// The client's own name for it. Left out, it is that of the order which this one replaces.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<Label>,
+    /// It is removed once the venue's clock has passed this time.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
     /// Makes it a stop or a take-profit, whose effect is `done`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub trigger: Option<Box<Trigger>>,
@@ -45,13 +48,25 @@ impl Order {
     pub(crate) fn placed(&self, after: Option<Predecessor>, catalog: &Catalog) -> Result<wire::Action> {
         let (order, deadline, label) = (self.resolve(catalog)?, self.deadline_ms, self.label.map(|it| it.0));
         match (&self.trigger, after) {
+            (None, _) if let Some(expires) = self.expires_ms => {
+                Ok(orders::Expiring { placement: Placement { order, after, deadline }, label, expires }
+                    .into())
+            }
             (None, _) => Ok(Placement { order, after, deadline }.labelled(label)),
             (_, Some(Predecessor::Amend(_))) => {
                 Err(Invalid::Shape("a stop can replace an order, but not amend it"))
             }
             (Some(trigger), _) => {
                 let trigger = trigger.resolve(catalog.spec(order.market)?)?;
-                Ok(Stop { order, trigger, replaces: after.map(Predecessor::key), deadline, label }.into())
+                Ok(Stop {
+                    order,
+                    trigger,
+                    replaces: after.map(Predecessor::key),
+                    deadline,
+                    label,
+                    expires: self.expires_ms,
+                }
+                .into())
             }
         }
     }
@@ -59,10 +74,15 @@ impl Order {
     pub(crate) fn describe_placement(
         placement: &Placement,
         label: Option<Label>,
+        expires_ms: Option<u64>,
         catalog: &Catalog,
     ) -> Result<Action> {
-        let order =
-            Self { deadline_ms: placement.deadline, label, ..Self::describe(&placement.order, catalog)? };
+        let order = Self {
+            deadline_ms: placement.deadline,
+            label,
+            expires_ms,
+            ..Self::describe(&placement.order, catalog)?
+        };
         Ok(match placement.after {
             None => Action::Place { order },
             Some(Predecessor::Replace(old)) => Action::Replace { old: Key(old), order },
@@ -107,6 +127,7 @@ impl Order {
             self_trade: Some(order.self_trade.into()),
             deadline_ms: None,
             label: None,
+            expires_ms: None,
             trigger: None,
         })
     }

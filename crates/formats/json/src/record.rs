@@ -199,6 +199,7 @@ pub enum Removal {
     Protection,
     Pair,
     Entry,
+    Expired,
     #[serde(skip_deserializing)]
     Unknown,
 }
@@ -263,6 +264,7 @@ impl From<block::Removal> for Removal {
             R::Frozen => Self::Frozen,
             R::Pair(_) => Self::Pair,
             R::Entry(_) => Self::Entry,
+            R::Expired(_) => Self::Expired,
             R::Unknown(_) => Self::Unknown,
         }
     }

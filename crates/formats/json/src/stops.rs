@@ -69,7 +69,7 @@ impl Order {
 impl Action {
     pub(crate) fn describe_stop(stop: &stops::Stop, catalog: &Catalog) -> Result<Self> {
         let order = Order::describe_with(&stop.order, Some(stop.trigger), stop.label, catalog)?;
-        let order = Order { deadline_ms: stop.deadline, ..order };
+        let order = Order { deadline_ms: stop.deadline, expires_ms: stop.expires, ..order };
         Ok(match stop.replaces {
             None => Self::Place { order },
             Some(old) => Self::Replace { old: Key(old), order },

@@ -143,6 +143,10 @@ pub enum Action {
     SetLeverage(Box<Delimited<LeverageChoice>>),
     MoveMargin(Box<Delimited<MarginMove>>),
     GrantSupervisor(Delimited<crate::orders::Supervisor>),
+    /// An order that is good till a time.
+    PlaceUntil(Box<Delimited<crate::orders::Expiring>>),
+    /// Says whether all of the sender's accounts count as one for [`SelfTrade`].
+    PreventSelfTrades(Delimited<bool>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -242,6 +246,8 @@ impl Action {
             Self::SetLeverage(_) | Self::MoveMargin(_) | Self::GrantSupervisor(_) => Some(Class::Take),
             Self::AddAccount | Self::Transfer(_) | Self::PlaceStop(_) => Some(Class::Take),
             Self::PlaceWith(placement) => Some(placement.order.class()),
+            Self::PlaceUntil(it) => Some(it.0.placement.order.class()),
+            Self::PreventSelfTrades(_) => Some(Class::Take),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),
             Self::Grant { .. } | Self::GrantWithin(_) | Self::MintAgent { .. } | Self::Withdraw { .. } => {
                 Some(Class::Take)

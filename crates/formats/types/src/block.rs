@@ -194,11 +194,15 @@ pub enum Removal {
     Pair(Delimited<()>),
     /// See [`Self::ENTRY`].
     Entry(Delimited<()>),
+    /// See [`Self::EXPIRED`].
+    Expired(Delimited<()>),
     /// One that a [later release](crate::later) added.
     Unknown(crate::later::Skipped) = 255,
 }
 
 impl Removal {
+    /// It was good till a time that has passed.
+    pub const EXPIRED: Self = Self::Expired(Delimited(()));
     /// The other order of its pair has filled or fired.
     pub const PAIR: Self = Self::Pair(Delimited(()));
     /// Its entry ended with no fill. Or it was an entry, and its stop has fired.

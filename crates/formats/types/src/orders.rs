@@ -54,6 +54,20 @@ impl From<Placement> for Action {
     }
 }
 
+/// An order that is removed once the venue's clock has passed `expires`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Expiring {
+    pub placement: Placement,
+    pub label: Option<crate::label::Label>,
+    pub expires: UnixMillis,
+}
+
+impl From<Expiring> for Action {
+    fn from(order: Expiring) -> Self {
+        Self::PlaceUntil(crate::later::Delimited(order).into())
+    }
+}
+
 /// All of a sender's quotes on one account in one market. A quote's place in its list is its slot.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Ladder {
@@ -218,6 +232,7 @@ impl Action {
         match self {
             Self::PlaceWith(placement) => Some(placement),
             Self::PlaceLabelled(labelled) => Some(&labelled.placement),
+            Self::PlaceUntil(expiring) => Some(&expiring.0.placement),
             _ => None,
         }
     }

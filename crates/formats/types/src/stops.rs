@@ -55,11 +55,13 @@ pub struct Stop {
     /// If it has not been accepted by this time, by the venue's clock, it is rejected.
     pub deadline: Option<UnixMillis>,
     pub label: Option<Label>,
+    /// After this time it is removed, whether it waits or rests.
+    pub expires: Option<UnixMillis>,
 }
 
 impl Stop {
     pub fn new(order: Order, trigger: Trigger) -> Self {
-        Self { order, trigger, replaces: None, deadline: None, label: None }
+        Self { order, trigger, replaces: None, deadline: None, label: None, expires: None }
     }
 
     /// What is wrong with it under `key`, whatever the venue's state.

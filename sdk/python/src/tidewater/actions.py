@@ -65,6 +65,8 @@ class Order(Plain):
     """Your own name for it, of up to 36 bytes. Left out, it is that of the order which this one replaces."""
     trigger: Trigger | UnsetType | None = UNSET
     """Makes it a stop or a take-profit, whose effect is `Done`."""
+    expires_ms: int | UnsetType | None = UNSET
+    """It is removed once the venue's clock has passed this time."""
 
     def __post_init__(self) -> None:
         self.size = _plain(self.size)
@@ -204,6 +206,12 @@ class Revoke(Tagged):
 
 class AddAccount(Tagged):
     """Opens another account, with no money, for a holder that owns one."""
+
+
+class PreventSelfTrades(Tagged):
+    """Says whether all of the sender's accounts count as one for self-trade prevention."""
+
+    across_accounts: bool
 
 
 class Transfer(Tagged, rename={"source": "from", "target": "to"}):
@@ -488,7 +496,7 @@ Action: TypeAlias = (
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
     | SetLeverage | MoveMargin | ReduceOnly | SetTiers | GrantSupervisor | SetFees
-    | SetClock | SetSigner
+    | SetClock | SetSigner | PreventSelfTrades
     | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
 
@@ -505,7 +513,7 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if spelling in ("post_only", "alo") else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
-        case SetLeverage() | MoveMargin() | GrantSupervisor():
+        case SetLeverage() | MoveMargin() | GrantSupervisor() | PreventSelfTrades():
             return "take"
         case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner():
             return "take"

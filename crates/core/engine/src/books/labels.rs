@@ -105,10 +105,11 @@ impl Books {
         self.labels.table.insert(Tag { order, label });
     }
 
-    /// The order has its outcome, and keeps its label only if it rests, or waits as a stop.
+    /// The order has its outcome, and keeps its label and its expiry only if it rests, or waits as a stop.
     pub fn conclude_label(&mut self, order: OrderRef) {
         if !self.mark_noted(order) && self.stops.get(order).is_none() {
             self.labels.forget(order);
+            self.expiries.forget(order);
         }
     }
 }

@@ -64,6 +64,7 @@ impl Trading<'_> {
         self.accounts.prefetch_account(taker.account);
         let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
+        let barred = self.barred_owner(taker);
         'levels: while let Some((next, level)) =
             self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
         {
@@ -78,7 +79,10 @@ impl Trading<'_> {
                     break 'levels;
                 }
                 let order = &self.books.orders[slot];
-                let overdue = self.access.why_due(order.account, order.sender);
+                let overdue = self.access.why_due(order.account, order.sender).or_else(|| {
+                    (order.is_noted() && self.books.expiries.has_passed(order.name(), self.now))
+                        .then_some(Removal::EXPIRED)
+                });
                 if overdue.is_none() && reach.orders_met - reach.orders_overdue == paid_for {
                     (reach.stopped, reach.is_cut) = (true, true);
                     break 'levels;
@@ -90,7 +94,9 @@ impl Trading<'_> {
                 if let Some(cause) = overdue {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
-                } else if order.account == taker.account {
+                } else if order.account == taker.account
+                    || barred.is_some_and(|it| self.accounts.owner(order.account) == Ok(it))
+                {
                     if taker.self_trade != SelfTrade::CancelIncoming {
                         steps.push(Step::Remove(slot, Removal::SelfTrade));
                     }

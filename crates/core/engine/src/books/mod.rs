@@ -5,6 +5,7 @@
 mod ahead;
 mod authority;
 mod behind;
+mod expiry;
 mod idle;
 mod labels;
 mod levels;
@@ -22,6 +23,7 @@ mod quotes;
 mod reduce_only;
 mod restore;
 mod scope_index;
+mod self_trade;
 mod stakes;
 mod stops;
 mod sweeps;
@@ -68,6 +70,8 @@ pub struct Books {
     notes: Table<Note>,
     labels: Labels,
     stops: Stops,
+    expiries: expiry::Expiries,
+    self_trades: Table<self_trade::OwnersChoice>,
 
     // State, of the whole venue.
     ticks: Ticks,

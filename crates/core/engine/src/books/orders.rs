@@ -149,6 +149,7 @@ impl Books {
             self.notes.take(order.name());
             self.labels.forget(order.name());
             self.stops.note_end(order.name());
+            self.expiries.forget(order.name());
         }
     }
 }

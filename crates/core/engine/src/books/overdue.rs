@@ -43,6 +43,7 @@ impl Trading<'_> {
             steps += 1 + orders.min(SMALL_SWEEP as usize);
         }
         self.note_overdue();
+        self.remove_expired();
     }
 
     fn fire_switch(&mut self, sender: SenderId, at: UnixMillis) -> usize {

@@ -70,6 +70,8 @@ impl Books {
         visit("ticks", &mut Whole(&mut self.ticks));
         visit("sweeps", &mut self.sweeps);
         self.stops.sections(visit);
+        visit("expiries", &mut self.expiries.table);
+        visit("self_trades", &mut self.self_trades);
     }
 }
 
@@ -106,6 +108,7 @@ impl Trading<'_> {
             .chain(books.labels.table.sorted().map(|tag| tag.order));
         Vec::from_iter(noted).into_iter().for_each(|name| _ = books.mark_noted(name));
         books.derive_stops();
+        books.derive_expiries();
         self.pass_again();
         self.books.levels.take_changes().for_each(drop);
     }

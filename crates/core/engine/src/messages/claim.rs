@@ -33,9 +33,11 @@ impl Phase {
     #[inline]
     pub fn of(action: &Action) -> Option<Self> {
         match action {
-            Action::Place(_) | Action::Replace { .. } | Action::PlaceWith(_) | Action::PlaceLabelled(_) => {
-                action.order().map(Self::of_order)
-            }
+            Action::Place(_)
+            | Action::Replace { .. }
+            | Action::PlaceWith(_)
+            | Action::PlaceLabelled(_)
+            | Action::PlaceUntil(_) => action.order().map(Self::of_order),
             Action::Cancel { .. }
             | Action::CancelAll { .. }
             | Action::DeadMan { .. }
@@ -47,7 +49,10 @@ impl Phase {
             Action::AddAccount | Action::SetLeverage(_) => Some(Self::Deposits),
 
             Action::CancelLabelled(_) | Action::SetSigner(_) | Action::PlaceStop(_) => None,
-            Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,
+            Action::CancelMany { .. }
+            | Action::Quote(_)
+            | Action::Protect(_)
+            | Action::PreventSelfTrades(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
                 super::admin::phase(admin)

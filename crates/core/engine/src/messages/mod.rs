@@ -145,7 +145,11 @@ impl Engine {
             return (Some(order.terms.account), self.run_queued(&order, claim));
         }
         match *action {
-            Action::Place(_) | Action::Replace { .. } | Action::PlaceWith(_) | Action::PlaceLabelled(_) => {
+            Action::Place(_)
+            | Action::Replace { .. }
+            | Action::PlaceWith(_)
+            | Action::PlaceLabelled(_)
+            | Action::PlaceUntil(_) => {
                 unreachable!("it is an order")
             }
             Action::PlaceStop(ref it) => {
@@ -182,6 +186,9 @@ impl Engine {
                 account.filter(|&account| self.may_read(sender, account)),
                 self.cancel_all(sender, key, account, market, agent),
             ),
+            Action::PreventSelfTrades(it) => {
+                (None, done(self.trading().prevent_self_trades(sender, key, it.0)))
+            }
             Action::DeadMan { at } => (None, done(self.access.set_dead_man(sender, key, at))),
             Action::Grant { account, agent, ref markets, expires } => (
                 Some(account),

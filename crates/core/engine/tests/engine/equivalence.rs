@@ -237,7 +237,7 @@ fn the_engine_agrees_with_the_reference_model() {
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
         BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin \
         Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded \
-        FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry TriggerReached NotLinkable";
+        FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry RemovedExpired TriggerReached NotLinkable";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

@@ -419,7 +419,8 @@ impl Traffic {
             order.size.0 *= u32::from(!trigger.whole_position);
         }
         let (label, deadline) = (self.one_in(5).then(|| self.label()), self.one_in(10).then(|| self.time()));
-        (sender, Stop { order, trigger, replaces, deadline, label }.into())
+        let expires = self.one_in(6).then(|| self.time());
+        (sender, Stop { order, trigger, replaces, deadline, label, expires }.into())
     }
 
     /// Its quotes are of few kinds, so that many stay as they were.
@@ -498,6 +499,17 @@ impl Traffic {
                 self.own_terms(trader, account)
             }
             _ if !self.made.is_empty() && self.one_in(6) => self.stop(trader, account),
+            _ if self.one_in(150) => (trader, Action::PreventSelfTrades(later::Delimited(self.one_in(2)))),
+            45..52 => {
+                let after = (self.one_in(4) && !self.made.is_empty())
+                    .then(|| Predecessor::Replace(self.recent().key));
+                let placement = Placement { order: self.order(account), after, deadline: None };
+                (
+                    trader,
+                    orders::Expiring { placement, label: self.maybe(Self::label), expires: self.time() }
+                        .into(),
+                )
+            }
             125..128 => {
                 let placement = Placement { order: self.order(account), after: None, deadline: None };
                 (trader, placement.labelled(Some(self.label())))

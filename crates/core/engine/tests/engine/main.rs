@@ -9,6 +9,7 @@ mod desk;
 mod ended_keys;
 mod equivalence;
 mod firms;
+mod expiry;
 mod generate;
 mod labels;
 mod links;

@@ -175,7 +175,7 @@ impl Script {
                         let [entry, pair, replaces] =
                             ["entry", "pair", "replacing"].map(|word| after(word).map(|it| self.key(it)));
                         let trigger = Trigger { entry, pair, whole_position: size == "all", ..trigger };
-                        Stop { order, trigger, replaces, deadline, label: None }.into()
+                        Stop { order, trigger, replaces, deadline, label: None, expires: None }.into()
                     }
                 }
             }

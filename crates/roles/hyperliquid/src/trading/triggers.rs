@@ -55,7 +55,14 @@ impl Trader<'_> {
         let (Ties { replaces, entry, pair }, whole_position) = (ties, order.reduce_only && order.size.0 == 0);
         let (trigger, label) =
             (Trigger { kind, price, entry, pair, whole_position }, asked.cloid.map(|it| it.0));
-        Ok(Some(Stop { order, trigger, replaces, deadline: Some(self.signed.keys.tag()), label }))
+        Ok(Some(Stop {
+            order,
+            trigger,
+            replaces,
+            deadline: Some(self.signed.keys.tag()),
+            label,
+            expires: None,
+        }))
     }
 
     pub async fn place_all(&self, orders: &[actions::Order], grouping: Grouping) -> Vec<Result<Status>> {

@@ -7,6 +7,7 @@ use tidewater_check::history::{Expect, Group, Sender};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::orders::{Expiring, Placement};
 use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
@@ -261,7 +262,12 @@ impl Traders {
                 self.orders.push((trader, key));
                 let resting =
                     pick(&mut self.random, &[TimeInForce::PostOnly, TimeInForce::GoodTillCancelled]);
-                (trader, Action::Place(self.order(account, resting)))
+                let placement =
+                    Placement { order: self.order(account, resting), after: None, deadline: None };
+                match key.0[15] % 8 {
+                    0 => (trader, Expiring { placement, label: None, expires: key.created() + 200 }.into()),
+                    _ => (trader, placement.into()),
+                }
             }
             70..85 => (trader, Action::Place(self.order(account, TimeInForce::ImmediateOrCancel))),
             87 => (
@@ -277,6 +283,7 @@ impl Traders {
                 Action::Revoke { account: AccountId(account), agent },
             ),
             90..95 => (owner, grant(account)),
+            95 if key.0[15] % 4 == 0 => (owner, Action::PreventSelfTrades(later::Delimited(key.0[15] > 99))),
             95 => (owner, Action::Withdraw { account: AccountId(account), amount: Money(100_003) }),
             _ => {
                 self.price = self.random.random_range(FIRST_PRICE - 80..FIRST_PRICE + 80);

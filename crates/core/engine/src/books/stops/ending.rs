@@ -51,6 +51,7 @@ impl Books {
     pub(in crate::books) fn take_stop(&mut self, name: OrderRef) -> Option<Resting> {
         let stop = self.stops.remove(self.stops.table.find(name)?);
         self.labels.forget(name);
+        self.expiries.forget(name);
         Some(stop.as_order())
     }
 

@@ -110,7 +110,9 @@ impl Trading<'_> {
         let slot = self.books.stops.table.find(name).expect("it waits");
         let Order { market, side, reduce_only, .. } = self.books.stops.table[slot].order;
         let is_losers = reduce_only && self.markets[market].winners() == Some(side);
-        if !self.fires_in(market) {
+        if self.books.expiries.has_passed(name, self.now) {
+            self.remove_stop(name, Removal::EXPIRED);
+        } else if !self.fires_in(market) {
             self.books.stops.set_stage(slot, Stage::Armed);
         } else if self.markets[market].is_unsettled && !is_losers {
             // A winner must not leave with profit in doubt just before it is asked for its share of a deficit.

@@ -76,7 +76,12 @@ impl Engine {
         ticket: Option<Ticket>,
     ) -> Result<Effect, Rejection> {
         let stake = self.check_standing(order, claim, ticket)?;
-        self.trading().place(order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)
+        let effect =
+            self.trading().place(order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)?;
+        if let Some(&time) = order.expires {
+            self.books.expire_at(order.name, time);
+        }
+        Ok(effect)
     }
 
     /// The order's stake, if its sender may trade there and nothing has stopped it.
@@ -94,7 +99,7 @@ impl Engine {
         if order.is_post_only() {
             self.access.check_unprotected(name.sender)?;
         }
-        let is_late = order.deadline.is_some_and(|&deadline| deadline < now)
+        let is_late = [order.deadline, order.expires].into_iter().flatten().any(|&time| time < now)
             || name.key.is_of_link_order() && self.access.links().has_expired(name, now);
         if is_late { Err(Rejection::Late) } else { Ok(stake) }
     }

@@ -29,7 +29,13 @@ impl Engine {
         mut claim: Claim,
     ) -> Result<Effect, Rejection> {
         let (after, deadline, label) = (stop.replaces.as_ref(), stop.deadline.as_ref(), stop.label.as_ref());
-        let order = Incoming { after, deadline, label, ..Incoming::plain(name, &stop.order) };
+        let order = Incoming {
+            after,
+            deadline,
+            label,
+            expires: stop.expires.as_ref(),
+            ..Incoming::plain(name, &stop.order)
+        };
         if let Some(label) = self.label_for(&order) {
             self.attach_label(order, label, &mut claim);
         }
@@ -40,6 +46,7 @@ impl Engine {
         let waiting = checked?;
         claim.veto.map_or(Ok(()), Err)?;
         self.books.add_stop(waiting);
+        stop.expires.into_iter().for_each(|time| self.books.expire_at(name, time));
         Ok(Effect::Done)
     }
 

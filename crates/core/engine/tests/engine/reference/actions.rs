@@ -84,6 +84,10 @@ impl Exchange {
             self.grants.remove(&pair);
             self.sweep(Removal::GrantExpired, |open| (open.order.account, open.name.sender) == pair);
         }
+        while let Some(&(_, name)) = self.expiries.first().filter(|it| it.0 < self.now) {
+            self.expiries.pop_first();
+            self.take_out(name).inspect(|open| self.note_removal(open, Removal::EXPIRED));
+        }
     }
 
     pub fn check_spare(&mut self, account: AccountId, amount: i128) -> Result<(), Rejection> {
@@ -164,6 +168,11 @@ impl Exchange {
                 return Ok(self.sweep(Removal::CancelAll, |open| open.is_under(&scope)));
             }
             Action::Protect(terms) => self.protect(entry, terms.map(|terms| *terms))?,
+            Action::PreventSelfTrades(choice) => {
+                ensure(self.accounts.iter().any(|account| account.owner == sender), NotAuthorised)?;
+                ensure(self.as_one.get(&sender).is_none_or(|&(latest, _)| latest <= key), Superseded)?;
+                self.as_one.insert(sender, (key, choice.0));
+            }
             Action::DeadMan { at } => {
                 ensure(self.dead_men.get(&sender).is_none_or(|&(latest, _)| latest <= key), Superseded)?;
                 self.dead_men.insert(sender, (key, at));

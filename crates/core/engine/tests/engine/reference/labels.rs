@@ -22,10 +22,10 @@ impl Reference {
             let is_own = self.is_open(own) || self.is_queued(own) && own != name(entry);
             self.labels.get(&if is_own { own } else { owned.map(|open| open.name).min()? }).copied()
         });
-        if let Action::PlaceLabelled(it) = &entry.action {
-            Some(it.label)
-        } else {
-            entry.action.stop().and_then(|stop| stop.label).or(inherited)
+        match &entry.action {
+            Action::PlaceLabelled(it) => Some(it.label),
+            Action::PlaceUntil(it) => it.0.label.or(inherited),
+            action => action.stop().and_then(|stop| stop.label).or(inherited),
         }
     }
 

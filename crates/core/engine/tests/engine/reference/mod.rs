@@ -61,6 +61,9 @@ struct Exchange {
     accounts: Vec<Account>,
     open: Vec<Open>,
     stops: Vec<stops::Waiting>,
+    expiries: BTreeSet<(u64, OrderRef)>,
+    /// Each owner's newest choice of whether its accounts count as one.
+    as_one: BTreeMap<SenderId, (Key, bool)>,
     /// The fills that stops have yet to follow.
     unfollowed: Vec<block::Fill>,
     arrivals: Arrivals,
@@ -132,6 +135,10 @@ fn ensure(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
 
 fn name(entry: &Entry) -> OrderRef {
     OrderRef { sender: entry.sender, key: entry.key }
+}
+
+fn expiry(entry: &Entry) -> Option<u64> {
+    if let Action::PlaceUntil(it) = &entry.action { Some(it.0.expires) } else { entry.action.stop()?.expires }
 }
 
 fn order_of(entry: &Entry) -> Order {
@@ -350,6 +357,7 @@ impl Reference {
     fn conclude(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         let name = name(entry);
         self.annotate(entry, account, effect);
+        self.exchange.expiries.extend(expiry(entry).map(|time| (time, name)));
         let outcome = Outcome { height: Height(self.height + 1), effect };
         self.fates.insert(name, Fate::Ran { content: entry.action.fingerprint(), outcome });
         self.exchange.records.push(Record::Ran { entry: entry.clone(), account, effect });

@@ -237,6 +237,7 @@ impl Reference {
         )?;
         let deadline = entry.action.placement().and_then(|placement| placement.deadline);
         let deadline = deadline.or(entry.action.stop().and_then(|stop| stop.deadline));
+        ensure(self.exchange.now <= super::expiry(entry).unwrap_or(u64::MAX), Late)?;
         ensure(self.exchange.now <= deadline.unwrap_or(u64::MAX), Late)
     }
 

@@ -198,7 +198,9 @@ impl Exchange {
             }
             met += 1;
             let Open { name, order } = self.open[at].clone();
-            if order.account == take.account {
+            let owner = self.account(order.account).owner;
+            let is_as_one = take.name.is_some() && self.as_one.get(&owner).is_some_and(|it| it.1);
+            if order.account == take.account || is_as_one && self.owner(take.account) == Ok(owner) {
                 match take.self_trade {
                     SelfTrade::CancelIncoming => return (filled, Some(Ending::MetItself)),
                     SelfTrade::CancelResting => self.drop_order(at, Removal::SelfTrade),

@@ -1,7 +1,11 @@
 //! The usual course, with stops and take-profits at every distance, and books for them to hit.
 
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
 use rand::prelude::*;
 use tidewater_types::TimeInForce::{GoodTillCancelled, ImmediateOrCancel, Market, PostOnly};
+use tidewater_types::block::Record;
 use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::*;
 
@@ -58,4 +62,17 @@ impl Search {
 #[test]
 fn no_gang_gains_by_stops() {
     assert_nothing_found(FEW, 2, Search::run_stops);
+}
+
+#[test]
+fn its_stops_often_trade_in_a_block_that_deleverages() {
+    static BLOCKS: AtomicUsize = AtomicUsize::new(0);
+    fn count(records: &mut [Record]) {
+        let has_traded =
+            records.iter().any(|it| matches!(it, Record::Fired(it) if it.0.result().0 > Size(0)));
+        let deleverages = records.iter().any(|it| matches!(it, Record::Fill(it) if it.maker.order.is_none()));
+        BLOCKS.fetch_add(usize::from(has_traded && deleverages), Relaxed);
+    }
+    (0..200).for_each(|seed| _ = Search { plant: count, ..Search::new(&FEW, seed) }.run_stops());
+    assert!(BLOCKS.load(Relaxed) >= 10, "only {BLOCKS:?}");
 }

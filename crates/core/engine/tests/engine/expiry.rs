@@ -1,0 +1,40 @@
+//! Orders that are good till a time, when more expire together than a block removes.
+
+use tidewater_engine::limits::EXPIRED_PER_BLOCK;
+use tidewater_types::Side::{Buy, Sell};
+use tidewater_types::orders::{Expiring, Placement};
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::*;
+
+use crate::desk::A;
+use crate::venue::{DOLLAR, Venue, fills, open_orders, order, post_only};
+
+#[test]
+fn no_order_fills_and_no_stop_fires_after_its_time() {
+    let mut venue = Venue::new();
+    let [ann, bob] = [(); 2].map(|()| venue.open(10_000_000 * DOLLAR));
+    venue.seal();
+    let expires = venue.now + 100;
+    for cents in [vec![9_000; 2 * EXPIRED_PER_BLOCK], vec![9_990]].concat() {
+        let placement = Placement { order: post_only(ann.1, Buy, 5, cents), after: None, deadline: None };
+        venue.send(ann.0, Expiring { placement, label: None, expires }.into());
+    }
+    venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 5, 9_980)));
+    venue.send(
+        bob.0,
+        Stop {
+            expires: Some(expires),
+            ..Stop::new(order(bob.1, Sell, 2, 9_900), Trigger::stop(Price(9_995)))
+        }
+        .into(),
+    );
+    for (wait_ms, mark, price) in [(100, 10_000, 9_990), (1, 9_995, 9_980)] {
+        venue.wait(wait_ms);
+        venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(mark))]));
+        venue.send(bob.0, Action::Place(order(bob.1, Sell, 1, 9_900)));
+        assert_eq!(Vec::from_iter(fills(&venue.seal()).iter().map(|fill| fill.price.0)), [price]);
+    }
+    assert_eq!(open_orders(&venue, ann.1).len(), EXPIRED_PER_BLOCK + 1);
+    venue.seal();
+    assert_eq!(open_orders(&venue, ann.1).len(), 1);
+}
