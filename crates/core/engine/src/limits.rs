@@ -66,10 +66,12 @@ pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
 pub const STEPS_PER_SEAL: u64 = sized(1 << 20, 24) as u64;
 /// A seal's stops have this many steps, and as many again for those of accounts that are about to be liquidated.
 pub const STOP_STEPS_PER_SEAL: u64 = sized(1 << 15, 80) as u64;
+/// Each of the block's messages takes this many of the first, down to a quarter.
+pub const STOP_STEPS_PER_MESSAGE: u64 = 2;
 /// What one firing counts of them, beside the steps that a take would pay for.
 pub const STEPS_PER_STOP: u64 = 32;
-/// A seal finds so many of the stops that the marks have reached. These fire even if the mark then goes back.
-pub const STOPS_FOUND_PER_SEAL: usize = sized(8_192, 4);
+/// For each stop that it has time to fire, a seal finds so many that the marks have reached. These fire even if the mark then goes back.
+pub const STOPS_FOUND_PER_FIRING: usize = sized(8, 2);
 /// A reduce-only stop that could not fill waits for this long, and twice as long each time that it fills nothing.
 pub const STOP_PAUSE_MS: u64 = 100;
 pub const MAX_STOP_PAUSE_DOUBLINGS: u8 = 4;

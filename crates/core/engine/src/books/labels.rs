@@ -88,6 +88,11 @@ impl Trading<'_> {
     /// Orders that have ended must not hold the label.
     pub fn clear_ended_labelled(&mut self, sender: SenderId, label: Label) {
         if self.any_ended() && self.books.sweeps.clear_labels.insert((sender, label)) {
+            for key in Vec::from_iter(self.books.labels.keys(sender, label)) {
+                if self.books.stops.get(OrderRef { sender, key }).is_some() {
+                    self.fire_overdue_of(order_id(sender, key));
+                }
+            }
             let slots = self
                 .books
                 .labels

@@ -87,7 +87,7 @@ impl Engine {
         let messages = self.block.executed() as usize + self.queues.len();
         let mut distressed = self.risk_pass().appraise(messages);
         self.run_ready_transfers(notify);
-        self.fire_stops(&mut distressed);
+        self.fire_stops(&mut distressed, messages);
         self.risk_pass().liquidate(distressed, terms.draw);
         self.trading().follow_trades();
         self.run_takes(terms, notify);

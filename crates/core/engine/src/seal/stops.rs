@@ -9,7 +9,7 @@ use tidewater_types::{Action, Entry};
 
 use crate::Engine;
 use crate::books::Stage;
-use crate::limits::{STEPS_PER_STOP, STOP_STEPS_PER_SEAL};
+use crate::limits::{STEPS_PER_STOP, STOP_STEPS_PER_MESSAGE, STOP_STEPS_PER_SEAL, STOPS_FOUND_PER_FIRING};
 use crate::risk::Distressed;
 
 #[derive(Default)]
@@ -19,14 +19,17 @@ struct Tally {
 }
 
 impl Engine {
-    /// The markets must just have been settled, and are so again afterwards.
-    pub(super) fn fire_stops(&mut self, distressed: &mut Distressed) {
+    /// The markets must just have been settled, and are so again afterwards. The work of the block's `messages` comes first.
+    pub(super) fn fire_stops(&mut self, distressed: &mut Distressed, messages: usize) {
         if !self.books.stops().any() {
             return;
         }
-        self.trading().find_due_stops();
+        let steps = STOP_STEPS_PER_SEAL
+            .saturating_sub(STOP_STEPS_PER_MESSAGE * messages as u64)
+            .max(STOP_STEPS_PER_SEAL / 4);
+        self.trading().find_due_stops(steps.div_ceil(STEPS_PER_STOP) as usize * STOPS_FOUND_PER_FIRING);
         let mut tally = Tally::default();
-        while tally.steps < STOP_STEPS_PER_SEAL
+        while tally.steps < steps
             && let Some(name) = self.books.stops().next_due()
         {
             self.fire(name, &mut tally);

@@ -1,7 +1,7 @@
 //! What stops promise. The reference model has their details.
 
 use tidewater_engine::limits::{
-    MAX_STOPS_PER_POSITION, STEPS_PER_STOP, STOP_STEPS_PER_SEAL, STOPS_PER_WEIGHT,
+    MAX_STOPS_PER_POSITION, STEPS_PER_STOP, STOP_STEPS_PER_SEAL, STOPS_PER_WEIGHT, TIMER_STEPS_PER_BLOCK,
 };
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
@@ -199,6 +199,7 @@ fn stops_that_others_have_saved_up_delay_no_holders_first() {
     }
     venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 1_000, 9_800)));
     venue.send(ann.0, stop_loss(ann, 90, 9_900).into());
+    venue.seal();
     let prices = |cents| Action::Prices((0..32).map(|market| (MarketId(market), Price(cents))).collect());
     venue.send(SenderId::ORACLE, prices(9_900));
     let first = fired(&venue.seal());
@@ -225,4 +226,24 @@ fn nobody_is_liquidated_while_its_stop_waits_for_its_turn() {
     assert!((FIRED_PER_SEAL + 1..=2 * FIRED_PER_SEAL).contains(&all.len()), "{}", all.len());
     (0..3).for_each(|_| all.extend(fills(&venue.seal())));
     assert_eq!(all.iter().filter(|fill| fill.taker.order.is_some()).count(), longs.len());
+}
+
+#[test]
+fn a_stop_ends_with_its_grant_however_many_others_expire_first() {
+    let (mut venue, ann, _) = long();
+    let agents = Vec::from_iter((0..TIMER_STEPS_PER_BLOCK + 1).map(|_| venue.onboard()));
+    let (last, label, expires) =
+        (agents[TIMER_STEPS_PER_BLOCK], "exit".parse().unwrap(), Some(venue.now + 10));
+    for agent in agents {
+        venue.send(ann.0, Action::Grant { account: ann.1, agent, markets: Vec::new(), expires });
+    }
+    venue.seal();
+    assert_eq!(
+        venue.run(last, Stop { label: Some(label), ..stop_loss(ann, 90, 9_900) }.into()),
+        Effect::Done
+    );
+    venue.wait(20);
+    venue.seal();
+    assert_eq!(waiting(&venue, ann), []);
+    assert_eq!(venue.run(last, Action::CancelLabelled(label.into())), Effect::Swept { orders: 0 });
 }

@@ -18,7 +18,7 @@ use super::{Stage, Stops, Waiting, rank};
 use crate::accounts::Pool;
 use crate::books::{Guesses, Trading, order_id};
 use crate::incoming::Incoming;
-use crate::limits::{MAX_STOP_PAUSE_DOUBLINGS, STOP_PAUSE_MS, STOPS_FOUND_PER_SEAL};
+use crate::limits::{MAX_STOP_PAUSE_DOUBLINGS, STOP_PAUSE_MS};
 use crate::markets::reaches;
 use crate::store::{NONE, Slot};
 
@@ -49,10 +49,10 @@ impl Trading<'_> {
             && self.now >= market.liquidates_from
     }
 
-    /// Ends pauses, and finds the stops that the marks have reached. Markets share the work equally.
-    pub fn find_due_stops(&mut self) {
+    /// Ends pauses, and finds about `most` of the stops that the marks have reached. Markets share the work equally.
+    pub fn find_due_stops(&mut self, most: usize) {
         let stops = &mut self.books.stops;
-        let rested = stops.paused.range(..=(self.now, u64::MAX)).take(STOPS_FOUND_PER_SEAL / 2);
+        let rested = stops.paused.range(..=(self.now, u64::MAX)).take(most / 2);
         for slot in Vec::from_iter(rested.map(|(_, &slot)| slot)) {
             match stops.table[slot].misses {
                 0 => stops.make_due(slot),
@@ -67,7 +67,7 @@ impl Trading<'_> {
         let lines =
             Vec::from_iter(lines.filter(|&line| reached(self, line).is_some() && self.fires_in(line.0)));
         for &line in &lines {
-            let mut left = STOPS_FOUND_PER_SEAL.div_ceil(lines.len());
+            let mut left = most.div_ceil(lines.len());
             while left > 0
                 && let Some(slot) = reached(self, line)
             {
