@@ -31,7 +31,7 @@ const SKEW: f64 = 1.1;
 /// The scenarios that need gigabytes.
 const LARGE: [&str; 8] =
     ["shares", "sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot", "upgrade"];
-const SCENARIOS: [(&str, fn()); 16] = [
+const SCENARIOS: [(&str, fn()); 17] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -43,7 +43,8 @@ const SCENARIOS: [(&str, fn()); 16] = [
     ("sweeps", sweeps),
     ("large-sweeps", large_sweeps),
     ("many-sweeps", || [0, 500].into_iter().for_each(many_sweeps)),
-    ("crash", || [4_000, 40_000].into_iter().for_each(crash)),
+    ("crash", || [4_000, 40_000].into_iter().for_each(|it| crash(it, false))),
+    ("isolated", || [4_000, 40_000].into_iter().for_each(|it| crash(it, true))),
     ("stops", stops::stops),
     ("snapshot", snapshot),
     ("upgrade", upgrade::copy_ahead),
@@ -264,12 +265,22 @@ fn large_sweeps() {
 }
 
 /// Accounts at 20 times leverage go under water, with an empty book and no insurance.
-fn crash(accounts: usize) {
+fn crash(accounts: usize, isolated: bool) {
     let mut load = Load::new(QUIET, SKEW);
     let value = i128::from(MARK) * 100 * 100;
     let traders: Vec<usize> =
         (0..2 * accounts).map(|_| load.add_trader(1, vec![MarketId(0)], value / 20)).collect();
     load.block();
+    if isolated {
+        for &trader in &traders {
+            let Order { account, market, .. } = load.order(trader, TimeInForce::GoodTillCancelled);
+            load.send(
+                load.traders[trader].sender,
+                margin::LeverageChoice { account, market, leverage: None, isolated }.into(),
+            );
+        }
+        measure("a choice of leverage", &mut load, |load| Some(count_records(load, |_| true)));
+    }
     for (&trader, side) in traders.iter().zip([Side::Buy, Side::Sell].into_iter().cycle()) {
         let order = Order {
             side,
@@ -279,19 +290,23 @@ fn crash(accounts: usize) {
         };
         load.send(load.traders[trader].sender, Action::Place(order));
     }
-    load.block();
+    measure("opening, for each fill", &mut load, |load| Some(count_records(load, is_fill)));
     // The next block still has work from so many fills at once.
     load.block();
-    // The fall acts in the first block after these.
-    for _ in 0..FAR_PRICE_WAIT_MS.div_ceil(BLOCK_MS) {
-        load.set_marks(MARK * 8 / 10);
-        load.block();
-    }
-    let first = load.engine.header().height.0;
-    measure("crash, for each account", &mut load, |load| {
-        Some(std::iter::repeat_with(|| count_records(load, is_fill)).take_while(|&fills| fills > 0).sum())
+    measure("crash, for each fill", &mut load, |load| {
+        let (mut fills, latest) = (0, load.engine.header().time + 2 * FAR_PRICE_WAIT_MS);
+        while fills == 0 {
+            assert!(load.engine.header().time < latest, "the fall acts");
+            load.timing = Default::default();
+            load.set_marks(MARK * 8 / 10);
+            fills = count_records(load, is_fill);
+        }
+        let rest = Vec::from_iter(
+            std::iter::repeat_with(|| count_records(load, is_fill)).take_while(|&fills| fills > 0),
+        );
+        println!("{:34}{:>11}", "blocks until all are closed", 1 + rest.len());
+        Some(fills + rest.iter().sum::<usize>())
     });
-    println!("{:34}{:>11}", "  blocks until all are closed", load.engine.header().height.0 - first - 1);
 }
 
 fn snapshot() {

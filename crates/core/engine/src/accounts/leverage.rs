@@ -43,7 +43,7 @@ impl Position {
     }
 
     /// What it adds to its own pool.
-    #[inline]
+    #[inline(always)]
     pub fn standing(&self, market: &Market) -> Standing {
         let lots = if self.is_isolated { self.lots.abs() } else { self.worst_lots() };
         Standing {
@@ -54,7 +54,7 @@ impl Position {
     }
 
     /// What it adds to its account's cross pool.
-    #[inline]
+    #[inline(always)]
     pub fn cross_standing(&self, market: &Market) -> Standing {
         match self.is_isolated {
             true => Standing { initial: self.reserved(market), ..Standing::default() },

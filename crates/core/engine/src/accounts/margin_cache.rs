@@ -9,17 +9,28 @@ use crate::markets::Markets;
 
 impl Position {
     /// The least that it adds to the free margin of its account's cross pool.
-    #[inline]
+    #[inline(always)]
     pub fn least_free(&self, markets: &Markets) -> i128 {
-        let (market, lots) = (&markets[self.market], self.worst_lots());
-        let each = markets.most_initial_at(market, self.limit_for(market, lots));
-        if self.is_isolated {
-            let opening = self.opening_lots();
-            let is_tiered = self.limit_for(market, lots) < self.limit_for(market, 0);
-            return -i128::from(opening + if is_tiered { self.lots.abs() } else { 0 }) * each;
+        let (terms, lots) = (markets.terms(self.market), self.worst_lots());
+        let equity = i128::from(self.lots) * i128::from(terms.bounds.worst_worth(self.lots)) - self.cost;
+        match self.is_plain() && lots <= terms.plain_lots {
+            true => equity - i128::from(lots) * i128::from(terms.bounds.most_margin),
+            false if self.is_isolated => -self.most_initial(markets),
+            false => equity - self.most_initial(markets),
         }
-        let worth = markets.bounds(self.market).worst_worth(self.lots);
-        i128::from(self.lots) * i128::from(worth) - self.cost - i128::from(lots) * each
+    }
+
+    /// The most that it adds to that pool's initial margin.
+    #[cold]
+    fn most_initial(&self, markets: &Markets) -> i128 {
+        let (market, worst) = (&markets[self.market], self.worst_lots());
+        let limit = self.limit_for(market, worst);
+        let lots = match self.is_isolated {
+            false => worst,
+            true if limit < self.limit_for(market, 0) => self.opening_lots() + self.lots.abs(),
+            true => self.opening_lots(),
+        };
+        i128::from(lots) * markets.most_initial_at(market, limit)
     }
 }
 

@@ -52,19 +52,22 @@ impl Market {
     }
 
     /// Of one lot, with what is held back.
-    #[inline]
+    #[inline(always)]
     pub fn initial_at(&self, limit: Leverage) -> i128 {
-        let more = || {
-            let at = |leverage: u16| self.margined_value().div_ceil(leverage.into());
-            at(self.leverage_within(limit)) - at(self.spec.max_leverage)
-        };
-        (self.initial + if limit == Leverage::ANY { 0 } else { more() as i64 }).into()
+        let more =
+            || self.part_of_value(self.leverage_within(limit)) - self.part_of_value(self.spec.max_leverage);
+        (self.initial + if limit == Leverage::ANY { 0 } else { more() }).into()
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn maintenance_at(&self, tier: Leverage) -> i128 {
-        let own = || self.margined_value().div_ceil(2 * u64::from(tier.0)) as i64;
+        let own = || self.part_of_value(2 * u16::from(tier.0));
         if tier == Leverage::ANY { self.maintenance } else { self.maintenance.max(own()) }.into()
+    }
+
+    #[cold]
+    fn part_of_value(&self, parts: u16) -> i64 {
+        self.margined_value().div_ceil(parts.into()) as i64
     }
 
     pub fn check_leverage(&self, leverage: Option<u16>) -> Result<Leverage, Rejection> {
@@ -96,9 +99,6 @@ impl Markets {
     #[inline]
     pub fn most_initial_at(&self, market: &Market, limit: Leverage) -> i128 {
         let (most, greatest) = (i128::from(self.bounds(market.id).most_margin), market.spec.max_leverage);
-        match limit {
-            Leverage::ANY => most,
-            _ => div_up(most * i128::from(greatest), market.leverage_within(limit).into()),
-        }
+        div_up(most * i128::from(greatest), market.leverage_within(limit).into())
     }
 }
