@@ -74,4 +74,4 @@ def test_hummingbot_quotes_and_hears_of_its_fill(desk):
     desk.await_log("Leverage for BTC-USD successfully set to 5")
     desk.await_log("Created LIMIT BUY order")
     desk.ask("place", "sell", "20", "BTC-PERP", "--max-slippage-bps", "50", "--as", "bob", "--account", "1")
-    desk.await_log("amounting to 0.01/0.01 BTC has been filled")
+    desk.await_log("completely filled")
