@@ -34,6 +34,7 @@ struct Seen {
     /// When each extra copy was sent.
     copies_ms: Vec<u64>,
     cancels: usize,
+    pings: usize,
     second_pings: usize,
 }
 
@@ -77,6 +78,7 @@ fn run_kind(is_cancel: bool, gateways: [Gateway; 2], every_ms: u64, slow_ms: u64
         }
         while let Some(step) = pair.poll(now_us) {
             let Step::Ping(line) = step else { return Seen { ending: Some((ms, step)), ..seen } };
+            seen.pings += 1;
             seen.second_pings += usize::from(line == Line::Second);
             pongs.push((gateways[line as usize].answers_at(ms), line));
         }
@@ -140,6 +142,12 @@ fn a_slow_venue_moves_nobody_and_gets_few_extra_copies() {
         assert_eq!(seen.ending, None);
         assert!(seen.copies_ms.len() <= seen.cancels / 32, "{} of {}", seen.copies_ms.len(), seen.cancels);
     }
+}
+
+#[test]
+fn a_cancel_that_takes_six_times_the_usual_costs_few_pings() {
+    let pings = |slow_ms| run([NEAR, FAR], FAULT_MS, slow_ms).pings;
+    assert!(pings(180) <= pings(30) + 6, "{} against {}", pings(180), pings(30));
 }
 
 #[test]

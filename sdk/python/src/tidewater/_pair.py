@@ -63,7 +63,7 @@ class Pair:
         self._saved_messages = 0
         self._first = _Pings(0)
         self._second: _Pings | None = None
-        self._heard_s = 0.0
+        self._heard_s = self._ask_again_s = 0.0
         self._was_late = False
         self._beaten_since_s: float | None = None
         self._passed = self._alarm = self._nearer = 0
@@ -104,9 +104,10 @@ class Pair:
             return None
         if now_s < self.review_at_s(sent_s):
             return self.review_at_s(sent_s)
-        is_suspect = now_s >= self._heard_s + patience_s / 8 or waited_s >= patience_s * 1.5
-        if is_suspect and now_s >= self._first.sent_s + waited_s / 8:
-            self._first.due_s = now_s
+        silence_s = patience_s / (8 if is_cancel else 2)
+        is_suspect = now_s >= self._heard_s + silence_s or waited_s >= patience_s * 1.5
+        if is_suspect and now_s >= self._ask_again_s:
+            self._first.due_s, self._ask_again_s = now_s, now_s + patience_s * 0.75
             if self._second and waited_s >= patience_s * 1.5:
                 self._second.due_s = now_s
         if waited_s < patience_s:

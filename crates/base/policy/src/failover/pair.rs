@@ -105,6 +105,8 @@ pub struct Pair {
     second: Option<Pings>,
     /// When the first gateway last answered a request. A feed does not show that it reads.
     heard_us: Micros,
+    /// Until then, no late message has it pinged.
+    ask_again_us: Micros,
     /// Its last ping was answered late.
     was_late: bool,
     diverted: bool,
@@ -128,6 +130,7 @@ impl Pair {
             first: Pings { due_us: now_us, ..Pings::default() },
             second: None,
             heard_us: now_us,
+            ask_again_us: 0,
             was_late: false,
             diverted: false,
             trouble: None,
@@ -203,10 +206,13 @@ impl Pair {
         } else if now_us < self.review_at_us(sent_us) {
             return Advice::Wait(self.review_at_us(sent_us));
         }
-        // One that is cut off may go on answering other requests.
-        let is_suspect = now_us >= self.heard_us + patience_us / 8 || waited_us >= patience_us * 3 / 2;
-        if is_suspect && now_us >= self.first.sent_us + waited_us / 8 {
-            self.first.due_us = now_us;
+        // An order that was acknowledged may be waiting for its seal. One that is cut off may go on answering other
+        // requests.
+        let silence_us = if is_cancel { patience_us / 8 } else { patience_us / 2 };
+        let is_suspect = now_us >= self.heard_us + silence_us || waited_us >= patience_us * 3 / 2;
+        // When the venue is slow every client asks, and a ping costs a gateway as much as a message does.
+        if is_suspect && now_us >= self.ask_again_us {
+            (self.first.due_us, self.ask_again_us) = (now_us, now_us + patience_us * 3 / 4);
             if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
                 second.due_us = now_us;
             }
