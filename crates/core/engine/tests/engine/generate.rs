@@ -390,6 +390,9 @@ impl Traffic {
         let (sender, key) = like.as_ref().map_or((trader, None), |(_, it)| (it.sender, Some(it.key)));
         let [mut entry, mut pair, mut replaces] =
             [(); 3].map(|()| self.one_in(25).then(|| self.recent().key));
+        if self.one_in(10) {
+            pair = self.delayed.iter().rev().find(|it| it.sender == sender).map(|it| it.key);
+        }
         if let Some((its, like)) = like {
             let side =
                 if like.action.stop().is_some() || self.one_in(6) { its.side } else { its.side.opposite() };

@@ -167,6 +167,52 @@ fn a_grants_limits_bind_a_stop_when_it_is_placed_and_when_it_fires() {
 }
 
 #[test]
+fn a_stop_that_has_outgrown_its_grants_largest_order_closes_in_pieces() {
+    let (mut venue, ann, bob) = long();
+    let agent = venue.onboard();
+    let limits = Limits { max_order_value: Some(Money(9_000 * DOLLAR)), ..Limits::default() };
+    let grant = LimitedGrant { account: ann.1, agent, markets: Vec::new(), expires: None, limits };
+    venue.run(ann.0, Action::GrantWithin(grant.into()));
+    venue.run(agent, Stop { trigger: Trigger::take_profit(Price(10_100)), ..stop_loss(ann, 90, 0) }.into());
+    venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 90, 10_000)));
+    venue.move_marks(&[(A, 10_100)]);
+    venue.wait(100);
+    venue.seal();
+    assert_eq!(venue.lots(ann, A), 0);
+}
+
+#[test]
+fn a_pair_that_closes_the_position_leaves_the_stop_to_the_rest_of_its_entry() {
+    let mut venue = Venue::new();
+    let (ann, bob) = (venue.open(RICH), venue.open(RICH));
+    let entry = venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 5, 10_000)));
+    venue.run(bob.0, Action::Place(order(bob.1, Sell, 1, 10_000)));
+    let exit = Order { reduce_only: true, ..post_only(ann.1, Sell, 5, 10_100) };
+    let mut stop = stop_loss(ann, 5, 9_900);
+    (stop.trigger.entry, stop.trigger.pair) = (Some(entry), Some(venue.send(ann.0, Action::Place(exit))));
+    let key = venue.send(ann.0, stop.into());
+    venue.run(bob.0, Action::Place(order(bob.1, Buy, 1, 10_100)));
+    venue.run(bob.0, Action::Place(order(bob.1, Sell, 4, 10_000)));
+    assert_eq!((venue.lots(ann, A), waiting(&venue, ann)), (4, vec![key]));
+}
+
+/// The index of names holds one position for each, so a restored engine would differ.
+#[test]
+fn a_stop_that_one_of_another_market_has_named_is_rejected() {
+    let (mut venue, ann, _) = long();
+    venue.list("M1");
+    let paired = |mut stop: Stop, key| {
+        stop.trigger.pair = Some(key);
+        Action::from(stop)
+    };
+    let first = venue.send(ann.0, opening(ann, 0, 9_000).into());
+    let named = venue.entry(ann.0, paired(opening(ann, 0, 8_000), first));
+    assert_eq!(venue.run(ann.0, paired(opening(ann, 1, 9_000), named.key)), Effect::Done);
+    let key = venue.commit(named);
+    assert_eq!(venue.effect(ann.0, key), Effect::Rejected(Rejection::NotLinkable));
+}
+
+#[test]
 fn a_position_and_a_holder_have_only_so_many_stops() {
     let (mut venue, ann, _) = long();
     (1..64).for_each(|market| venue.list(&format!("M{market}")));

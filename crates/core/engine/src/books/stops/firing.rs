@@ -131,8 +131,8 @@ impl Trading<'_> {
         self.end_linked(&stop, trigger.entry, Removal::ENTRY);
         self.end_linked(&stop, trigger.pair.xor(pair), Removal::PAIR);
 
-        let (mut order, is_market) =
-            (Order { size: self.size_of_stop(&stop), ..asked }, asked.time_in_force == TimeInForce::Market);
+        let size = self.size_of_stop(&stop);
+        let (mut order, is_market) = (Order { size, ..asked }, asked.time_in_force == TimeInForce::Market);
         let limit =
             self.markets[order.market].limit(order.side, if is_market { order.price.0 } else { u32::MAX });
         if is_market {
@@ -142,6 +142,7 @@ impl Trading<'_> {
         }
         let result = self.authorise(name.sender, order.account, order.market, NONE).and_then(|stake| {
             if order.reduce_only {
+                order.size = self.allowed_size(name.sender, &order);
                 order.price = self.allowed_limit(name.sender, &order, stake);
             }
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
@@ -152,12 +153,13 @@ impl Trading<'_> {
         let mut rest = Waiting { trigger: Trigger { entry: None, pair, ..trigger }, ..stop };
         if filled > 0 {
             (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
-            rest.order.size.0 = if trigger.whole_position { 0 } else { order.size.0 - filled };
+            rest.order.size.0 = if trigger.whole_position { 0 } else { size.0 - filled };
         }
+        let may_pass =
+            |why| matches!(why, Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit);
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0
-            && result
-                .map_or_else(|why| matches!(why, Rejection::Margin | Rejection::OpenInterest), |_| is_market);
+            && result.map_or_else(may_pass, |_| is_market);
         if waits_again {
             let until = self.now.saturating_add(STOP_PAUSE_MS << rest.misses.min(MAX_STOP_PAUSE_DOUBLINGS));
             // Its own fills may have ended its pair.
@@ -194,6 +196,13 @@ impl Trading<'_> {
         {
             self.fences.cancel_for_owner(owner, key);
         }
+    }
+
+    /// As much of the order as its grant allows in one, and at least a lot.
+    fn allowed_size(&self, sender: SenderId, order: &Order) -> Size {
+        let limits = self.access.grants().terms(order.account, sender).and_then(|it| it.limits.as_deref());
+        let Some(most) = limits.and_then(|it| it.max_order_value) else { return order.size };
+        Size((most.0 / self.markets[order.market].worth()).max(1).min(order.size.0.into()) as u32)
     }
 
     /// The worst price up to the order's own at which its margin and its grant let it run. If none does, the mark.

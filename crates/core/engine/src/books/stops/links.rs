@@ -94,7 +94,9 @@ impl Stops {
 
 impl Books {
     pub(super) fn watch(&mut self, name: OrderRef, position: PositionId) {
-        self.stops.links.watched.entry(name).or_insert((position, 0)).1 += 1;
+        let (its, count) = self.stops.links.watched.entry(name).or_insert((position, 0));
+        debug_assert_eq!(*its, position, "stops of two positions name one order");
+        *count += 1;
         if !self.mark_noted(name) && self.stops.get(name).is_none() {
             self.stops.links.awaited.insert(name);
             self.stops.links.deadlines.insert((name.key, name.sender));
@@ -175,9 +177,12 @@ impl Trading<'_> {
     fn follow_position(&mut self, slot: Slot, [entry_filled, pair_filled]: [u32; 2]) {
         let Waiting { name, order, trigger, stage, .. } = self.books.stops.table[slot];
         let is_flat = order.reduce_only && self.closable_by(&order) == 0;
+        let is_live = |key| self.books.live_order_or_stop(self.access, OrderRef { key, ..name }).is_some();
+        let may_open_again = is_flat && trigger.entry.is_some_and(is_live);
         if pair_filled > 0 {
-            // What is left of the position keeps its protection.
-            if !order.reduce_only || is_flat || !trigger.whole_position && pair_filled >= order.size.0 {
+            // What is left of the position, and of the entry, keeps its protection.
+            let is_used_up = !trigger.whole_position && pair_filled >= order.size.0;
+            if !order.reduce_only || is_flat && !may_open_again || is_used_up {
                 return self.remove_stop(name, Removal::PAIR);
             } else if !trigger.whole_position {
                 self.books.stops.table.update(slot, |stop| stop.order.size.0 -= pair_filled);
@@ -185,12 +190,9 @@ impl Trading<'_> {
                 self.block.record(&Record::Reduced { order: name, account, market, size });
             }
         }
-        let is_live = |key| self.books.live_order_or_stop(self.access, OrderRef { key, ..name }).is_some();
         match (stage == Stage::AwaitsEntry, is_flat) {
             (true, false) if entry_filled > 0 => self.books.stops.set_stage(slot, Stage::Armed),
-            (false, true) if trigger.entry.is_some_and(is_live) => {
-                self.books.stops.set_stage(slot, Stage::AwaitsEntry)
-            }
+            (false, true) if may_open_again => self.books.stops.set_stage(slot, Stage::AwaitsEntry),
             (false, true) => self.remove_stop(name, Removal::ReduceOnly),
             _ => {}
         }

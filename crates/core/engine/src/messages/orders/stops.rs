@@ -88,8 +88,12 @@ impl Engine {
         if is_near { Ok(linked) } else { Err(Rejection::NotLinkable) }
     }
 
-    /// Checks the entry and the pair that the message names. An entry may have filled before its stop arrived.
+    /// Checks the entry and the pair that the message names, and the stops that name it. An entry may have filled before its
+    /// stop arrived.
     fn link(&self, stop: &mut Waiting, replaces: Option<Key>) -> Result<(), Rejection> {
+        if self.books.stops().watching(stop.name).is_some_and(|theirs| theirs != stop.position()) {
+            return Err(Rejection::NotLinkable);
+        }
         if let Some(key) = stop.trigger.entry {
             let position = self.accounts.positions().by_id(stop.position());
             let has_opened = self.books.filled(OrderRef { key, ..stop.name }).0 > 0

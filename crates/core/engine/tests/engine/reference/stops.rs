@@ -149,7 +149,9 @@ impl Exchange {
                 continue;
             }
             let cut = if trigger.whole_position { 0 } else { by_pair };
-            if by_pair > 0 && (is_flat || !order.reduce_only) || cut > 0 && cut >= order.size.0 {
+            let has_entry = trigger.entry.is_some_and(|key| self.find(stop.other(key)).is_some());
+            if by_pair > 0 && (is_flat && !has_entry || !order.reduce_only) || cut > 0 && cut >= order.size.0
+            {
                 self.remove(name, Removal::PAIR);
                 continue;
             }
@@ -162,7 +164,7 @@ impl Exchange {
                 if filled(trigger.entry) > 0 && !is_flat {
                     self.stage(name, Stage::Armed);
                 }
-            } else if is_flat && trigger.entry.is_some_and(|key| self.find(stop.other(key)).is_some()) {
+            } else if is_flat && has_entry {
                 self.stage(name, Stage::AwaitsEntry);
             } else if is_flat {
                 self.remove(name, Removal::ReduceOnly);
@@ -258,7 +260,9 @@ impl Reference {
                 || self.is_queued(other(key))
                 || is_near && self.is_coming(other(key))
         };
-        for key in [trigger.entry, trigger.pair].into_iter().flatten().filter(|&key| is_open(key)) {
+        for key in
+            [trigger.entry, trigger.pair].into_iter().flatten().filter(|&key| is_open(key)).chain([name.key])
+        {
             let mut orders = exchange
                 .watchers(other(key))
                 .into_iter()
@@ -401,20 +405,27 @@ impl Reference {
         let widest = Order { time_in_force: TimeInForce::Market, price: Price(u32::MAX), ..order };
         order.price = Price(exchange.limit_price(&order).or(exchange.limit_price(&widest)).unwrap() as u32);
         order.time_in_force = if is_market { TimeInForce::ImmediateOrCancel } else { order.time_in_force };
-        order.size = Size(exchange.lots_of(&stop));
+        let lots = exchange.lots_of(&stop);
+        order.size = Size(lots);
         let entry = Entry { sender: name.sender, key: name.key, action: Action::Place(order) };
         exchange.arrivals.note(&Routed::new(GatewayId(0), Stamp::at(exchange.now), entry), exchange.now);
         if order.reduce_only {
+            if let Some(most) =
+                exchange.limits.get(&(order.account, name.sender)).and_then(|it| it.max_order_value)
+            {
+                order.size.0 =
+                    i128::from(lots).min(1.max(most.0 / exchange.market(order.market).lot())) as u32;
+            }
             order.price = exchange.allowed_limit(name, order);
         }
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
             Effect::Placed { filled, .. } => (filled.0, is_market),
-            _ => (0, [Margin, OpenInterest].map(Effect::Rejected).contains(&effect)),
+            _ => (0, [Margin, OpenInterest, GrantLimit].map(Effect::Rejected).contains(&effect)),
         };
         if filled > 0 {
             (stop.filled, stop.misses) = (stop.filled.saturating_add(filled), 0);
-            stop.order.size.0 = stop.order.size.0.min(order.size.0 - filled);
+            stop.order.size.0 = stop.order.size.0.min(lots - filled);
         }
         let waits_again = order.reduce_only && tries_again && exchange.lots_of(&stop) > 0;
         let alone = Trigger { entry: None, pair: None, ..trigger };
