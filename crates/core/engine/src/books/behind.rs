@@ -8,6 +8,7 @@ use std::mem;
 use tidewater_types::block::OrderRef;
 
 use super::Books;
+use super::expiry::Expiries;
 use super::labels::Labels;
 use super::levels::{Levels, level_id};
 use super::notes::Note;
@@ -68,6 +69,7 @@ pub struct OrderRows<'a> {
     orders: &'a mut Slab<Resting>,
     notes: &'a mut Table<Note>,
     labels: &'a Labels,
+    expiries: &'a Expiries,
     sweeps: &'a Sweeps,
     pub stops: &'a Stops,
 }
@@ -87,7 +89,9 @@ impl OrderRows<'_> {
 
     #[inline(never)]
     fn has_ties(&self, name: OrderRef) -> bool {
-        self.labels.of(name).is_some() || self.stops.watching(name).is_some()
+        self.labels.of(name).is_some()
+            || self.expiries.table.by_id(name).is_some()
+            || self.stops.watching(name).is_some()
     }
 
     /// Whether no order has this name, even a dead one, and no stop. `hash` is the name's.
@@ -157,7 +161,8 @@ impl Books {
         version: u64,
         lead: impl FnOnce(OrderRows, &mut Ticks, [Follower<Piece>; 3]),
     ) {
-        let Self { orders, notes, labels, stops, ticks, sweeps, stakes, levels, eviction, .. } = self;
+        let Self { orders, notes, labels, expiries, stops, ticks, sweeps, stakes, levels, eviction, .. } =
+            self;
         let (mut index, mut staked, mut queued) =
             (mem::take(accounts.index_mut()), Staked { version, ..Staked::default() }, Queued::default());
         orders.change_unsummed(|orders| {
@@ -177,7 +182,7 @@ impl Books {
                     index.catch_up((joined.len() + left.len()) / MOVES_PER_CHANGE);
                 },
             ];
-            lead(OrderRows { orders, notes, labels, sweeps, stops }, ticks, followers);
+            lead(OrderRows { orders, notes, labels, expiries, sweeps, stops }, ticks, followers);
             sum
         });
         *accounts.index_mut() = index;
