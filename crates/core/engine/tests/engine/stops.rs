@@ -13,7 +13,7 @@ use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::desk::{A, Trader};
-use crate::venue::{DOLLAR, Venue, fills, order, post_only};
+use crate::venue::{DOLLAR, Venue, bytes, fills, order, post_only};
 
 const RICH: i128 = 1_000_000_000 * DOLLAR;
 const FIRED_PER_SEAL: usize = (STOP_STEPS_PER_SEAL / STEPS_PER_STOP) as usize;
@@ -210,6 +210,47 @@ fn a_stop_that_one_of_another_market_has_named_is_rejected() {
     assert_eq!(venue.run(ann.0, paired(opening(ann, 1, 9_000), named.key)), Effect::Done);
     let key = venue.commit(named);
     assert_eq!(venue.effect(ann.0, key), Effect::Rejected(Rejection::NotLinkable));
+}
+
+#[test]
+fn a_stop_whose_entry_came_to_nothing_does_not_close_an_older_position() {
+    let (mut venue, ann, _) = long();
+    let bid = |lots| post_only(ann.1, Buy, lots, 9_000);
+    let rejected = venue.send(ann.0, Action::Place(bid(1_000)));
+    let lapsed =
+        venue.send(ann.0, Action::Place(Order { time_in_force: TimeInForce::ImmediateOrCancel, ..bid(1) }));
+    let cancelled = venue.send(ann.0, Action::Place(bid(1)));
+    venue.run(ann.0, Action::Cancel { order: cancelled });
+    for (entry, why) in [
+        (rejected, Rejection::NotLinkable),
+        (lapsed, Rejection::NotLinkable),
+        (cancelled, Rejection::TriggerReached),
+    ] {
+        let trigger = Trigger { entry: Some(entry), ..Trigger::take_profit(Price(9_500)) };
+        assert_eq!(venue.run(ann.0, Stop { trigger, ..stop_loss(ann, 1, 0) }.into()), Effect::Rejected(why));
+    }
+}
+
+#[test]
+fn an_agent_that_may_place_no_order_may_place_no_stop() {
+    let (mut venue, ann, _) = long();
+    let agent = venue.onboard();
+    venue.run(ann.0, orders::Supervisor { account: ann.1, agent }.into());
+    let mut stop = stop_loss(ann, 0, 9_900);
+    (stop.trigger.whole_position, stop.trigger.entry) = (true, Some(Key::new(venue.now, u128::MAX)));
+    assert_eq!(venue.run(agent, stop.into()), Effect::Rejected(Rejection::GrantLimit));
+}
+
+#[test]
+fn a_stop_keeps_nothing_of_the_place_of_an_order_that_it_replaces() {
+    let [same_price, another] = [10_500, 10_600].map(|cents| {
+        let (mut venue, ann, _) = long();
+        let replaces = Some(venue.send(ann.0, Action::Place(post_only(ann.1, Sell, 2, 10_500))));
+        let stop = Stop::new(order(ann.1, Sell, 1, cents), Trigger::stop(Price(9_900)));
+        venue.run(ann.0, Stop { replaces, ..stop }.into());
+        bytes(&venue.engine.snapshot()).len()
+    });
+    assert_eq!(same_price, another);
 }
 
 #[test]

@@ -22,8 +22,8 @@ impl Trading<'_> {
         Size(if order.reduce_only { self.closable_by(order).min(most.into()) as u32 } else { most })
     }
 
-    /// One that `names_entry` is judged only once that has filled, so the mark may be anywhere.
-    pub fn check_stop(&self, stop: &Waiting, stake: Slot, names_entry: bool) -> Result<(), Rejection> {
+    /// One that `follows_entry` is judged only once that has filled, so the mark may be anywhere.
+    pub fn check_stop(&self, stop: &Waiting, stake: Slot, follows_entry: bool) -> Result<(), Rejection> {
         let (order, market, stake) =
             (&stop.order, &self.markets[stop.order.market], &self.books.stakes.slab[stake]);
         self.controls.check_open()?;
@@ -31,14 +31,18 @@ impl Trading<'_> {
         let is_armed = stop.stage == Stage::Armed;
         let size = if is_armed { self.size_of_stop(stop) } else { order.size };
         match () {
-            () if is_armed && !names_entry && stop.is_reached_by(market.mark) => {
+            () if is_armed && !follows_entry && stop.is_reached_by(market.mark) => {
                 Err(Rejection::TriggerReached)
             }
             () if !order.reduce_only && size < market.spec.min_size => Err(Rejection::TooSmall),
             () if is_armed && size.0 == 0 => Err(Rejection::WouldNotReduce),
-            () if stake.is_limited => {
-                self.check_grant_limits(stop.name.sender, order, stake.position, market.mark, size)
-            }
+            () if stake.is_limited => self.check_grant_limits(
+                stop.name.sender,
+                order,
+                stake.position,
+                market.mark,
+                size.max(Size(1)),
+            ),
             () => Ok(()),
         }
     }

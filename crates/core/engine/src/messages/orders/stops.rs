@@ -3,7 +3,7 @@
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::stops::{Stop, Trigger};
-use tidewater_types::{Effect, Fate, Key, Rejection};
+use tidewater_types::{Effect, Fate, Key, Order, Rejection, Size, TimeInForce};
 
 use crate::Engine;
 use crate::books::{Resting, Stage, Waiting, order_id};
@@ -41,6 +41,9 @@ impl Engine {
         }
         let checked = self.check_stop(&order, stop, claim);
         if let Some(&old) = after.filter(|_| checked.is_ok() || self.keys.is_cancelled(claim.ticket)) {
+            // Only a post-only order keeps no place for the seal, where a stop would never claim it.
+            let order =
+                Incoming { terms: &Order { time_in_force: TimeInForce::PostOnly, ..stop.order }, ..order };
             self.succeed(&order, old, self.books.sight(order_id(name.sender, old)), &mut claim);
         }
         let waiting = checked?;
@@ -58,11 +61,13 @@ impl Engine {
         let old = stop.replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..name })).copied();
         let mut waiting = Waiting::new(name, holder, stop.order, stop.trigger, Stage::Armed);
         self.link(&mut waiting, stop.replaces)?;
+        let follows_entry = waiting.trigger.entry.is_some()
+            || stop.trigger.entry.is_some_and(|key| self.has_filled(&waiting, key) == Some(true));
         old.inspect(|old| self.inherit_links(&mut waiting, old));
         // The timers that have just fired may have closed the stake.
         let stake = self.check_standing(order, claim, Some(claim.ticket))?;
         let weight = self.policy().weight(holder);
-        self.trading().check_stop(&waiting, stake, stop.trigger.entry.is_some())?;
+        self.trading().check_stop(&waiting, stake, follows_entry)?;
         self.trading().check_room_for_stop(&waiting, weight, old.as_ref()).map(|()| waiting)
     }
 
@@ -102,6 +107,9 @@ impl Engine {
                 Linked::Live(entry) if entry.side == stop.order.side => return Err(Rejection::NotLinkable),
                 Linked::Live(_) if has_opened => {}
                 Linked::Live(_) | Linked::OnItsWay => stop.stage = Stage::AwaitsEntry,
+                Linked::Ended if self.has_filled(stop, key) == Some(false) => {
+                    return Err(Rejection::NotLinkable);
+                }
                 Linked::Ended => stop.trigger.entry = None,
             }
         }
@@ -114,6 +122,19 @@ impl Engine {
             }
         }
         Ok(())
+    }
+
+    /// Whether an entry that has ended filled at all. Its outcome does not say, if it only rested.
+    fn has_filled(&self, stop: &Waiting, key: Key) -> Option<bool> {
+        match self.fate(stop.name.sender, key) {
+            Fate::Ran { outcome, .. } => match outcome.effect {
+                Effect::Rejected(_) | Effect::Placed { filled: Size(0), resting: Size(0), .. } => Some(false),
+                Effect::Placed { filled: Size(1..), .. } => Some(true),
+                _ => None,
+            },
+            Fate::TooOld => None,
+            _ => Some(false),
+        }
     }
 
     fn is_open(&self, stop: &Waiting, key: Key) -> bool {

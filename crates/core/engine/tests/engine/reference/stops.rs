@@ -271,6 +271,20 @@ impl Reference {
             ensure(orders.all(|it| position(&it.order) == position(&order)), NotLinkable)?;
         }
         new.trigger.entry = trigger.entry.filter(|&key| is_open(key));
+        let mut follows_entry = new.trigger.entry.is_some();
+        match trigger.entry.filter(|_| !follows_entry).map(|key| self.fate(other(key))) {
+            Some(Fate::Ran {
+                outcome: Outcome { effect: Effect::Placed { filled, resting, .. }, .. },
+                ..
+            }) => {
+                ensure(filled.0 > 0 || resting.0 > 0, NotLinkable)?;
+                follows_entry = filled.0 > 0;
+            }
+            Some(Fate::Ran { outcome, .. }) => {
+                ensure(!matches!(outcome.effect, Effect::Rejected(_)), NotLinkable)?
+            }
+            fate => ensure(matches!(fate, None | Some(Fate::TooOld)), NotLinkable)?,
+        }
         if let Some(key) = new.trigger.entry {
             let entry = exchange.find(other(key));
             ensure(entry.as_ref().is_none_or(|it| it.order.side != order.side), NotLinkable)?;
@@ -299,12 +313,12 @@ impl Reference {
         exchange.check_trading(order.market)?;
         let is_armed = new.stage == Stage::Armed;
         let size = if is_armed { exchange.lots_of(&new) } else { order.size.0 };
-        ensure(!is_armed || trigger.entry.is_some() || !exchange.has_reached(&new), TriggerReached)?;
+        ensure(!is_armed || follows_entry || !exchange.has_reached(&new), TriggerReached)?;
         ensure(order.reduce_only || order.size >= exchange.market(order.market).spec.min_size, TooSmall)?;
         ensure(!is_armed || size > 0, WouldNotReduce)?;
         exchange.check_grant(
             name.sender,
-            &Order { size: Size(size), ..order },
+            &Order { size: Size(size.max(1)), ..order },
             exchange.market(order.market).mark,
         )?;
         let others = exchange.stops.iter().filter(|it| position(&it.order) == position(&order)).count();
