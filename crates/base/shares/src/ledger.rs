@@ -62,6 +62,9 @@ pub struct Venue {
     pub history: History,
     /// When it last had cause to be awake.
     pub busy_ms: u64,
+    /// The last seal, and how long blocks have lately been.
+    pub sealed_ms: Option<u64>,
+    pub block_ms: u64,
     /// The arrears have room.
     pub gives_credit: bool,
     /// The `excess` is so small that it may be only a stall on the way in.
@@ -131,7 +134,8 @@ impl Venue {
     /// because the machines are full, and such a backlog is just what must be refused.
     #[inline]
     fn credit(&self, offer: &Offer) -> Amount {
-        match self.age_ms(offer).min(MEMORY_MS).saturating_sub(self.terms.stall_ms() / 5) {
+        let usual_ms = self.terms.stall_ms() / 5 + if offer.class == Class::Take { self.block_ms } else { 0 };
+        match self.age_ms(offer).min(MEMORY_MS).saturating_sub(usual_ms) {
             0 => 0,
             _ if !self.gives_credit => 0,
             _ if offer.is_heavy && self.arrears >= 0 => 0,
@@ -168,6 +172,8 @@ impl Ledger {
             figures: idle_figures(&terms),
             history: History::new(now_ms, terms.capacity_per_ms()),
             busy_ms: now_ms,
+            sealed_ms: None,
+            block_ms: 0,
             gives_credit: true,
             has_room: true,
             excess: 0,
@@ -241,7 +247,7 @@ impl Ledger {
             None => (figures.allowance + price(1, offer.weight) + venue.credit(offer), Counts::default()),
         };
         // Until the next payment, each of a crowd that comes at once has the allowance of a holder that is alone.
-        let left = most_owed(&venue.terms, offer.class, figures.budget_per_ms)
+        let left = most_owed(&venue.terms, venue.block_ms, offer.class, figures.budget_per_ms)
             - venue.owed[class]
             - venue.arrears.clamp(0, venue.drawn[class]);
         let share = room.saturating_mul(offer.weight.into()).min(left) / UNIT;

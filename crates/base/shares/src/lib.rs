@@ -43,6 +43,8 @@ const LARGEST_COST: u64 = 32_768;
 /// The ledger wakes unless this much of the capacity covers all that is owed, and the costliest message besides. So until then no
 /// holder can be near its allowance.
 const WAKING_MS: u64 = 40;
+/// A longer block is a stall, for which there is credit.
+const LONGEST_BLOCK_MS: u64 = 200;
 /// It sleeps again after so long with no cause to wake.
 const WAKEFUL_MS: u64 = 2_000;
 
@@ -143,6 +145,15 @@ impl Shares {
             ledger.advance(self.now_ms, terms);
             ledger.calm_ms() > WAKEFUL_MS
         });
+    }
+
+    /// Takes spend only at seals, so the ledger must know how far apart those are.
+    pub fn note_seal(&mut self) {
+        if let Some(Ledger { venue, .. }) = self.ledger.as_deref_mut() {
+            let block_ms = venue.sealed_ms.replace(venue.now_ms).map_or(0, |last_ms| venue.now_ms - last_ms);
+            // It falls slowly, since holders must pay back what their allowance falls by.
+            venue.block_ms = block_ms.min(LONGEST_BLOCK_MS).max(venue.block_ms.saturating_sub(1));
+        }
     }
 
     /// What was owed until now is forgiven, since nobody knows by whom.

@@ -37,13 +37,14 @@ const IDLE_PERIODS: u64 = 4;
 pub type Debt = (Amount, i64);
 
 /// Takes spend only at seals, so their allowance must last from one to the next.
-fn allowance_ms(terms: &Terms, class: Class) -> u64 {
-    if class == Class::Take { ALLOWANCE_MS.max(terms.stall_ms() / 4) } else { ALLOWANCE_MS }
+fn allowance_ms(terms: &Terms, block_ms: u64, class: Class) -> u64 {
+    let block_ms = block_ms.max(terms.stall_ms() / 4);
+    if class == Class::Take { ALLOWANCE_MS.max(block_ms) } else { ALLOWANCE_MS }
 }
 
 /// A class may owe a quarter more than its holders' allowances add up to when all are busy.
-pub fn most_owed(terms: &Terms, class: Class, budget_per_ms: Amount) -> Amount {
-    budget_per_ms * allowance_ms(terms, class) as i64 / 4 * 5
+pub fn most_owed(terms: &Terms, block_ms: u64, class: Class, budget_per_ms: Amount) -> Amount {
+    budget_per_ms * allowance_ms(terms, block_ms, class) as i64 / 4 * 5
 }
 
 pub fn idle_figures(terms: &Terms) -> [Figures; 4] {
@@ -51,7 +52,7 @@ pub fn idle_figures(terms: &Terms) -> [Figures; 4] {
     Class::ALL.map(|class| Figures {
         level_per_ms: per_ms,
         floor_per_ms: terms.guarantee_of(class, per_ms),
-        allowance: per_ms * allowance_ms(terms, class) as i64,
+        allowance: per_ms * allowance_ms(terms, 0, class) as i64,
         budget_per_ms: per_ms,
         ..Figures::default()
     })
@@ -127,14 +128,15 @@ impl Ledger {
         let first = venue.quiet_owed[class as usize].min(supply);
         venue.quiet_owed[class as usize] -= first;
         venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
-        let (each, allowance_ms) = (fill(supply - first, debts), allowance_ms(&venue.terms, class) as i64);
+        let (each, allowance_ms) =
+            (fill(supply - first, debts), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
         figures.is_limiting = debts.iter().any(|&(debt, _)| debt >= figures.allowance);
         figures.budget_per_ms +=
             (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);
 
         // The largest debts are cut to the *mark*, at which the class owes the most that it may. Or else a crowd that joins
         // would take the old level, and an old debt would shut its holder out at the new.
-        let mark = fill(most_owed(&venue.terms, class, figures.budget_per_ms), debts);
+        let mark = fill(most_owed(&venue.terms, venue.block_ms, class, figures.budget_per_ms), debts);
         let lately = venue.history.paid_since(class, venue.now_ms.saturating_sub(allowance_ms as u64))
             + each / span_ms * span_ms.min(allowance_ms);
         figures.allowance = lately.min(fill(figures.budget_per_ms * allowance_ms, debts));

@@ -37,6 +37,7 @@ impl FairShares {
 
     /// Its terms hold from the next commit.
     pub fn follow_seal(&mut self, seal: &Seal) {
+        self.ledger.note_seal();
         let is_easing = seal.clock == ClockState::Easing;
         self.sealed = Sealed { capacity: seal.capacity, stall_ms: seal.outage_ms, is_easing };
     }

@@ -35,6 +35,8 @@ pub struct Venue {
     /// blocks, commits or the links to all replicas are slow.
     pub outage_us: Micros,
     pub least_outage_us: Micros,
+    /// An older cancel could not be told of a throttle within the time that is promised.
+    pub refusable_us: Micros,
     starved_us: Micros,
     /// The gaps between the last few blocks, newest first.
     gaps_us: [Micros; 8],
@@ -57,6 +59,7 @@ impl Venue {
             calm_lag: (0, 0),
             outage_us: timers.unavailable_us,
             least_outage_us: timers.unavailable_us,
+            refusable_us: timers.stall_us() * 4 / 5,
             starved_us: timers.starved_us,
             gaps_us: [0; _],
             patience_us: timers.copy_check_us,

@@ -92,6 +92,11 @@ impl Intake {
                     kind = LaneKind::Heavy;
                     Routed::rewrite(&mut self.scratch, Attempt { is_heavy: true, ..attempt });
                 }
+                // The engine runs a cancel that is too old to refuse, and only it knows which are.
+                Err(_)
+                    if copy.insist
+                        && kind == LaneKind::Cancels
+                        && !self.filter.turns_away(entry.key, print) => {}
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),
             }
         }

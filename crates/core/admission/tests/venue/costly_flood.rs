@@ -20,16 +20,25 @@ struct Flood {
     one_in: u32,
     /// The least time from a take to its seal.
     run_ms: usize,
+    /// How long blocks are from 2.4 s to 4.2 s.
+    slow_block_ms: usize,
     /// Each holder sends to every replica in turn.
     is_spread: bool,
 }
 
 /// It begins in a second. Returns what each holder got in 2 s from every tenth of a second on, by when it sent them.
-fn windows(cluster: &mut Cluster, Flood { cost, one_in, run_ms, is_spread }: Flood) -> Vec<[u32; 8]> {
+fn windows(
+    cluster: &mut Cluster,
+    Flood { cost, one_in, run_ms, slow_block_ms, is_spread }: Flood,
+) -> Vec<[u32; 8]> {
     let (mut queues, mut got) = (<[(VecDeque<usize>, u32); 4]>::default(), vec![[0; 8]; 6_000]);
     let start_ms = cluster.now_ms + 1_000;
     for (ms, who) in (0..got.len()).flat_map(|ms| (0..8).map(move |who| (ms, who))) {
         cluster.run_until(start_ms + ms as u64);
+        let is_seal = ms % if (2_400..4_200).contains(&ms) { slow_block_ms } else { BLOCK_MS } == 0;
+        if is_seal && who == 0 {
+            cluster.engine.seal();
+        }
         let (holder, sender, class) = (HolderId(20 + who as u32), SenderId(20 + who as u32), Class::Take);
         let to = (ReplicaId(((who + ms * usize::from(is_spread)) % 7) as u8), holder.shard(2));
         let offer = Offer::new(holder, sender, class, if who < 4 { 1 } else { 1_000 });
@@ -39,9 +48,7 @@ fn windows(cluster: &mut Cluster, Flood { cost, one_in, run_ms, is_spread }: Flo
             continue;
         };
         queue.extend(iter::repeat_n(ms, admitted));
-        while ms % BLOCK_MS == 0
-            && let Some(sent_ms) = queue.pop_front_if(|sent_ms| *sent_ms + run_ms <= ms)
-        {
+        while is_seal && let Some(sent_ms) = queue.pop_front_if(|sent_ms| *sent_ms + run_ms <= ms) {
             *runs += 1;
             let extra = if *runs % one_in == 0 { cost - 1 } else { 0 };
             got[sent_ms][who] += 1 + cluster.engine.run_take(start_ms + sent_ms as u64, offer, extra);
@@ -61,7 +68,8 @@ fn assert_fair(flood: Flood) {
     }
 }
 
-const PROBES: Flood = Flood { cost: 16_000, one_in: 1, run_ms: 70, is_spread: false };
+const PROBES: Flood =
+    Flood { cost: 16_000, one_in: 1, run_ms: 70, slow_block_ms: BLOCK_MS, is_spread: false };
 
 #[test]
 fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() {
@@ -74,6 +82,13 @@ fn two_seconds_into_a_flood_each_holder_gets_its_part_whatever_its_takes_cost() 
 fn also_if_its_seals_are_slow_or_it_sends_to_every_replica() {
     assert_fair(Flood { run_ms: 400, ..PROBES });
     assert_fair(Flood { cost: 4_000, is_spread: true, ..PROBES });
+}
+
+#[test]
+fn also_if_blocks_become_long_for_a_while() {
+    for slow_block_ms in [100, 150, 200] {
+        assert_fair(Flood { slow_block_ms, run_ms: 30, ..PROBES });
+    }
 }
 
 #[test]

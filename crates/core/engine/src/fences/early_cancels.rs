@@ -4,7 +4,6 @@ use std::collections::BTreeSet;
 use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashSet;
 use tidewater_types::{Key, SenderId, UnixMillis};
 
 use crate::store::{Keyed, Row, Table};
@@ -31,17 +30,19 @@ pub struct EarlyCancels {
     pub table: Table<EarlyCancel>,
     /// By key, and so by deadline.
     sorted: BTreeSet<EarlyCancel>,
-    /// Every order looks here, which is quicker than the tree.
-    keys: HashSet<Key>,
-    /// How many have each [`ending`], which is quicker still. Empty until the first.
+    /// How many have each [`ending`]. Every order looks here first. Empty until the first.
     endings: Vec<u32>,
 }
 
-const ENDINGS: usize = 1 << 10;
+/// More than the keys that may still run can span.
+const MILLISECONDS: usize = 1 << 14;
+const ENDINGS_PER_MS: usize = 32;
 
+/// In an overload most cancels name orders that were throttled, and these fill any table of random places. They are older than
+/// the orders that come, so going by time keeps the places of those empty, and in the cache.
 #[inline(always)]
 fn ending(key: Key) -> usize {
-    key.as_u128() as usize % ENDINGS
+    key.created() as usize % MILLISECONDS * ENDINGS_PER_MS + key.as_u128() as usize % ENDINGS_PER_MS
 }
 
 impl EarlyCancels {
@@ -54,15 +55,21 @@ impl EarlyCancels {
     pub fn raise(&mut self, owner: SenderId, key: Key) {
         if self.sorted.insert(EarlyCancel { key, owner }) {
             self.table.insert(EarlyCancel { key, owner });
-            self.keys.insert(key);
-            self.endings.resize(ENDINGS, 0);
+            if self.endings.is_empty() {
+                self.endings = vec![0; MILLISECONDS * ENDINGS_PER_MS];
+            }
             self.endings[ending(key)] += 1;
         }
     }
 
     #[inline(always)]
     pub fn has(&self, key: Key) -> bool {
-        self.endings.get(ending(key)).is_some_and(|&count| count > 0) && self.keys.contains(&key)
+        self.endings.get(ending(key)).is_some_and(|&count| count > 0)
+            && self
+                .sorted
+                .range(EarlyCancel { key, owner: SenderId(0) }..)
+                .next()
+                .is_some_and(|it| it.key == key)
     }
 
     /// Finding the owner misses the cache, so that is left until some early cancel has the key.
@@ -76,7 +83,6 @@ impl EarlyCancels {
         while let Some(&cancel) = self.sorted.first().filter(|cancel| cancel.key.deadline() < now) {
             self.sorted.pop_first();
             self.table.take(cancel);
-            self.keys.remove(&cancel.key);
             self.endings[ending(cancel.key)] -= 1;
         }
     }

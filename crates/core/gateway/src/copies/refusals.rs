@@ -3,6 +3,7 @@
 //! A copy is refused only once that has happened to each of its attempts, since any other may still run.
 
 use tidewater_admission::Offer;
+use tidewater_policy::failover::is_cancel;
 use tidewater_policy::planted::Bug;
 use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Decline, Refused, Throttle};
@@ -29,7 +30,15 @@ impl Copies {
             match copy.stage {
                 Stage::Sent(worker) if copy.serial == serial || Bug::RefuseByKey.is_planted() => {
                     cx.routes.workers_of(holder).note_commit(cx.now.mono_us, worker);
-                    self.declined(worker, ticket, decline, cx);
+                    // The engine goes by the time of the commit, but its executor may have been far behind that.
+                    let is_too_late = is_cancel(&copy.entry.action)
+                        && cx.now.mono_us > copy.arrived_us + cx.venue.refusable_us;
+                    if is_too_late && copy.hedges.is_empty() {
+                        copy.insist = true;
+                        self.hold(ticket, cx);
+                    } else {
+                        self.declined(worker, ticket, decline, cx);
+                    }
                 }
                 _ => self.end_hedge(ticket, |it| it.serial == serial, decline, cx),
             }

@@ -97,3 +97,15 @@ fn so_is_one_that_has_outlived_two_workers() {
         assert_eq!(rig.verdicts(), verdicts);
     }
 }
+
+#[test]
+fn a_cancel_whose_refusal_comes_too_late_is_sent_again() {
+    let rig = &mut Rig::new();
+    let entry = rig.submit_cancel(1);
+    rig.run_ms(210);
+    std::mem::take(&mut rig.submissions).iter().for_each(|attempt| refuse(rig, attempt));
+    assert_eq!(rig.verdicts(), []);
+    assert!(rig.submission().1.insist);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
