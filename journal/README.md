@@ -31,7 +31,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | The wording of fairness, and how the checker reads it | [fairness-wording](fairness-wording.md) |
 | The engine keeps each holder's debt | [the-ledger](the-ledger.md) |
 | How the engine refuses one copy | [refusing-one-attempt](refusing-one-attempt.md) |
-| Workers that only thin a flood, built and taken out | [workers-forecast](workers-forecast.md) |
+| Workers only thin a flood | [workers-forecast](workers-forecast.md) |
+| Quiet holders have no rows | [quiet-holders](quiet-holders.md) |
+| A copy is one hedged request | [one-hedged-request](one-hedged-request.md) |
 | Finding what the machines carry | [working-capacity](working-capacity.md) |
 | What a message costs, and turns for costly takes | [cost-of-work](cost-of-work.md) |
 | Which answers to overload are needed | [fewer-mechanisms](fewer-mechanisms.md) |

@@ -1,0 +1,1 @@
+# Quiet holders have no rows
