@@ -40,6 +40,8 @@ const CONSTANT: u8 = 0;
 const SHARED: u8 = 1;
 const RAW: u8 = 2;
 const FRAME: u8 = 3;
+/// Before another tag. That column holds each byte less the one above it.
+const STEPS: u8 = 4;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 struct Packed {
@@ -52,6 +54,9 @@ struct Packed {
 pub struct Compressor {
     zstd: bulk::Compressor<'static>,
     columns: Vec<u8>,
+    /// It would save 0.8 bytes a message in pieces too. But those would need a new version, and every replica would pay for
+    /// it while it trades. See `journal/history-in-the-store.md`.
+    pub tries_steps: bool,
 }
 
 impl Compressor {
@@ -59,7 +64,7 @@ impl Compressor {
         let mut zstd = bulk::Compressor::new(LEVEL)?;
         // Short matches in a column are chance. They take time to find, and more room than Huffman codes.
         zstd.set_parameter(zstd::zstd_safe::CParameter::MinMatch(7))?;
-        Ok(Self { zstd, columns: Vec::new() })
+        Ok(Self { zstd, columns: Vec::new(), tries_steps: false })
     }
 
     pub fn compress(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u8>> {
@@ -95,7 +100,23 @@ impl Compressor {
     fn add(&mut self, column: &[u8], packed: &mut Packed) -> io::Result<()> {
         match column {
             [first, rest @ ..] if *rest == column[..rest.len()] => packed.shared.extend([CONSTANT, *first]),
-            _ if looks_random(column) => {
+            _ if self.tries_steps
+                && variety(column, 2, |pair| pair[1].wrapping_sub(pair[0])) * 5
+                    < variety(column, 1, |it| it[0]) * 4 =>
+            {
+                let mut steps = column[..1].to_vec();
+                steps.extend(column[1..].iter().zip(column).map(|(byte, above)| byte.wrapping_sub(*above)));
+                packed.shared.push(STEPS);
+                self.store(&steps, packed)?;
+            }
+            _ => self.store(column, packed)?,
+        }
+        Ok(())
+    }
+
+    fn store(&mut self, column: &[u8], packed: &mut Packed) -> io::Result<()> {
+        match column {
+            _ if variety(column, 1, |it| it[0]) >= RANDOM_DISTINCT => {
                 packed.shared.push(RAW);
                 packed.raw.extend_from_slice(column);
             }
@@ -112,14 +133,18 @@ impl Compressor {
     }
 }
 
-/// It samples a few stretches, so that a column of long runs is not taken for random.
-fn looks_random(column: &[u8]) -> bool {
+/// How many different bytes `of` gives for a sample of `width` neighbours. It samples a few stretches, so that a column of long runs
+/// is not taken for random.
+#[inline]
+fn variety(column: &[u8], width: usize, of: impl Fn(&[u8]) -> u8) -> usize {
     const STRETCHES: usize = 4;
     let mut seen = [false; 256];
     for part in column.chunks(column.len() / STRETCHES + 1) {
-        part.iter().take(SAMPLE_BYTES / STRETCHES).for_each(|&byte| seen[usize::from(byte)] = true);
+        part.windows(width)
+            .take(SAMPLE_BYTES / STRETCHES)
+            .for_each(|pair| seen[usize::from(of(pair))] = true);
     }
-    seen.iter().filter(|&&seen| seen).count() >= RANDOM_DISTINCT
+    seen.iter().filter(|&&seen| seen).count()
 }
 
 fn take<'a>(bytes: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
@@ -138,7 +163,9 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
     let mut columns = |number: u32, length: usize| {
         let mut columns = Vec::with_capacity(number as usize * length);
         for _ in 0..number {
-            match (take(&mut shared, 1)?[0], frames.as_slice()) {
+            let (start, has_steps) = (columns.len(), shared.first() == Some(&STEPS));
+            match (take(&mut shared, 1 + usize::from(has_steps))?[usize::from(has_steps)], frames.as_slice())
+            {
                 (CONSTANT, _) => columns.resize(columns.len() + length, take(&mut shared, 1)?[0]),
                 (SHARED, _) => columns.extend_from_slice(take(&mut shared, length)?),
                 (RAW, _) => columns.extend_from_slice(take(&mut raw, length)?),
@@ -147,6 +174,12 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
                     frames.next();
                 }
                 _ => return Err(invalid("a column is nowhere")),
+            }
+            if has_steps {
+                columns[start..].iter_mut().fold(0, |above, byte| {
+                    *byte = byte.wrapping_add(above);
+                    *byte
+                });
             }
         }
         Ok(columns)

@@ -1,7 +1,7 @@
 //! What became of orders after they ran, in a few bytes for each change.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::io;
+use std::io::{self, Read};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
@@ -12,6 +12,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Placed;
 use crate::amendments::{Chains, Removed};
+use crate::endings::{Endings, PLACED};
 use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
 use crate::packed::{each_row, group_of};
 
@@ -29,7 +30,7 @@ pub struct Moment {
     pub time: UnixMillis,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Change {
     Filled(Size),
     Ended(OrderStatus),
@@ -41,7 +42,8 @@ pub enum Change {
 }
 
 /// An order's short name, and its change.
-type Noted = (u64, Moment, Change);
+pub type Noted = (u64, Moment, Change);
+pub const NAME_BYTES: usize = 8;
 
 impl Change {
     /// What an amendment of this order will need to know. For most orders that is nothing.
@@ -112,25 +114,51 @@ pub fn note(
     }
 }
 
-/// Most orders are simply cancelled, and keep only the time and their short name. The number's lowest bit says if more
-/// follows.
+/// For a span's [endings](crate::endings).
+pub fn note_placed(lists: &mut Lists, account: AccountId, (spot, moment): (Spot, Moment), order: OrderRef) {
+    if QuoteSlot::of(order.key).is_none() {
+        pack(
+            lists,
+            List::GroupChanges(group_of(account).0, period(order.key)),
+            spot,
+            (short_name(order), moment, PLACED),
+        );
+    }
+}
+
 #[inline]
-fn pack(lists: &mut Lists, list: List, spot: Spot, (name, Moment { set_backs, time }, change): Noted) {
+fn pack(lists: &mut Lists, list: List, spot: Spot, row: Noted) {
+    let (number, rest) = packed(row, NAME_BYTES);
+    lists.push_packed(list, spot, number, rest);
+}
+
+/// A row's number, and what appends the rest. Most orders are simply cancelled, and keep only the time and some `bytes` of
+/// their short name. The number's lowest bit says if more follows.
+#[inline]
+pub fn packed(
+    (name, Moment { set_backs, time }, change): Noted,
+    bytes: usize,
+) -> (u64, impl FnOnce(&mut Vec<u8>)) {
     let has_more = set_backs > 0 || !matches!(change, Change::Ended(OrderStatus::Cancelled));
-    lists.push_packed(list, spot, time << 1 | u64::from(has_more), |row| {
-        row.extend_from_slice(&name.to_le_bytes());
+    let rest = move |row: &mut Vec<u8>| {
+        row.extend_from_slice(&name.to_le_bytes()[..bytes]);
         if has_more {
             codec::append(row, &(set_backs, change));
         }
-    });
+    };
+    (time << 1 | u64::from(has_more), rest)
 }
 
-fn unpack(number: u64, row: &mut &[u8]) -> io::Result<Noted> {
-    let name = u64::deserialize(row)?;
+pub fn unpack(number: u64, row: &mut &[u8], bytes: usize) -> io::Result<Noted> {
+    let mut name = [0; NAME_BYTES];
+    row.read_exact(&mut name[..bytes])?;
     let (set_backs, change) =
         if number & 1 == 1 { <_>::deserialize(row)? } else { (0, Change::Ended(OrderStatus::Cancelled)) };
-    Ok((name, Moment { set_backs, time: number >> 1 }, change))
+    Ok((u64::from_le_bytes(name), Moment { set_backs, time: number >> 1 }, change))
 }
+
+/// The whole rows are in order of name, and then of age.
+type Period = (Vec<Noted>, Vec<Endings>);
 
 /// Reads one account's changes, each period at most once.
 pub struct Changes<'a> {
@@ -138,8 +166,8 @@ pub struct Changes<'a> {
     account: AccountId,
     /// No order that is asked about ran before this.
     first: Spot,
-    /// From a spot on. Each is in order of name, and then of age.
-    periods: BTreeMap<(AccountId, u32, Spot), Vec<Noted>>,
+    /// From a spot on.
+    periods: BTreeMap<(AccountId, u32, Spot), Period>,
     chains: Chains,
 }
 
@@ -166,8 +194,11 @@ impl<'a> Changes<'a> {
                 if let Some(list) = slot_list(self.account, name, order.market) {
                     self.follow_slot(list, spot(cursor), &mut state)?;
                 } else {
-                    let changes =
-                        of_order(self.period(self.account, name.key, self.first)?, short_name(name));
+                    let ((whole, endings), name) =
+                        (self.period(self.account, name.key, self.first)?, short_name(name));
+                    let mut changes = of_order(whole, name).to_vec();
+                    changes.extend(endings.iter().filter_map(|it| it.of(name, cursor.height.number())));
+                    changes.sort_by_key(|&(_, moment, _)| moment);
                     changes.iter().for_each(|&(_, moment, change)| change.apply(moment, &mut state));
                 }
             }
@@ -193,7 +224,7 @@ impl<'a> Changes<'a> {
         Ok(total)
     }
 
-    fn period(&mut self, account: AccountId, key: Key, first: Spot) -> io::Result<&[Noted]> {
+    fn period(&mut self, account: AccountId, key: Key, first: Spot) -> io::Result<&Period> {
         let period = period(key);
         Ok(match self.periods.entry((account, period, first)) {
             Entry::Occupied(rows) => rows.into_mut(),
@@ -202,11 +233,15 @@ impl<'a> Changes<'a> {
                 self.lists.each_from(List::OrderChanges(account, period), first, |row| rows.push(row))?;
                 let shared = List::GroupChanges(group_of(account).0, period);
                 for chunk in self.lists.chunks(shared, first, EVERYWHERE.end) {
-                    each_row(&chunk?, |number, row| unpack(number, row).map(|row| rows.push(row)))?;
+                    each_row(&chunk?, |number, row| {
+                        unpack(number, row, NAME_BYTES).map(|row| rows.push(row))
+                    })?;
                 }
                 self.lists.each_from(List::LateChanges(account, period), first, |row| rows.push(row))?;
                 rows.sort_by_key(|&(name, moment, _)| (name, moment));
-                place.insert(rows)
+                let ends =
+                    self.lists.chunks(List::GroupEndings(group_of(account).0, period), first, EVERYWHERE.end);
+                place.insert((rows, ends.map(|chunk| Endings::decode(&chunk?)).collect::<io::Result<_>>()?))
             }
         })
     }
@@ -232,7 +267,7 @@ impl<'a> Changes<'a> {
             Change::Ended(_) | Change::Reduced(_) => 0,
         };
         let Some(list) = slot_list(account, name, market) else {
-            let rows = self.period(account, name.key, EVERYWHERE.start)?;
+            let (rows, _) = self.period(account, name.key, EVERYWHERE.start)?;
             return Ok(of_order(rows, short_name(name)).iter().map(size).sum());
         };
         let (mut filled, mut until) = (0, spot);

@@ -81,6 +81,7 @@ pub struct Index {
     retry_from: u64,
     /// The last block of the spans that it has been compared with.
     pub(crate) compared: u64,
+    pub(crate) is_of_a_span: bool,
     /// The size of the next write.
     flush_bytes: usize,
     /// The lists of blocks that have the one that is being filed.
@@ -100,6 +101,7 @@ impl Index {
             unconfirmed: 0,
             retry_from: 0,
             compared: 0,
+            is_of_a_span: false,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
         }
@@ -334,6 +336,9 @@ impl Index {
                         lists.push(list, (number, 0), &number);
                     }
                     concerned.note(account, name, Doing::Placing);
+                    if self.is_of_a_span {
+                        changes::note_placed(lists, account, (spot, moment), name);
+                    }
                     self.progress.successions.placed(lists, spot, &placed);
                     if let Some(change) = Change::on_entry(&placed) {
                         changes::note(

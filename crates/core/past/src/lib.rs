@@ -12,6 +12,7 @@ mod batch;
 mod candles;
 mod changes;
 mod clock;
+mod endings;
 mod events;
 mod fill_labels;
 mod index;

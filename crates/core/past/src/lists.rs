@@ -39,6 +39,8 @@ pub enum List {
     Copied(AccountId),
     /// What became of the group's resting orders whose keys were made in one period, soon after it.
     GroupChanges(Group, u32),
+    /// Only in a span, which moves most of those rows [here](crate::endings).
+    GroupEndings(Group, u32),
     /// The same of one account, as far as release 0.3.0 filed them.
     OrderChanges(AccountId, u32),
     /// And what became of them later.
@@ -133,7 +135,10 @@ impl List {
             Self::Stretches(account, doing) => (31, of(account) | doing as u64),
             Self::FundingRates(market) => (40, market.0.into()),
             Self::RatesFrom => (41, 0),
-            Self::GroupChanges(group, period) => (254, u64::from(!period) << 32 | u64::from(group.0)),
+            Self::GroupChanges(group, period) => (254, u64::from(!period) << 32 | u64::from(group.0) << 1),
+            Self::GroupEndings(group, period) => {
+                (254, u64::from(!period) << 32 | u64::from(group.0) << 1 | 1)
+            }
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))
@@ -141,6 +146,10 @@ impl List {
 }
 
 impl ListId {
+    pub fn of(key: &StoreKey) -> Self {
+        Self(key[..LIST_BYTES].iter().fold(0, |id, &byte| id << 8 | u128::from(byte)))
+    }
+
     /// Whether `key` is of this list or of another of its kind.
     pub fn has_kind_of(self, key: &StoreKey) -> bool {
         self.key(EVERYWHERE.start)[0] == key[0]

@@ -4,19 +4,24 @@
 //! span, and a node with an empty disk, both go on from there.
 
 use std::io;
+use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use tidewater_archive::Ranges;
 use tidewater_archive::spans::{Entry, Mark, Reading, RowsWriter, Scratch, Sorter, Unread};
-use tidewater_types::Height;
 use tidewater_types::block::Block;
+use tidewater_types::query::market::Trade;
+use tidewater_types::query::past::{PastFill, Row};
+use tidewater_types::{AccountId, Height, MarketId};
 
 use crate::activity::Doing;
+use crate::endings::shorten;
 use crate::index::{FLUSH_BYTES, Progress};
-use crate::lists::List;
+use crate::lists::{List, ListId};
 use crate::older::extend;
 use crate::packed::Group;
 use crate::volumes::progress_in;
-use crate::{Index, LIST_BYTES, Memory, StoreKey};
+use crate::{Index, Memory, StoreKey};
 
 /// A list's chunks are joined up to this size, which saves their keys.
 const JOINED_BYTES: usize = 8 << 10;
@@ -97,16 +102,17 @@ fn progress_at(reading: &Reading, mark: Mark) -> io::Result<Progress> {
 }
 
 /// Makes the index of the span that follows those of `reading`, from its `blocks`. One that is `None` is gone for good.
-/// `lists` gets a key for each list.
+/// The second of the `writers` gets a key for each list.
 pub fn index_span(
     (reading, store): (&Reading, &dyn tidewater_archive::Store),
     blocks: impl Iterator<Item = io::Result<Option<Block>>>,
     scratch: &dyn Scratch,
-    [rows, lists]: &mut [RowsWriter; 2],
+    writers: &mut [RowsWriter; 2],
 ) -> io::Result<()> {
     let (mut index, mut sorter) =
         (reading.patiently(store, || Index::of_spans(reading))?, Sorter::new(scratch));
-    let mut blocks = blocks.peekable();
+    let (first, mut blocks) = (index.last() + 1, blocks.peekable());
+    index.is_of_a_span = true;
     while let Some(block) = blocks.next() {
         let number = index.last() + 1;
         match block? {
@@ -123,29 +129,63 @@ pub fn index_span(
             sorter.end_run()?;
         }
     }
-    let mut entries = sorter.sorted().peekable();
+    write_lists(sorter.sorted(), first..index.last() + 1, writers)
+}
+
+/// Writes the chunks of the blocks `numbers` as small as they go.
+fn write_lists(
+    entries: impl Iterator<Item = io::Result<Entry>>,
+    numbers: Range<u64>,
+    [rows, lists]: &mut [RowsWriter; 2],
+) -> io::Result<()> {
+    let mut entries = entries.peekable();
     while let Some((mut key, mut chunk)) = entries.next().transpose()? {
-        let mut list = key;
-        list[LIST_BYTES..].fill(0);
-        let is_of_list =
-            |next: &io::Result<Entry>| next.as_ref().is_ok_and(|it| it.0[..LIST_BYTES] == list[..LIST_BYTES]);
+        let list = ListId::of(&key);
+        let is_of_list = |next: &io::Result<Entry>| next.as_ref().is_ok_and(|it| ListId::of(&it.0) == list);
+        if is_among(&key, [List::GroupChanges(Group(0), 0)]) {
+            let mut chunks = vec![chunk];
+            while let Some(Ok((_, next))) = entries.next_if(is_of_list) {
+                chunks.push(next);
+            }
+            // Its endings are the next list.
+            let both = [list, ListId(list.0 + 1)].into_iter().zip(shorten(&chunks, &numbers)?);
+            for (list, chunk) in both.filter(|(_, chunk)| !chunk.is_empty()) {
+                rows.push(list.key((numbers.end - 1, u32::MAX)), &chunk)?;
+                lists.push(list.key((0, 0)), &[])?;
+            }
+            continue;
+        }
         // A packed chunk begins its numbers afresh.
-        let is_packed =
-            is_among(&key, [List::GroupBlocks(Group(0), Doing::Placing), List::GroupChanges(Group(0), 0)]);
+        let is_packed = is_among(&key, [List::GroupBlocks(Group(0), Doing::Placing)]);
         while let Some(Ok(next)) =
             entries.next_if(|it| !is_packed && chunk.len() < JOINED_BYTES && is_of_list(it))
         {
             key = next.0;
             chunk.extend(next.1);
         }
-        rows.push(key, &chunk)?;
+        if is_among(&key, [List::Fills(AccountId(0))]) {
+            rows.push_rows(key, split::<Row<PastFill>>(&chunk))?;
+        } else if is_among(&key, [List::Trades(MarketId(0))]) {
+            rows.push_rows(key, split::<Row<Trade>>(&chunk))?;
+        } else {
+            rows.push(key, &chunk)?;
+        }
         if !entries.peek().is_some_and(is_of_list) {
-            lists.push(list, &[])?;
+            lists.push(list.key((0, 0)), &[])?;
         }
     }
     Ok(())
 }
 
-fn is_among(key: &StoreKey, kinds: [List; 2]) -> bool {
+/// What does not parse is one row.
+fn split<T: BorshDeserialize>(mut chunk: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let mut rest = chunk;
+        let length = T::deserialize(&mut rest).map_or(chunk.len(), |_| chunk.len() - rest.len());
+        chunk.split_off(..length).filter(|row| !row.is_empty())
+    })
+}
+
+fn is_among<const N: usize>(key: &StoreKey, kinds: [List; N]) -> bool {
     kinds.iter().any(|list| list.id().has_kind_of(key))
 }

@@ -1,7 +1,8 @@
 //! Entries in order of key, in files that are read by range.
 //!
 //! A file holds pages, and then its directory: a [`Page`] for each. All are zstd frames with their checksums. A page
-//! has its entries' keys and lengths as [`columns`], and then their values.
+//! has its entries' keys and lengths as [`columns`], then likewise the values that are rows of one layout, and then the
+//! other values.
 
 use std::io;
 
@@ -66,9 +67,12 @@ pub(super) fn decode_directory(frame: &[u8]) -> io::Result<Vec<Page>> {
 pub(super) fn decode_page(frame: &[u8]) -> io::Result<Vec<Entry>> {
     let (page, mut entries) = (unpack(frame)?, Vec::new());
     let mut values = &page[..];
-    columns::each_row(&Vec::deserialize(&mut values)?, |row| {
-        let (key, length): (RowKey, u32) = borsh::from_slice(row)?;
-        let value = values.split_off(..length as usize).ok_or_else(|| invalid("a page ends early"))?;
+    let (keys, rows) = <(Vec<u8>, Vec<u8>)>::deserialize(&mut values)?;
+    let mut rows = &columns::decompress(&rows)?[..];
+    columns::each_row(&keys, |row| {
+        let (key, length, is_rows): (RowKey, u32, bool) = borsh::from_slice(row)?;
+        let source = if is_rows { &mut rows } else { &mut values };
+        let value = source.split_off(..length as usize).ok_or_else(|| invalid("a page ends early"))?;
         entries.push((key, value.to_vec()));
         Ok(())
     })?;
@@ -103,6 +107,7 @@ pub struct RowsWriter<'a> {
     /// Of the open page.
     ends: Option<(RowKey, RowKey)>,
     keys: Rows,
+    rows: Rows,
     values: Vec<u8>,
     /// Of the open file.
     pages: Vec<Page>,
@@ -112,18 +117,29 @@ pub struct RowsWriter<'a> {
 
 impl<'a> RowsWriter<'a> {
     pub fn new(put: Put<'a>) -> io::Result<Self> {
-        let (mut zstd, by_column) = (zstd::bulk::Compressor::new(LEVEL)?, Compressor::new()?);
+        let (mut zstd, mut by_column) = (zstd::bulk::Compressor::new(LEVEL)?, Compressor::new()?);
         zstd.include_checksum(true)?;
-        let (ends, keys, values, pages, file, files) = Default::default();
-        Ok(Self { put, zstd, by_column, ends, keys, values, pages, file, files })
+        by_column.tries_steps = true;
+        let (ends, keys, rows, values, pages, file, files) = Default::default();
+        Ok(Self { put, zstd, by_column, ends, keys, rows, values, pages, file, files })
     }
 
     pub fn push(&mut self, key: RowKey, value: &[u8]) -> io::Result<()> {
+        self.values.extend_from_slice(value);
+        self.end_entry(key, value.len(), false)
+    }
+
+    /// For a value that is these rows, end to end.
+    pub fn push_rows<'r>(&mut self, key: RowKey, rows: impl Iterator<Item = &'r [u8]>) -> io::Result<()> {
+        let length = rows.inspect(|row| self.rows.push(row)).map(<[u8]>::len).sum();
+        self.end_entry(key, length, true)
+    }
+
+    fn end_entry(&mut self, key: RowKey, length: usize, is_rows: bool) -> io::Result<()> {
         assert!(self.ends.is_none_or(|(_, last)| last < key), "entries come in order of key");
         self.ends = Some((self.ends.map_or(key, |(first, _)| first), key));
-        codec::with_encoding(&(key, value.len() as u32), |row| self.keys.push(row));
-        self.values.extend_from_slice(value);
-        if self.keys.bytes.len() + self.values.len() >= PAGE_BYTES {
+        codec::with_encoding(&(key, length as u32, is_rows), |row| self.keys.push(row));
+        if self.keys.bytes.len() + self.rows.bytes.len() + self.values.len() >= PAGE_BYTES {
             self.end_page()?;
         }
         if self.file.len() >= FILE_BYTES { self.end_file() } else { Ok(()) }
@@ -143,7 +159,10 @@ impl<'a> RowsWriter<'a> {
 
     fn end_page(&mut self) -> io::Result<()> {
         let Some(ends) = self.ends.take() else { return Ok(()) };
-        let mut content = codec::encode(&self.keys.compress(&mut self.by_column)?);
+        let mut content = codec::encode(&(
+            self.keys.compress(&mut self.by_column)?,
+            self.rows.compress(&mut self.by_column)?,
+        ));
         content.append(&mut self.values);
         let page = self.append(ends, &content)?;
         self.pages.push(page);
