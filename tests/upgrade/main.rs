@@ -11,7 +11,10 @@ mod restored;
 mod room;
 mod rules_2;
 mod rules_3;
+mod stored;
 mod venue;
+#[path = "../weed/mod.rs"]
+mod weed;
 
 use std::fs;
 use std::path::Path;

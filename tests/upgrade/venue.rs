@@ -17,6 +17,7 @@ use tidewater_types::risk::Control;
 use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
 
 use crate::room::room_for_a_venue;
+use crate::weed::{KEY_ID, SECRET};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -78,6 +79,11 @@ impl Venue {
         let spawn = |node: NodeId| {
             let mut command = tokio::process::Command::new(BINARY);
             command.args(["node", &node.to_string(), "--dir"]).arg(folder).stderr(Stdio::null());
+            command.envs([
+                ("AWS_ACCESS_KEY_ID", KEY_ID),
+                ("AWS_SECRET_ACCESS_KEY", SECRET),
+                ("NO_PROXY", "*"),
+            ]);
             command.kill_on_drop(true).spawn().unwrap()
         };
         let nodes: Vec<_> = file.processes().map(spawn).collect();
@@ -140,7 +146,7 @@ impl Venue {
             .await;
     }
 
-    async fn await_all(&self, what: &str, nodes: &[&str], holds: impl Fn(&Report) -> bool) {
+    pub async fn await_all(&self, what: &str, nodes: &[&str], holds: impl Fn(&Report) -> bool) {
         eventually(what, async || {
             let named = reports(&self.file).into_iter().filter(|it| nodes.contains(&&*it.node.0.to_string()));
             (named.filter(&holds).count() == nodes.len()).then_some(())

@@ -29,6 +29,8 @@ fn shortened(hash: Digest) -> u128 {
 }
 
 impl Mark {
+    pub const SPAN_PREFIX: &str = "span-";
+
     pub fn new(last: &BlockHeader, fates_end: u64) -> Self {
         Self { height: last.height, hash: shortened(last.digest()), fates_end }
     }
@@ -66,8 +68,12 @@ impl Mark {
     }
 
     pub fn manifest_name(self, level: u8) -> String {
-        let kind = if level == 0 { "span".to_owned() } else { format!("summary-{level}") };
-        format!("{kind}-{:016}-{:032x}", self.height.0, self.hash)
+        let prefix = if level == 0 { Self::SPAN_PREFIX.to_owned() } else { format!("summary-{level}-") };
+        format!("{prefix}{:016}-{:032x}", self.height.0, self.hash)
+    }
+
+    pub fn height_of_span(manifest_name: &str) -> Option<Height> {
+        manifest_name.strip_prefix(Self::SPAN_PREFIX)?.split_once('-')?.0.parse().ok().map(Height)
     }
 }
 

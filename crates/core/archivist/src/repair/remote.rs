@@ -121,7 +121,7 @@ impl Remote {
             || self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US)
         {
             self.list_all(turn)?;
-        } else if self.since_us.values().any(is_due) {
+        } else if !self.is_ours || self.since_us.values().any(is_due) {
             self.list_new(turn)?;
         }
         if self.is_anothers(turn)? {

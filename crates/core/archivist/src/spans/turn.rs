@@ -65,6 +65,10 @@ fn held(manifest: &Manifest, kind: Kind) -> Ranges {
     &pieces.map(|it| it.piece.range()).collect() & &whole(manifest, kind)
 }
 
+fn lacking(manifest: &Manifest, kind: Kind) -> Ranges {
+    held(manifest, kind).gaps(&manifest.span.range(kind)).collect()
+}
+
 fn whole(manifest: &Manifest, kind: Kind) -> Ranges {
     Some(manifest.span.range(kind)).filter(|range| !range.is_empty()).into_iter().collect()
 }
@@ -158,6 +162,33 @@ impl Turn {
         last.map_or(Ok(None), |last| self.span_ending_with(&last))
     }
 
+    /// The span that follows the mark, if there is one. This node would end it with `last`, but a node that lacked other blocks
+    /// may have ended it elsewhere. There must not be both.
+    fn made_by_another(&self, last: &BlockHeader) -> io::Result<Option<Mark>> {
+        if let Some(found) = self.span_ending_with(last)? {
+            return Ok(Some(found));
+        }
+        for (name, _) in self.store.list(SPANS, Mark::SPAN_PREFIX, Some(&self.mark.manifest_name(0)))? {
+            let Some(number) =
+                Mark::height_of_span(&name).map(Height::number).filter(|&it| it > self.mark.number())
+            else {
+                continue;
+            };
+            match self.local.any_header(number).map_err(io::Error::other)? {
+                Some(own) if own != *last && Mark::new(&own, 0).manifest_name(0) == name => {
+                    return self.manifest(0, Mark::new(&own, 0)).map(|manifest| Some(manifest.span.until));
+                }
+                None if number < last.height.number() && number.is_multiple_of(self.span_blocks) => {
+                    return Err(io::Error::other(format!(
+                        "{name} ends with a block that this node cannot find"
+                    )));
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
     /// A span whose last block is gone runs on to the next end.
     fn make_next(&self) -> io::Result<Option<(Mark, bool)>> {
         let is_ready = |kind: Kind, end: u64| {
@@ -170,14 +201,14 @@ impl Turn {
         {
             let Some(last) = sources.header(end)? else { continue };
             let until = Mark::new(&last, self.fates_end(last).max(self.mark.fates_end));
-            if let Some(found) = self.span_ending_with(&last)? {
+            if let Some(found) = self.made_by_another(&last)? {
                 return Ok(Some((found, false)));
             } else if !is_ready(Kind::Fates, until.fates_end) {
                 break;
             }
             let manifest = self.make(sources, self.mark, until)?;
             // Of two that made it at once, only one goes on to the next.
-            return match self.span_ending_with(&last)? {
+            return match self.made_by_another(&last)? {
                 Some(found) => Ok(Some((found, false))),
                 None => self.publish(&manifest).map(|()| Some((until, true))),
             };
@@ -201,10 +232,11 @@ impl Turn {
         let reading = Reading::new(self.cache.clone(), self.mark);
         let span = reading.patiently(&*self.store, || reading.span_at(kind, point));
         let until = span.inspect_err(|_| self.suspect.update(|it| reading.damaged().or(it)))?.span.until;
-        let manifest = self.blaming(until, self.manifest(0, until))?;
+        let mut manifest = self.blaming(until, self.manifest(0, until))?;
         let examined = Kind::ALL.map(|kind| &self.unread[kind as usize] & &whole(&manifest, kind));
         self.blaming(until, self.read_back(&manifest, &examined, until > self.checked))?;
         self.secure_snapshots(&manifest, folder)?;
+        self.add_own_pieces(&mut manifest)?;
         let confirmed = Kind::ALL.map(|kind| &examined[kind as usize] & &held(&manifest, kind));
         Ok(Some(Checked { until, examined, confirmed }))
     }
@@ -224,6 +256,18 @@ impl Turn {
         Ok(())
     }
 
+    /// This node may have some of what the span's maker took for gone, as when it has discarded less.
+    fn add_own_pieces(&self, manifest: &mut Manifest) -> io::Result<()> {
+        let Some(mut sources) = Sources::new(self, Vec::new(), Default::default()) else { return Ok(()) };
+        let (count, last) = (manifest.pieces.len(), manifest.span.until.number());
+        for kind in Kind::ALL {
+            while let Some(own) = (self.local.catalog.held(kind) & &lacking(manifest, kind)).first() {
+                manifest.pieces.extend(sources.take(kind, own.start, last)?.map(|(stored, _)| stored));
+            }
+        }
+        if manifest.pieces.len() > count { self.publish(manifest) } else { Ok(()) }
+    }
+
     /// This node's snapshots go with the span's input. So the store must have one from which a replay soon reaches each.
     fn secure_snapshots(&self, manifest: &Manifest, (epoch, attempt): (Epoch, u32)) -> io::Result<()> {
         let store = Attempt { store: self.store.clone(), prefix: attempt_prefix(attempt) };
@@ -231,7 +275,7 @@ impl Turn {
             Ok(if_sound(store.open(epoch, &name.file()).and_then(check_snapshot))?
                 .is_some_and(|it| it.is_ok()))
         };
-        let has_gap = held(manifest, Kind::Input) != whole(manifest, Kind::Input);
+        let has_gap = !lacking(manifest, Kind::Input).is_empty();
         for &own in
             self.snapshots.iter().filter(|it| manifest.span.numbers().contains(&(it.height.number() + 1)))
         {
@@ -277,8 +321,7 @@ impl Turn {
                 if if_sound(self.read_back(&manifest, &all, true))?.is_some() {
                     return Ok(false);
                 }
-                let gone =
-                    Kind::ALL.map(|kind| held(&manifest, kind).gaps(&manifest.span.range(kind)).collect());
+                let gone = Kind::ALL.map(|kind| lacking(&manifest, kind));
                 (Some(manifest.span.after), manifest.pieces, gone)
             }
             None => Default::default(),

@@ -481,3 +481,21 @@ fn a_venue_whose_store_is_lost_says_unavailable_until_its_marks_are_removed() {
         "{page:?}"
     );
 }
+
+#[test]
+fn a_replica_that_has_discarded_less_than_the_maker_adds_its_blocks_to_the_spans() {
+    let limit = |mb| Retention { discard_beyond_mb: Some(mb), ..in_spans() };
+    let mut venue = Venue::without_a_store(Rules::CURRENT, 2, limit(1));
+    let store = venue.world.store.take();
+    venue.restart(1, limit(9));
+    venue.world.trade_ms(15_000, 20);
+    assert!(venue.world.metric(NODE, "archive_oldest_block") > 300.0);
+    venue.world.store = store;
+    venue.restart(0, limit(1));
+    venue.trade(2);
+    venue.restart(1, limit(9));
+    venue.trade(8);
+    venue.assert_flat(executor(1));
+    let first = Query::Block { height: Height(1) };
+    assert_eq!(venue.ask(executor(1), &first), venue.ask(WHOLE, &first));
+}
