@@ -258,7 +258,7 @@ groups:
       - alert: ArchiveStoreFailing
         expr: >
           tidewater_archive_store_up == 0 or tidewater_archive_store_lag_seconds > 300
-          or tidewater_archive_spans_failing == 1
+          or tidewater_archive_store_failing == 1
         for: 5m
         labels: { severity: ticket }
         annotations:

@@ -158,7 +158,7 @@ impl Keeper {
     }
 
     pub fn describe(&self, status: &mut Status) {
-        status.add("archive_spans_failing", &[], f64::from(u8::from(self.has_failed)));
+        status.add("archive_store_failing", &[], f64::from(u8::from(self.has_failed)));
         status.add("archive_spans_made_total", &[], self.made_total as f64);
         status.add("archive_cache_bytes", &[], self.cache.bytes() as f64);
     }

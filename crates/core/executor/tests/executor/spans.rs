@@ -460,7 +460,7 @@ fn a_venue_whose_store_is_lost_says_unavailable_until_its_marks_are_removed() {
     venue.restart(0, in_spans());
     venue.trade(2);
     assert_eq!(venue.ask(NODE, &fills(Span::default())), UNAVAILABLE);
-    assert_eq!(venue.world.metric(NODE, "archive_spans_failing"), 1.0);
+    assert_eq!(venue.world.metric(NODE, "archive_store_failing"), 1.0);
     venue.world.kill(WHOLE);
     for (replica, disk) in
         Vec::from_iter((0..7).map(|replica| (replica, venue.world.kill(executor(replica)))))

@@ -25,10 +25,10 @@ archive_oldest_block         The number of the oldest block that the archive has
 archive_queued_bytes         Blocks that the archivist's thread has yet to take from the executor
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
 archive_replayed_blocks      Blocks run again to rebuild their records
-archive_spans_failing        1 while this node cannot make or read back the object store's next span
 archive_spans_made           Spans of the object store that this node has made
 archive_store_damage_found   Files in the object store that failed their checksum
 archive_store_failed_deletes Bad files that the object store would not delete
+archive_store_failing        1 while this node cannot make or read back the object store's next span
 archive_store_lag_seconds    How far the copy in the object store trails the archive
 archive_store_reads          Requests to the object store for readers of the past
 archive_store_up             1 unless the last call to the object store failed
