@@ -4,11 +4,9 @@ import json
 from typing import Any
 from urllib.parse import urljoin
 
-import ccxt
-import pytest
 import requests
 from hyperliquid.utils.types import Cloid
-from venue import GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, status, statuses
+from venue import GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, status
 
 
 def subscribed(link: Link, subscription: dict[str, str]) -> tuple[Any, Any]:

@@ -64,7 +64,9 @@ def test_ccxt_places_moves_and_follows_a_stop_limit_as_freqtrade_does(desk: Desk
         venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 101, "reduceOnly": True})
     with pytest.raises(ccxt.InvalidOrder, match="tick"):
         venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 99.001})
-    moved = venue.edit_order(first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 99, "reduceOnly": True})
+    moved = venue.edit_order(
+        first["id"], desk.symbol, "limit", "sell", 2, 98, {"stopLossPrice": 99, "reduceOnly": True}
+    )
     [shown] = venue.fetch_open_orders(desk.symbol)
     assert [shown[it] for it in ("id", "type", "stopLossPrice", "price")] == [moved["id"], "limit", 99, 98]
     assert [venue.fetch_order(it["id"], desk.symbol)["status"] for it in (first, moved)] == ["canceled", "open"]
@@ -88,7 +90,9 @@ def test_a_bracket_is_placed_whole_or_not_at_all_and_its_stop_ends_its_take_prof
         assert desk.open() == [] and desk.link.info.user_fills(desk.link.address) == []
 
     socket = desk.link.socket()
-    socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": desk.link.address}}))
+    socket.send(
+        json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": desk.link.address}})
+    )
     socket.recv()
     desk.mark("100")
     entry, *exits = bracket(desk.entry(100, GTC), desk.exit("tp", 105), desk.exit("sl", 99))

@@ -15,12 +15,18 @@ async def test_a_bracket_closes_its_position_and_shows_in_the_past(client: tw.Cl
     market, feed = await new_market(operator), await trader.watch_account(mine)
 
     def exit_at(trigger: tw.Trigger, reduce_only: bool = True) -> tw.Place:
-        return tw.Place(tw.Order(mine, market, "sell", D(2), None, "market", 500, reduce_only, trigger=trigger))
+        return tw.Place(
+            tw.Order(mine, market, "sell", D(2), None, "market", 500, reduce_only, trigger=trigger)
+        )
 
     entry = await trader.submit(tw.Place(tw.Order(mine, market, "buy", D(2), D(100))))
     loss = await trader.submit(exit_at(tw.Trigger("stop", D(99), entry=entry.key)))
     profit = await trader.submit(exit_at(tw.Trigger("take_profit", D(110), entry=entry.key, pair=loss.key)))
-    assert [type((await it).effect) for it in (entry, loss, profit)] == [outcomes.Placed, outcomes.Done, outcomes.Done]
+    assert [type((await it).effect) for it in (entry, loss, profit)] == [
+        outcomes.Placed,
+        outcomes.Done,
+        outcomes.Done,
+    ]
     assert [it.awaits_entry for it in await trader.stops(mine)] == [True, True]
     with pytest.raises(tw.Refused, match="must be reduce-only"):
         await trader.execute(exit_at(tw.Trigger("stop", D(99), entry=entry.key), reduce_only=False))
@@ -32,7 +38,9 @@ async def test_a_bracket_closes_its_position_and_shows_in_the_past(client: tw.Cl
     await oracle.execute(actions.Prices({market: D(99)}))
     async for _, update in feed:
         if fired := [it for it in update.records if isinstance(it, streams.Fired)]:
-            assert [(it.name.key, it.effect) for it in fired] == [(loss.key, outcomes.Placed(market, D(2), D(0)))]
+            assert [(it.name.key, it.effect) for it in fired] == [
+                (loss.key, outcomes.Placed(market, D(2), D(0)))
+            ]
             break
     # An outcome makes the reads that follow it wait for its block.
     await trader.execute(actions.Withdraw(account=mine, amount=D(1)))
