@@ -72,10 +72,10 @@ class _Codec:
             self.form = "array" if match[1] == "bytes" else "integer"
             self.length = int(match[2]) // (1 if match[1] == "bytes" else 8)
             self.signed = match[1] == "i"
-        elif match := re.fullmatch(r"(list|option)<(.*)>", shape):
+        elif match := re.fullmatch(r"(list|option|delimited)<(.*)>", shape):
             self.form, self.item = match[1], match[2]
         elif shape.startswith("("):
-            self.form, self.items = "tuple", _split(shape[1:-1])
+            self.form, self.items = "tuple", [it.rpartition(": ")[2] for it in _split(shape[1:-1])]
         elif shape not in ("bool", "bytes", "string"):
             self.form = "struct" if shape in _STRUCTS else "enum"
 
@@ -99,6 +99,8 @@ class _Codec:
                 return read(self.item, stream) if read("bool", stream) else None
             case "list":
                 return [read(self.item, stream) for _ in range(read("u32", stream))]
+            case "delimited":
+                return read(self.item, BytesIO(read("bytes", stream)))
             case "tuple":
                 return tuple(read(shape, stream) for shape in self.items)
         data = _take(stream, read("u32", stream))
@@ -122,6 +124,8 @@ class _Codec:
                 return b"\0" if value is None else b"\1" + encode(self.item, value)
             case "list":
                 return encode("u32", len(value)) + b"".join(encode(self.item, v) for v in value)
+            case "delimited":
+                return encode("bytes", encode(self.item, value))
             case "tuple":
                 return b"".join(map(encode, self.items, value))
         data: bytes = value.encode() if self.form == "string" else value

@@ -168,17 +168,36 @@ fn a_grants_limits_bind_a_stop_when_it_is_placed_and_when_it_fires() {
 
 #[test]
 fn a_stop_that_has_outgrown_its_grants_largest_order_closes_in_pieces() {
-    let (mut venue, ann, bob) = long();
-    let agent = venue.onboard();
-    let limits = Limits { max_order_value: Some(Money(9_000 * DOLLAR)), ..Limits::default() };
-    let grant = LimitedGrant { account: ann.1, agent, markets: Vec::new(), expires: None, limits };
-    venue.run(ann.0, Action::GrantWithin(grant.into()));
-    venue.run(agent, Stop { trigger: Trigger::take_profit(Price(10_100)), ..stop_loss(ann, 90, 0) }.into());
-    venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 90, 10_000)));
-    venue.move_marks(&[(A, 10_100)]);
-    venue.wait(100);
-    venue.seal();
-    assert_eq!(venue.lots(ann, A), 0);
+    for (time_in_force, price) in [(TimeInForce::Market, 1_000), (TimeInForce::GoodTillCancelled, 10_000)] {
+        let (mut venue, ann, bob) = long();
+        let agent = venue.onboard();
+        let limits = Limits { max_order_value: Some(Money(9_000 * DOLLAR)), ..Limits::default() };
+        let grant = LimitedGrant { account: ann.1, agent, markets: Vec::new(), expires: None, limits };
+        venue.run(ann.0, Action::GrantWithin(grant.into()));
+        let order = Order { time_in_force, price: Price(price), ..stop_loss(ann, 90, 0).order };
+        venue.run(agent, Stop::new(order, Trigger::take_profit(Price(10_100))).into());
+        venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 90, 10_000)));
+        venue.move_marks(&[(A, 10_100)]);
+        venue.wait(100);
+        venue.seal();
+        assert_eq!(venue.lots(ann, A), 0);
+    }
+}
+
+#[test]
+fn a_stop_outlives_its_position_while_its_entry_is_being_replaced() {
+    let mut venue = Venue::new();
+    let (ann, bob) = (venue.open(RICH), venue.open(RICH));
+    let old = venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 5, 10_000)));
+    venue.run(bob.0, Action::Place(order(bob.1, Sell, 1, 10_000)));
+    let mut stop = stop_loss(ann, 5, 9_900);
+    stop.trigger.entry = Some(old);
+    let key = venue.send(ann.0, stop.into());
+    venue.run(ann.0, Action::Place(post_only(ann.1, Sell, 1, 10_100)));
+    venue.send(bob.0, Action::Place(order(bob.1, Buy, 1, 10_100)));
+    venue.wait(20);
+    venue.run(ann.0, Action::Replace { old, order: order(ann.1, Buy, 4, 9_990) });
+    assert_eq!((venue.lots(ann, A), waiting(&venue, ann)), (0, vec![key]));
 }
 
 #[test]

@@ -145,6 +145,10 @@ impl Trading<'_> {
                 order.size = self.allowed_size(name.sender, &order);
                 order.price = self.allowed_limit(name.sender, &order, stake);
             }
+            // Only the last piece may rest, since all have the stop's name.
+            if order.size < size {
+                order.time_in_force = TimeInForce::ImmediateOrCancel;
+            }
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
             self.place(&Incoming::plain(name, &order), Guesses { stake, level: NONE }, priority, Size(0))
         });
@@ -159,7 +163,7 @@ impl Trading<'_> {
             |why| matches!(why, Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit);
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0
-            && result.map_or_else(may_pass, |_| is_market);
+            && result.map_or_else(may_pass, |_| is_market || order.size < size);
         if waits_again {
             let until = self.now.saturating_add(STOP_PAUSE_MS << rest.misses.min(MAX_STOP_PAUSE_DOUBLINGS));
             // Its own fills may have ended its pair.

@@ -177,8 +177,10 @@ impl Trading<'_> {
     fn follow_position(&mut self, slot: Slot, [entry_filled, pair_filled]: [u32; 2]) {
         let Waiting { name, order, trigger, stage, .. } = self.books.stops.table[slot];
         let is_flat = order.reduce_only && self.closable_by(&order) == 0;
-        let is_live = |key| self.books.live_order_or_stop(self.access, OrderRef { key, ..name }).is_some();
-        let may_open_again = is_flat && trigger.entry.is_some_and(is_live);
+        let is_live = |entry| {
+            self.books.stops.awaits(entry) || self.books.live_order_or_stop(self.access, entry).is_some()
+        };
+        let may_open_again = is_flat && trigger.entry.is_some_and(|key| is_live(OrderRef { key, ..name }));
         if pair_filled > 0 {
             // What is left of the position, and of the entry, keeps its protection.
             let is_used_up = !trigger.whole_position && pair_filled >= order.size.0;

@@ -149,7 +149,9 @@ impl Exchange {
                 continue;
             }
             let cut = if trigger.whole_position { 0 } else { by_pair };
-            let has_entry = trigger.entry.is_some_and(|key| self.find(stop.other(key)).is_some());
+            let has_entry = trigger.entry.is_some_and(|key| {
+                self.find(stop.other(key)).is_some() || self.heirs.contains(&stop.other(key))
+            });
             if by_pair > 0 && (is_flat && !has_entry || !order.reduce_only) || cut > 0 && cut >= order.size.0
             {
                 self.remove(name, Removal::PAIR);
@@ -187,6 +189,7 @@ impl Exchange {
     pub fn pass_on_links(&mut self, old: OrderRef, new: OrderRef, order: &Order) {
         let watchers = self.watchers(old);
         if watchers.iter().chain(&self.watchers(new)).all(|it| position(&it.order) == position(order)) {
+            self.heirs.insert(new);
             watchers.iter().for_each(|it| self.rename(it.name, old.key, Some(new.key)));
         }
     }
@@ -432,9 +435,11 @@ impl Reference {
             }
             order.price = exchange.allowed_limit(name, order);
         }
+        let is_piece = order.size.0 < lots;
+        order.time_in_force = if is_piece { TimeInForce::ImmediateOrCancel } else { order.time_in_force };
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
-            Effect::Placed { filled, .. } => (filled.0, is_market),
+            Effect::Placed { filled, .. } => (filled.0, is_market || is_piece),
             _ => (0, [Margin, OpenInterest, GrantLimit].map(Effect::Rejected).contains(&effect)),
         };
         if filled > 0 {
