@@ -52,8 +52,8 @@ and take the liquidity from those who want out. The rejection is the old `WouldN
 
 A holder's rates can only lower a market's, so every check of margin may go on using the market's. A rebate is cut to what its taker pays, or else two holders could mint money.
 
-A supervisor may send a cancel-all, but not cancel single orders. A cancel of an order that is still on its way is remembered by its account's owner, so a supervisor's would reach
-the owner's other accounts.
+A supervisor was at first a grant with a limit of 0, which could also send a cancel-all. A test from outside found two holes. Its cancel of a bare key said that a resting order
+would never run, and a stop for the whole position passed that limit. Now it covers no market, cancel-many reaches its accounts, and a bare key is `Ambiguous`, as for the operator.
 
 ## What was measured
 
@@ -81,5 +81,5 @@ adds nothing to a deficit, and a rebate from the outsider's own fee is no theft.
 1. An account that has ever chosen a leverage, or reached a tier, takes the long path for its post-only orders in every market. A maker would want the short one.
 2. A choice runs at a seal, so a post-only order that is sent without awaiting it rests first, and a change of mode is then rejected.
 3. Liquidation offers a tiered position whole. It could stop at a lower tier.
-4. Tickers do not say that a market is reduce-only, and an account's view does not say which agents are supervisors.
+4. An account's view does not say which agents are supervisors.
 5. `affordable_limit` here and `allowed_limit` for stops both search for a limit, and could be one.

@@ -29,6 +29,7 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     assert_says(rejected("leverage M --cross"), "no position or order");
 
     ok("operator reduce-only M");
+    assert_says(priced("tickers"), "reduce-only");
     assert_says(ok("markets"), "20,5:4,50:2");
     priced("place sell 1 M 105");
     ok("grant bob --supervisor");

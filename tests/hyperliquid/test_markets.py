@@ -10,7 +10,7 @@ import ccxt
 import ccxt.pro
 import pytest
 from hyperliquid.exchange import Exchange
-from venue import ALO, GTC, IOC, Link, bid, status, tidewater
+from venue import ALO, GTC, IOC, PATIENCE_S, Link, bid, status, tidewater
 
 
 def listed(base: str, price: str, tick: str, lot: str) -> str:
@@ -165,3 +165,18 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
     forced = before[0]
     assert (forced["dir"], forced["liquidation"]["markPx"], type(forced["oid"])) == ("Close Long", "965.0", int)
     assert forced["startPosition"] == forced["sz"]
+
+
+def test_tiers_show_as_a_margin_table_and_bound_what_can_be_traded(link: Link) -> None:
+    tidewater("operator", "tiers", listed("TIER", "100", "0.01", "1"), "2000:4", "5000:2")
+    asked, deadline = {"type": "activeAssetData", "user": link.address, "coin": "TIER"}, time.time() + PATIENCE_S
+    # A gateway's list of markets may be a moment old.
+    while (meta := link.info.meta())["universe"][-1]["marginTableId"] <= 200:
+        assert time.time() < deadline
+        time.sleep(0.05)
+    number = meta["universe"][-1]["marginTableId"]
+    table = dict(meta["marginTables"])[number]
+    assert table == link.info.post("/info", {"type": "marginTable", "id": number})
+    tiers = [(it["lowerBound"], it["maxLeverage"]) for it in table["marginTiers"]]
+    assert tiers == [("0", 20), ("200000", 4), ("500000", 2)]
+    assert link.info.post("/info", asked)["maxTradeSzs"] == ["4000"] * 2

@@ -76,13 +76,13 @@ pub enum Command {
     },
     /// Cancel all of your orders
     CancelAll {
-        /// Only on this account. If you own it, or are the operator, its agents' orders go too
+        /// Only on this account. If you own or supervise it, or are the operator, its agents' orders go too
         #[arg(long)]
         account: Option<u32>,
         /// Only in this market
         #[arg(long)]
         market: Option<String>,
-        /// Only this agent's, on an account that you own
+        /// Only this agent's, on an account that you own or supervise
         #[arg(long, requires = "account")]
         agent: Option<String>,
         #[command(flatten)]

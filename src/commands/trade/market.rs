@@ -85,6 +85,7 @@ pub fn show_tickers(tickers: Vec<Ticker>) -> io::Result<()> {
             (it.halted, "halted"),
             (it.stale, "stale oracle"),
             (it.reopening, "reopening"),
+            (it.reduce_only, "reduce-only"),
         ];
         let state = states.into_iter().find(|state| state.0).map_or("open", |state| state.1);
         let funding = percent(it.next_funding_rate_ppb);

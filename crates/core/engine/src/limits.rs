@@ -33,6 +33,8 @@ pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
 pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
 /// On all of its accounts. A grant needs no margin, and an owner can open accounts by itself.
 pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
+/// Of one account.
+pub const MAX_SUPERVISORS: usize = 16;
 /// Of one account, and of one sender.
 pub const MAX_OPEN_ORDERS: u32 = sized(100_000, 40) as u32;
 pub const MAX_ORDERS: usize = 64_000_000;

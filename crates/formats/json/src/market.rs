@@ -30,6 +30,8 @@ pub struct Ticker {
     pub halted: bool,
     /// The market is closed for good.
     pub delisted: bool,
+    /// It takes only orders that close.
+    pub reduce_only: bool,
     /// The oracle's price is too old, so the market takes only cancels.
     pub stale: bool,
     /// Orders may rest, but none may take yet.
@@ -164,7 +166,7 @@ pub(crate) fn describe_answer(answer: &MarketAnswer, catalog: &Catalog) -> Resul
 
 impl Ticker {
     pub fn describe(
-        &market::FullTicker { ticker, delisted }: &market::FullTicker,
+        &market::FullTicker { ticker, delisted, reduce_only }: &market::FullTicker,
         catalog: &Catalog,
     ) -> Result<Self> {
         let spec = catalog.spec(ticker.market)?;
@@ -179,6 +181,7 @@ impl Ticker {
             next_funding_rate_ppb: ticker.next_funding_rate_ppb,
             halted: ticker.halted,
             delisted,
+            reduce_only,
             stale: ticker.stale,
             reopening: ticker.reopening,
         })

@@ -35,6 +35,7 @@ class Ticker(Plain):
     """The oracle's price is too old, so the market takes only cancels."""
     reopening: bool
     """Orders may rest, but none may take yet."""
+    reduce_only: bool = False
     delisted: bool = False
     """The market is closed for good."""
 

@@ -10,7 +10,7 @@ use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, U
 
 use super::versions::Versions;
 use crate::clock::Timers;
-use crate::limits::MAX_GRANTS_PER_OWNER;
+use crate::limits::{MAX_GRANTS_PER_OWNER, MAX_SUPERVISORS};
 use crate::store::{Bits, Keyed, Row, Table, prefetch};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -21,13 +21,13 @@ pub struct GrantTerms {
     /// The holder of the account's owner, in whose turn it is ended.
     pub grantor: HolderId,
     pub limits: Option<Box<Limits>>,
-    /// The agent may cancel all orders on the account, and revoke its other agents.
+    /// The agent cannot trade, but may cancel any order on the account, and revoke its other agents.
     pub supervises: bool,
 }
 
 impl GrantTerms {
     pub fn covers(&self, market: MarketId) -> bool {
-        self.markets.is_empty() || self.markets.binary_search(&market).is_ok()
+        !self.supervises && (self.markets.is_empty() || self.markets.binary_search(&market).is_ok())
     }
 }
 
@@ -61,6 +61,9 @@ pub struct Grants {
     /// Rows without terms, by the deadline of their latest key.
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
     in_force: BTreeSet<(AccountId, SenderId)>,
+    /// Those of supervisors, both ways round.
+    supervisors: BTreeSet<(AccountId, SenderId)>,
+    supervised: BTreeSet<(SenderId, AccountId)>,
     /// How many are in force, by owner.
     counts: BTreeMap<SenderId, u32>,
     /// How many rows there are for each owner and agent.
@@ -136,6 +139,15 @@ impl Grants {
         rows.into_iter().flatten().map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
     }
 
+    pub fn supervisors(&self, account: AccountId) -> impl Iterator<Item = SenderId> {
+        self.supervisors.range((account, SenderId(0))..=(account, SenderId(u32::MAX))).map(|it| it.1)
+    }
+
+    #[inline]
+    pub fn supervises_any(&self, sender: SenderId) -> bool {
+        self.supervised.range((sender, AccountId(0))..).next().is_some_and(|it| it.0 == sender)
+    }
+
     /// In order of agent.
     pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
         let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
@@ -159,7 +171,9 @@ impl Grants {
             return Err(Rejection::Superseded);
         }
         let is_full = self.counts.get(&owner).is_some_and(|&count| count >= MAX_GRANTS_PER_OWNER);
-        if is_full && self.listed(account, agent).is_none() {
+        let others = || self.supervisors(account).filter(|&it| it != agent).count();
+        if is_full && self.listed(account, agent).is_none() || terms.supervises && others() >= MAX_SUPERVISORS
+        {
             return Err(Rejection::OutOfRange);
         }
         self.take(account, agent);
@@ -208,7 +222,10 @@ impl Grants {
         if let Some(terms) = &grant.terms {
             terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
             self.in_force.insert((account, agent));
-            if terms.markets.is_empty() && terms.limits.is_none() {
+            if terms.supervises {
+                self.supervisors.insert((account, agent));
+                self.supervised.insert((agent, account));
+            } else if terms.markets.is_empty() && terms.limits.is_none() {
                 self.unrestricted
                     .resize(self.unrestricted.len().max(account.0 as usize + 1), SenderId::OPERATOR);
                 self.unrestricted[account.0 as usize] = agent;
@@ -229,6 +246,8 @@ impl Grants {
                 self.expiries.remove(terms.grantor, at, (account, agent));
             }
             self.in_force.remove(&(account, agent));
+            self.supervisors.remove(&(account, agent));
+            self.supervised.remove(&(agent, account));
             if self.unrestricted.get(account.0 as usize) == Some(&agent) {
                 self.unrestricted[account.0 as usize] = SenderId::OPERATOR;
             }

@@ -126,7 +126,7 @@ impl Trading<'_> {
         agent: SenderId,
         terms: &GrantTerms,
     ) -> BTreeSet<MarketId> {
-        if terms.markets.is_empty() {
+        if terms.markets.is_empty() && !terms.supervises {
             return BTreeSet::new();
         }
         let stakes = self.books.stakes.in_scope(Scope::of_agent(account, agent)).into_iter();

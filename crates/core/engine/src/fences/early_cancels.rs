@@ -8,7 +8,7 @@ use tidewater_types::{Key, SenderId, UnixMillis};
 
 use crate::store::{Keyed, Row, Table};
 
-/// No order with this key may run on an account of this owner.
+/// No order with this key may run on an account that `owner` owns or supervises.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct EarlyCancel {
     key: Key,
@@ -72,10 +72,10 @@ impl EarlyCancels {
                 .is_some_and(|it| it.key == key)
     }
 
-    /// Finding the owner misses the cache, so that is left until some early cancel has the key.
+    /// Finding the account's owner and supervisors misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
-    pub fn stops(&self, key: Key, owner: impl FnOnce() -> Option<SenderId>) -> bool {
-        self.has(key) && owner().is_some_and(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
+    pub fn stops<I: Iterator<Item = SenderId>>(&self, key: Key, owners: impl FnOnce() -> I) -> bool {
+        self.has(key) && owners().any(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.

@@ -99,7 +99,10 @@ impl Fences {
             || self.by_commit.stops(sender, account, market, committed)
         {
             Some(Barrier::CancelAll)
-        } else if self.early_cancels.stops(key, || accounts.owner(account).ok()) {
+        } else if self
+            .early_cancels
+            .stops(key, || accounts.owner(account).into_iter().chain(access.grants().supervisors(account)))
+        {
             Some(Barrier::OwnersCancel)
         } else {
             None
@@ -134,7 +137,7 @@ impl Fences {
         self.by_label.raise(sender, label, key);
     }
 
-    /// Stops any order with this key on the owner's accounts.
+    /// Stops any order with this key on the accounts that the sender owns or supervises.
     pub fn cancel_for_owner(&mut self, owner: SenderId, order: Key) {
         self.early_cancels.raise(owner, order);
     }

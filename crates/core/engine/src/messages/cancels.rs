@@ -28,6 +28,22 @@ impl Engine {
     #[inline]
     pub(super) fn cancel_absent(
         &mut self,
+        name: OrderRef,
+        order: Key,
+        cause: Removal,
+    ) -> Result<Option<Resting>, Rejection> {
+        // The accounts that it supervises are not searched, and the order may rest on one of them.
+        let is_unsure = self.access.grants().supervises_any(name.sender)
+            && !matches!(self.fate(name.sender, order), Fate::Ran { .. } | Fate::Committed { .. });
+        match self.cancel_as_owner(name, order, cause) {
+            Ok(None) | Err(Rejection::OrderGone) if is_unsure => Err(Rejection::Ambiguous),
+            result => result,
+        }
+    }
+
+    #[inline]
+    fn cancel_as_owner(
+        &mut self,
         OrderRef { sender, key }: OrderRef,
         order: Key,
         cause: Removal,
@@ -68,9 +84,11 @@ impl Engine {
         matches!(self.fate(sender, key), Fate::Committed { .. })
     }
 
-    /// The operator may do all that an owner may to end orders.
-    fn is_owner_of(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
-        Ok(self.accounts.owner(account)? == sender || sender == SenderId::OPERATOR)
+    /// The operator and a supervisor may do all that an owner may to end orders.
+    fn may_cancel_on(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
+        Ok(self.accounts.owner(account)? == sender
+            || sender == SenderId::OPERATOR
+            || self.access.supervises(sender, account))
     }
 
     fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
@@ -79,7 +97,7 @@ impl Engine {
         let order = self
             .books
             .order_or_stop(name)
-            .filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
+            .filter(|order| self.may_cancel_on(owner, order.account) == Ok(true))?;
         self.trading().remove(id, cause).then_some(order)
     }
 
@@ -152,9 +170,8 @@ impl Engine {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
-        let controls =
-            |account| Ok(self.is_owner_of(sender, account)? || self.access.supervises(sender, account));
-        let reaches_all = account.map(controls).transpose()? == Some(true);
+        let reaches_all =
+            account.map(|account| self.may_cancel_on(sender, account)).transpose()? == Some(true);
         if !reaches_all && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
         }

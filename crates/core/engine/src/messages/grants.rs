@@ -2,7 +2,7 @@
 
 use tidewater_types::block::Removal;
 use tidewater_types::orders::Limits;
-use tidewater_types::{AccountId, Effect, Key, MarketId, Money, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
 use crate::access::GrantTerms;
@@ -53,10 +53,7 @@ impl Engine {
         expires: Option<UnixMillis>,
         role: Role,
     ) -> Result<(), Rejection> {
-        let limits = match role {
-            Role::Trader(limits) => limits,
-            Role::Supervisor => Some(Limits { max_order_value: Some(Money(0)), ..Limits::default() }),
-        };
+        let limits = if let Role::Trader(limits) = role { limits } else { None };
         self.check_delegation(sender, account, agent)?;
         self.access.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;

@@ -56,7 +56,7 @@ impl Engine {
                 stale: market.is_stale(self.clock.now()),
                 reopening: self.controls.is_reopening(self.clock.now()),
             };
-            FullTicker { ticker, delisted: market.delisted }
+            FullTicker { ticker, delisted: market.delisted, reduce_only: market.reduce_only }
         };
         Ok(match only {
             Some(market) => vec![ticker(self.markets.get(market).map_err(|_| QueryError::NotFound)?)],

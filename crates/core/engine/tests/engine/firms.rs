@@ -25,8 +25,8 @@ fn a_supervisor_cancels_and_revokes_but_can_do_nothing_else() {
         .for_each(|agent| _ = venue.run(owner, Supervisor { account, agent }.into()));
 
     for (action, cause) in [
-        (bid.clone(), GrantLimit),
-        (LeverageChoice { account, market: A, leverage: None, isolated: true }.into(), GrantLimit),
+        (bid.clone(), NotAuthorised),
+        (LeverageChoice { account, market: A, leverage: None, isolated: true }.into(), NotAuthorised),
         (Action::Withdraw { account, amount: Money(1) }, NotAuthorised),
         (grant(agent), NotAuthorised),
         (Supervisor { account, agent }.into(), NotAuthorised),
@@ -46,6 +46,20 @@ fn a_supervisor_cancels_and_revokes_but_can_do_nothing_else() {
     for former in [desk, other_desk] {
         assert_eq!(venue.run(former, cancel_all(Some(agent))), Effect::Rejected(NotAuthorised));
     }
+}
+
+#[test]
+fn a_supervisor_cancels_an_order_by_its_whole_name_and_is_never_told_that_a_bare_key_is_gone() {
+    let mut venue = Venue::new();
+    let ((owner, account), desk) = (venue.open(1_000 * DOLLAR), venue.onboard());
+    venue.run(owner, Supervisor { account, agent: desk }.into());
+    let bid = Action::Place(post_only(account, Buy, 1, 9_900));
+    let (resting, late) = (venue.send(owner, bid.clone()), venue.entry(owner, bid));
+    assert_eq!(venue.run(desk, Action::Cancel { order: resting }), Effect::Rejected(Ambiguous));
+    let orders = [resting, late.key].map(|key| block::OrderRef { sender: owner, key }).into();
+    assert_eq!(venue.run(desk, Action::CancelMany { orders }), Effect::Swept { orders: 1 });
+    let late = venue.commit(late);
+    assert_eq!(venue.effect(owner, late), Effect::Rejected(CancelledFirst));
 }
 
 #[test]

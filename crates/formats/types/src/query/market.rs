@@ -53,7 +53,7 @@ pub enum MarketQuery {
     Depth {
         market: MarketId,
     },
-    /// As `Tickers`, and says which markets are delisted.
+    /// As `Tickers`, and says which markets are delisted or reduce-only.
     FullTickers {
         market: Option<MarketId>,
     },
@@ -127,6 +127,7 @@ pub struct Ticker {
 pub struct FullTicker {
     pub ticker: Ticker,
     pub delisted: bool,
+    pub reduce_only: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

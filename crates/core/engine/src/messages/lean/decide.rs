@@ -216,8 +216,9 @@ impl<'a> Decider<'a> {
     /// it is known either to rest or to wait for the seal.
     fn can_decide(&self, entry: &Vetted, is_sure: bool, is_absent: bool, keeps_place: bool) -> bool {
         let (OrderRef { sender, key }, old) = (entry.name(), entry.old_name());
-        let has_agents = || self.desk.access.grants().agents(sender).next().is_some();
-        if is_absent && (has_agents() || !self.rows.lack(old, entry.old_hash)) {
+        let grants = self.desk.access.grants();
+        let reaches_others = || grants.agents(sender).next().is_some() || grants.supervises_any(sender);
+        if is_absent && (reaches_others() || !self.rows.lack(old, entry.old_hash)) {
             return false;
         }
         let is_cancelled = || self.desk.keys.is_awaited(sender, key);

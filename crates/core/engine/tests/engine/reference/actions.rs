@@ -45,7 +45,7 @@ impl Exchange {
             .is_some_and(|(_, expires)| expires.is_none_or(|at| at >= self.now))
     }
 
-    fn supervises(&self, account: AccountId, sender: SenderId) -> bool {
+    pub fn supervises(&self, account: AccountId, sender: SenderId) -> bool {
         self.is_agent(account, sender) && self.supervisors.contains(&(account, sender))
     }
 
@@ -108,9 +108,13 @@ impl Exchange {
         let (sender, key) = (entry.sender, entry.key);
         if let Action::GrantSupervisor(it) = entry.action {
             let orders::Supervisor { account, agent } = it.0;
-            let limits = orders::Limits { max_order_value: Some(Money(0)), ..Default::default() };
-            let grant = LimitedGrant { account, agent, markets: vec![], expires: None, limits };
-            self.act(&Entry { sender, key, action: Action::GrantWithin(grant.into()) }, concerned)?;
+            let action = Action::Grant { account, agent, markets: vec![], expires: None };
+            self.act(&Entry { sender, key, action }, concerned)?;
+            for market in self.market_ids() {
+                self.sweep(Removal::Revoked, |it| {
+                    (it.order.account, it.name.sender, it.order.market) == (account, agent, market)
+                });
+            }
             self.supervisors.insert((account, agent));
             return Ok(Effect::Done);
         }

@@ -50,6 +50,14 @@ impl Reference {
         key: Key,
         cause: Removal,
     ) -> Result<Option<Open>, Rejection> {
+        let is_own = matches!(self.fate(OrderRef { key, ..by }), Fate::Ran { .. } | Fate::Committed { .. });
+        let supervises = self.exchange.supervisors.iter().any(|it| self.exchange.supervises(it.0, by.sender));
+        let result = self.cancel_as_owner(by, key, cause);
+        ensure(is_own || !supervises || !matches!(result, Ok(None) | Err(OrderGone)), Ambiguous)?;
+        result
+    }
+
+    fn cancel_as_owner(&mut self, by: OrderRef, key: Key, cause: Removal) -> Result<Option<Open>, Rejection> {
         let (owner, target) = (by.sender, OrderRef { sender: by.sender, key });
         if let Some(open) = self.exchange.take_out(target) {
             return Ok(Some(open));
@@ -89,8 +97,11 @@ impl Reference {
         let mut orders = 0;
         for &name in names {
             let open = self.exchange.find(name);
-            if open.is_some_and(|open| name.sender == by.sender || self.rules(by.sender, open.order.account))
-            {
+            if open.is_some_and(|open| {
+                name.sender == by.sender
+                    || self.rules(by.sender, open.order.account)
+                    || self.exchange.supervises(open.order.account, by.sender)
+            }) {
                 self.exchange.remove(name, Removal::Cancelled);
                 orders += 1;
             } else if name.sender == by.sender || by.sender.0 == 0 {
@@ -217,7 +228,11 @@ impl Reference {
         let switch = self.exchange.dead_men.get(&name.sender).and_then(|&(_, at)| at);
         let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && name.key.created() < at);
         let is_barred =
-            self.barred.contains(&OrderRef { sender: self.exchange.owner(order.account)?, ..name });
+            self.barred.contains(&OrderRef { sender: self.exchange.owner(order.account)?, ..name })
+                || self
+                    .barred
+                    .iter()
+                    .any(|it| it.key == name.key && self.exchange.supervises(order.account, it.sender));
         ensure(
             !is_swept && !is_switched_off && !is_barred && !self.cancelled_early.contains(&name),
             CancelledFirst,

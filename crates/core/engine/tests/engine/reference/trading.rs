@@ -45,8 +45,10 @@ impl Open {
 
 impl Exchange {
     pub fn check_trader(&self, sender: SenderId, order: &Order) -> Result<(), Rejection> {
-        let grant =
-            self.grants.get(&(order.account, sender)).filter(|_| self.is_agent(order.account, sender));
+        let grant = self
+            .grants
+            .get(&(order.account, sender))
+            .filter(|_| self.is_agent(order.account, sender) && !self.supervises(order.account, sender));
         let is_granted =
             grant.is_some_and(|(markets, _)| markets.is_empty() || markets.contains(&order.market));
         ensure(self.owner(order.account)? == sender || is_granted, NotAuthorised)?;

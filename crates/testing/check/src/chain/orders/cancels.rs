@@ -3,7 +3,7 @@
 use std::io;
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Action, Effect, Entry, Key, Rejection, SenderId};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, Rejection, SenderId};
 
 use super::{Orders, show};
 use crate::chain::name;
@@ -67,11 +67,7 @@ impl Orders<'_> {
                         self.height,
                     );
                 }
-                if agent != Some(sender)
-                    && account.is_some_and(|it| {
-                        self.authority.controls(sender, it) || self.supervisors.contains(&(sender, it))
-                    })
-                {
+                if agent != Some(sender) && account.is_some_and(|it| self.controls(sender, it)) {
                     self.sweeps.cancel_all((agent, account, market), name(entry), position, self.height);
                 }
             }
@@ -81,6 +77,10 @@ impl Orders<'_> {
             _ => {}
         }
         Ok(())
+    }
+
+    fn controls(&self, sender: SenderId, account: AccountId) -> bool {
+        self.authority.controls(sender, account) || self.supervisors.contains(&(sender, account))
     }
 
     /// The cancel succeeded before its order came, which may be the sender's own or an agent's.
@@ -101,7 +101,7 @@ impl Orders<'_> {
 
     fn check_gone(&mut self, canceller: SenderId, order: OrderRef) {
         let Some(&resting) = self.resting.get(&order) else { return };
-        let may_cancel = order.sender == canceller || self.authority.controls(canceller, resting.account);
+        let may_cancel = order.sender == canceller || self.controls(canceller, resting.account);
         if may_cancel && self.killer(order, resting).is_none() {
             self.findings.add(Promise::CancelMissed, || {
                 format!(
