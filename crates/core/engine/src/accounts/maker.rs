@@ -105,7 +105,13 @@ impl Maker {
         let Appraisal { standing: first, position_margin, in_doubt, pending_gain } =
             self.first((accounts, markets), order);
         let held = accounts.position_in(order.account, order.market);
-        let with = |lots| Position { lots, tier: held.tier_with(market, lots), ..held };
+        let with = |lots| {
+            if lots == held.lots {
+                held
+            } else {
+                Position { lots, tier: held.tier_with(market, lots), ..held }
+            }
+        };
         let [before, after] =
             [(self.lots, self.lost), (lots_after, self.lost + loss)].map(|(lots, lost)| Standing {
                 equity: first.equity - lost,
