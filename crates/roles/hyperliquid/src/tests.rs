@@ -21,7 +21,7 @@ use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuer
 use tidewater_types::query::past::{
     Cursor, FullOrder, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
-use tidewater_types::query::{Answer, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::query::{Answer, FullMarket, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
     AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
@@ -76,7 +76,7 @@ fn catching_up(
                     },
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
                     Event::SubmittedForLink { id, entry, .. } => reply(Request::Submit { id, entry }),
-                    Event::Request(request @ Request::Query { .. }) => without_stops(request, &mut reply),
+                    Event::Request(request @ Request::Query { .. }) => plainly(request, &mut reply),
                     Event::CatchUp(height) => {
                         least.fetch_max(height.0, Relaxed);
                         return;
@@ -195,8 +195,8 @@ pub fn spec(symbol: &str, tick: &str, lot: &str) -> MarketSpec {
     }
 }
 
-/// Answers for an account that has never had a stop.
-fn without_stops(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> Reply {
+/// Answers for an account that has never had a stop, and for markets without tiers.
+fn plainly(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> Reply {
     match request {
         Request::Query { id, query: Query::Stops { .. }, .. } => {
             Reply::Answer { id, answer: Answer::Stops { height: Height(0), stops: Vec::new(), more: false } }
@@ -210,6 +210,16 @@ fn without_stops(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> 
                 Reply::Answer { id, answer: Answer::Past(PastAnswer::OrderStates(page)) } => {
                     let page = page.map(|state| FullOrder { state, trigger: None });
                     Reply::Answer { id, answer: Answer::Past(PastAnswer::FullOrders(page)) }
+                }
+                other => other,
+            }
+        }
+        Request::Query { id, asker, query: Query::FullMarkets } => {
+            match reply(Request::Query { id, asker, query: Query::Markets }) {
+                Reply::Answer { id, answer: Answer::Markets(views) } => {
+                    let full =
+                        |view| FullMarket { view, delisted: false, reduce_only: false, tiers: Vec::new() };
+                    Reply::Answer { id, answer: Answer::FullMarkets(views.into_iter().map(full).collect()) }
                 }
                 other => other,
             }

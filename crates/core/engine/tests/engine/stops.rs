@@ -82,7 +82,8 @@ fn a_stop_that_is_rejected_names_its_cause_and_leaves_the_one_it_was_to_replace(
     let (mut venue, ann, _) = long();
     let old = venue.send(ann.0, stop_loss(ann, 90, 9_900).into());
     let ask = venue.send(ann.0, Action::Place(post_only(ann.1, Sell, 1, 10_500)));
-    let changes: [(Rejection, &dyn Fn(&mut Stop)); 8] = [
+    type Change<'a> = &'a dyn Fn(&mut Stop);
+    let changes: [(Rejection, Change); 8] = [
         (Rejection::TriggerReached, &|it| it.trigger.price = Price(10_000)),
         (Rejection::TriggerReached, &|it| it.trigger = Trigger::take_profit(Price(9_999))),
         (Rejection::OutOfRange, &|it| it.trigger.price = Price(0)),

@@ -232,10 +232,12 @@ fn check_deadline(
     ran: &RangeInclusive<UnixMillis>,
     findings: &mut Findings,
 ) {
-    let deadline = match &entry.action {
-        Action::PlaceWith(placement) => placement.deadline.unwrap_or(UnixMillis::MAX),
-        _ => UnixMillis::MAX,
+    let times = match &entry.action {
+        Action::PlaceUntil(it) => [it.0.placement.deadline, Some(it.0.expires)],
+        Action::PlaceStop(it) => [it.0.deadline, it.0.expires],
+        action => [action.placement().and_then(|it| it.deadline), None],
     };
+    let deadline = times.into_iter().flatten().min().unwrap_or(UnixMillis::MAX);
     let (promise, problem) = match outcome.effect {
         Effect::Placed { .. } if *ran.start() > deadline => (Promise::RefusedButExecuted, "runs"),
         // An order that was committed in time may still be waiting when its key's deadline comes.

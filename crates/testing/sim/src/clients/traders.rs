@@ -283,7 +283,9 @@ impl Traders {
                 Action::Revoke { account: AccountId(account), agent },
             ),
             90..95 => (owner, grant(account)),
-            95 if key.0[15] % 4 == 0 => (owner, Action::PreventSelfTrades(later::Delimited(key.0[15] > 99))),
+            95 if key.0[15].is_multiple_of(4) => {
+                (owner, Action::PreventSelfTrades(later::Delimited(key.0[15] > 99)))
+            }
             95 => (owner, Action::Withdraw { account: AccountId(account), amount: Money(100_003) }),
             _ => {
                 self.price = self.random.random_range(FIRST_PRICE - 80..FIRST_PRICE + 80);

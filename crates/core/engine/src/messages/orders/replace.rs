@@ -42,7 +42,9 @@ impl Engine {
         }
         match ended {
             Ok(Some(old))
-                if old.has_all_of(order.terms, Size(order.terms.size.0.saturating_sub(claim.filled.0))) =>
+                if old.price.0 > 0
+                    && old
+                        .has_all_of(order.terms, Size(order.terms.size.0.saturating_sub(claim.filled.0))) =>
             {
                 self.keep_place(order, claim, old.priority);
             }
