@@ -125,6 +125,10 @@ pub enum Watched {
     Tickers { market: Option<String> },
     /// An account's orders, fills and changes of balance
     Account(OnAccount),
+    /// An account's fills
+    Fills(OnAccount),
+    /// An account's positions and margin, as they change
+    Margin(OnAccount),
 }
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
@@ -231,6 +235,8 @@ async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow:
         Watched::Depth { market, levels, interval_ms } => Topic::Depth { market, levels, interval_ms },
         Watched::Trades { market } => Topic::Trades { market },
         Watched::Tickers { market } => Topic::Tickers { market },
+        Watched::Fills(on) => Topic::Fills { account: on.account },
+        Watched::Margin(on) => Topic::Margin { account: on.account },
         Watched::Account(on) => Topic::Account { account: on.account },
     };
     let mut catalog = session.catalog().await?;

@@ -5,11 +5,13 @@ use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use tidewater_types::block::Record;
+use tidewater_past::{Event, events};
+use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::client::Topic;
 use tidewater_types::orders::Sweep;
 use tidewater_types::peer::Edition;
-use tidewater_types::{AccountId, Height, MarketId, Price, SenderId, Side, Size};
+use tidewater_types::query::past::{Cursor, PastFill, Row};
+use tidewater_types::{AccountId, Height, MarketId, Price, SenderId, Side, Size, codec};
 
 /// A record's number in its body.
 type Place = u32;
@@ -48,7 +50,7 @@ fn places<T: Ord + Copy>(sorted: &[(T, Place)], of: T) -> impl Iterator<Item = P
     entries.take_while(move |entry| entry.0 == of).map(|entry| entry.1)
 }
 
-/// The records of a block, or those of them that were cut for an edition.
+/// The records of a block, or those of them that were cut for an edition. A cut begins with [`Index::moved`].
 #[derive(Clone)]
 pub struct Body {
     pub(crate) height: Height,
@@ -60,6 +62,8 @@ pub struct Index {
     pub(crate) of: Body,
     /// Where each record starts in the body, and where the last ends.
     offsets: Vec<u32>,
+    /// In a cut, the place of each record of an account, and that which it has in the block.
+    moved: Vec<(Place, Place)>,
     levels: ByMarket<(Side, Price, u64)>,
     trades: ByMarket<(Side, Price, Size)>,
     /// Each account with the place of each of its records, in order. Few accounts have a subscriber, so their records
@@ -75,6 +79,8 @@ impl Body {
         let mut trades = BTreeMap::<_, (Vec<_>, Vec<_>)>::new();
         let (mut offsets, mut accounts, mut swept, mut rest) =
             (Vec::new(), Vec::new(), Vec::new(), &self.body[..]);
+        let moved = (self.edition != Edition::WHOLE).then(|| Vec::deserialize(&mut rest).ok());
+        let moved = moved.flatten().unwrap_or_default();
         loop {
             let place = offsets.len() as Place;
             offsets.push((self.body.len() - rest.len()) as u32);
@@ -108,7 +114,7 @@ impl Body {
         accounts.dedup();
         swept.sort_unstable();
         let (levels, trades) = (ByMarket::new(levels), ByMarket::new(trades));
-        Index { of: self, offsets, levels, trades, accounts, swept }
+        Index { of: self, offsets, moved, levels, trades, accounts, swept }
     }
 }
 
@@ -162,17 +168,35 @@ impl Index {
         places.into_iter().map(decode).collect()
     }
 
+    pub fn fills(&self, account: AccountId, header: BlockHeader) -> Vec<Row<PastFill>> {
+        let (own, mut fills) = (Vec::from_iter(places(&self.accounts, account)), Vec::new());
+        let block = Block { header, body: self.join(Vec::new(), &own) };
+        let read = events(&block, |whose, Row { cursor, time, item }| {
+            if let (Event::Fill(item), true) = (item, whose == account) {
+                let here = own[cursor.place as usize];
+                let place = places(&self.moved, here).next().unwrap_or(here);
+                fills.push(Row { cursor: Cursor { place, ..cursor }, time, item });
+            }
+        });
+        read.map(|()| fills).expect("they were indexed")
+    }
+
+    fn join(&self, mut body: Vec<u8>, places: &[Place]) -> Bytes {
+        places.iter().for_each(|&place| body.extend_from_slice(self.record(place)));
+        body.into()
+    }
+
     fn record(&self, place: Place) -> &[u8] {
         &self.of.body[self.offsets[place as usize] as usize..self.offsets[place as usize + 1] as usize]
     }
 
     /// The least body whose index says the same of each of `topics` as this one.
     pub(crate) fn cut(&self, topics: &BTreeSet<Topic>) -> Bytes {
-        let mut kept: Vec<Place> = Vec::new();
+        let (mut kept, mut private) = (Vec::<Place>::new(), BTreeSet::new());
         let mut keep = |topic| match topic {
             Topic::Book(market) => kept.extend(self.levels.places(market)),
             Topic::Trades(market) => kept.extend(self.trades.places(market)),
-            Topic::Account(account) => kept.extend(places(&self.accounts, account)),
+            Topic::Account(account) => private.extend(places(&self.accounts, account)),
             _ => {}
         };
         // Either may be tens of thousands long.
@@ -185,8 +209,10 @@ impl Index {
         if let Some(Topic::Account(_)) = topics.range(Topic::Account(AccountId(0))..).next() {
             kept.extend(self.swept.iter().map(|&(_, place)| place));
         }
+        kept.extend(&private);
         kept.sort_unstable();
         kept.dedup();
-        Vec::from_iter(kept.into_iter().map(|place| self.record(place))).concat().into()
+        let moved = private.iter().map(|place| (kept.partition_point(|it| it < place) as Place, place));
+        self.join(codec::encode(&Vec::from_iter(moved)).into(), &kept)
     }
 }

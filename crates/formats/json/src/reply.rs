@@ -10,7 +10,8 @@ use utoipa::ToSchema;
 
 use crate::market::BINARY_ONLY;
 use crate::{
-    Answer, Block, Book, Decimal, Header, Hex, Invalid, Problem, Record, Result, Side, Ticker, Verdict, each,
+    Answer, Block, Book, Decimal, FillRow, Header, Hex, Invalid, Margin, Problem, Record, Result, Side,
+    Ticker, Verdict, each,
 };
 
 const ONE_WAY: Invalid = Invalid::Shape("this reply has no translation back to the binary form");
@@ -105,6 +106,12 @@ pub enum Update {
     },
     Tickers {
         tickers: Vec<Ticker>,
+    },
+    Fills {
+        fills: Vec<FillRow>,
+    },
+    Margin {
+        margin: Margin,
     },
 }
 
@@ -237,6 +244,8 @@ impl Update {
                     .map(|&(side, price, size)| Quantity::describe(side, price, size.0.into(), spec));
                 Self::Trades { market: spec.symbol.clone(), trades: trades.collect() }
             }
+            U::Fills(fills) => Self::Fills { fills: each(fills, |it| FillRow::describe(it, catalog))? },
+            U::Margin(view) => Self::Margin { margin: Margin::describe(view, catalog)? },
             U::Tickers(_) => return Err(BINARY_ONLY),
             U::FullTickers(tickers) => {
                 Self::Tickers { tickers: each(tickers, |it| Ticker::describe(it, catalog))? }
@@ -260,7 +269,11 @@ impl Update {
                 let spec = catalog.spec(catalog.id(&market)?)?;
                 U::Trades(each(trades, |trade| trade.resolve(spec, wire::Size))?.into())
             }
-            Self::Block { .. } | Self::Account { .. } | Self::Tickers { .. } => return Err(ONE_WAY),
+            Self::Block { .. }
+            | Self::Account { .. }
+            | Self::Fills { .. }
+            | Self::Margin { .. }
+            | Self::Tickers { .. } => return Err(ONE_WAY),
         })
     }
 }

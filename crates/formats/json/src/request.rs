@@ -216,6 +216,14 @@ pub enum Topic {
     Tickers {
         market: Option<String>,
     },
+    /// The account's fills, each with its id, time and side.
+    Fills {
+        account: u32,
+    },
+    /// Its positions and margin as they stand, after each block that concerns it, and every 128 blocks.
+    Margin {
+        account: u32,
+    },
     /// The account's orders and fills.
     Account {
         account: u32,
@@ -433,6 +441,8 @@ impl Topic {
                 depth.is_offered().then_some(T::Depth(depth)).ok_or(Invalid::Shape(client::Depth::CHOICES))?
             }
             Self::Trades { market } => T::Trades(catalog.id(market)?),
+            Self::Fills { account } => T::Fills(AccountId(*account)),
+            Self::Margin { account } => T::Margin(AccountId(*account)),
             Self::Account { account } => T::Account(AccountId(*account)),
         })
     }
@@ -453,6 +463,8 @@ impl Topic {
                 interval_ms: Some(interval_ms),
             },
             T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },
+            T::Fills(account) => Self::Fills { account: account.0 },
+            T::Margin(account) => Self::Margin { account: account.0 },
             T::Account(account) => Self::Account { account: account.0 },
         })
     }

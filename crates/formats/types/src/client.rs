@@ -11,7 +11,9 @@ use sha2::{Digest, Sha256};
 
 use crate::block::{Block, BlockHeader, Record};
 use crate::detail::Detail;
+use crate::margin::MarginView;
 use crate::query::market::{FullTicker, Ticker};
+use crate::query::past::{PastFill, Row};
 use crate::query::{Answer, BookView, Query, QueryError};
 use crate::venue::Identity;
 use crate::{
@@ -222,6 +224,10 @@ pub enum Topic {
     FullTickers(Option<MarketId>),
     /// A book's best levels, as an [`Update::BookSnapshot`] whenever they change. It has no past.
     Depth(Depth),
+    /// The account's fills, each as its row of the past.
+    Fills(AccountId),
+    /// Its positions and margin as they stand, after each block that concerns it. It has no past.
+    Margin(AccountId),
 }
 
 /// The best `levels` of each side of a book, at most once in `interval_ms`.
@@ -248,6 +254,7 @@ impl Topic {
         match self {
             Self::FullTickers(market) => Self::Tickers(market),
             Self::Depth(depth) => Self::Book(depth.market),
+            Self::Fills(account) | Self::Margin(account) => Self::Account(account),
             _ => self,
         }
     }
@@ -279,6 +286,8 @@ pub enum Update {
     Account(Vec<Record>),
     Tickers(Vec<Ticker>),
     FullTickers(Vec<FullTicker>),
+    Fills(Vec<Row<PastFill>>),
+    Margin(Box<MarginView>),
 }
 
 /// The protocol has only the kinds of node that its first clients knew, so a relay is never a source.

@@ -194,6 +194,14 @@ class Reader:
         """An account's orders, fills and changes of balance."""
         return await self._watch({"type": "account", "account": account}, start)
 
+    async def watch_fills(self, account: int, start: int | None = None) -> Subscription[streams.Fills]:
+        """An account's fills, each with its id, time and side."""
+        return await self._watch({"type": "fills", "account": account}, start)
+
+    async def watch_margin(self, account: int) -> Subscription[streams.Margin]:
+        """Its positions and margin: now, after each block that concerns it, and every 128 blocks."""
+        return await self._watch({"type": "margin", "account": account}, None)
+
     async def watch_headers(self, start: int | None = None) -> Subscription[streams.Header]:
         return await self._watch({"type": "headers"}, start)
 

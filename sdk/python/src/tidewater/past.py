@@ -4,8 +4,9 @@ from decimal import Decimal
 from typing import Generic, Literal, TypeAlias, TypedDict, TypeVar
 
 from ._tagged import Plain
-from .actions import Order, Side
+from .actions import Order
 from .streams import BalanceCause, Cause
+from .views import FillRow as FillRow
 from .views import OrderName
 
 T = TypeVar("T")
@@ -31,22 +32,6 @@ class Page(Plain, Generic[T]):
     """Ask again after the last row's cursor. A page may be short and still have more."""
     incomplete: bool
     """The span reaches into blocks that were not kept, so rows may be missing."""
-
-
-class FillRow(Plain):
-    cursor: str
-    """Also the trade's id, which both sides share."""
-    time_ms: int
-    market: str
-    side: Side
-    price: Decimal
-    size: Decimal
-    maker: bool
-    kind: str
-    order: OrderName | None
-    fee: Decimal
-    profit: Decimal | None
-    """Realised, before the fee."""
 
 
 class OrderState(Plain):

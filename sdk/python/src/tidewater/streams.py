@@ -221,4 +221,12 @@ class Tickers(Tagged):
     tickers: list[Ticker]
 
 
-Update: TypeAlias = Header | Block | BookSnapshot | Levels | Trades | Account | Tickers
+class Fills(Tagged):
+    fills: list[views.FillRow]
+
+
+class Margin(Tagged):
+    margin: views.Margin
+
+
+Update: TypeAlias = Header | Block | BookSnapshot | Levels | Trades | Account | Tickers | Fills | Margin

@@ -78,6 +78,22 @@ class PositionMargin(Position):
     """If it is isolated, the part of the balance that is its own."""
 
 
+class FillRow(Plain):
+    cursor: str
+    """Also the trade's id, which both sides share."""
+    time_ms: int
+    market: str
+    side: Side
+    price: Decimal
+    size: Decimal
+    maker: bool
+    kind: str
+    order: OrderName | None
+    fee: Decimal
+    profit: Decimal | None
+    """Realised, before the fee."""
+
+
 class Margin(Plain):
     """The equity and margins leave out the isolated positions, but not their orders."""
 

@@ -100,9 +100,13 @@ impl Feeds {
         // At a gateway that is cut off or catching up, the next block is one of the past. The tickers come from
         // a query, which makes its own check, and headers bear their times.
         let knows_now = match interest.topic {
-            Topic::Blocks | Topic::Book(_) | Topic::Depth(_) | Topic::Trades(_) | Topic::Account(_) => {
-                cx.venue.is_current(cx.now, cx.venue.committed_time())
-            }
+            Topic::Blocks
+            | Topic::Book(_)
+            | Topic::Depth(_)
+            | Topic::Trades(_)
+            | Topic::Account(_)
+            | Topic::Fills(_)
+            | Topic::Margin(_) => cx.venue.is_current(cx.now, cx.venue.committed_time()),
             Topic::Headers | Topic::Tickers(_) | Topic::FullTickers(_) => cx.venue.published() > Height(0),
         };
         if interest.from.is_none() && !knows_now {
@@ -124,7 +128,8 @@ impl Feeds {
         let seen = cx.sessions.get(interest.connection).map_or(Height(0), |it| it.seen.newest);
         let mut subscription = Subscription::new(interest, cx.venue.published(), seen);
         self.supply.follow(subscription.interest.topic);
-        self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        self.following_accounts +=
+            usize::from(matches!(subscription.interest.topic.basis(), Topic::Account(_)));
         if subscription.interest.topic == Topic::Blocks {
             self.reading_whole.insert(id);
         }
@@ -164,7 +169,8 @@ impl Feeds {
                 self.books.take(market);
             }
         }
-        self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        self.following_accounts -=
+            usize::from(matches!(subscription.interest.topic.basis(), Topic::Account(_)));
         self.reading_whole.remove(&id);
         self.places.remove(subscription.interest.identity(), id);
         subscription.query.and_then(|query| queries.take(query));

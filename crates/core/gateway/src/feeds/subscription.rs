@@ -4,6 +4,7 @@ use tidewater_feeds::{CachedBlock, Need};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::login::Generation;
+use tidewater_types::margin::MarginView;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Entry, Height, HolderId, MarketId, SenderId, UnixMillis};
@@ -43,6 +44,10 @@ pub struct Subscription {
     /// The newest block that the client has been told of.
     pub told: Option<Height>,
     grant: Option<Grant>,
+    /// Read, and yet to be sent.
+    margin: Option<Box<MarginView>>,
+    /// The last block that the newest of those held in full.
+    margin_as_of: Height,
     /// The query of its last check.
     pub query: Option<u64>,
 }
@@ -51,7 +56,7 @@ pub struct Subscription {
 pub enum Step {
     Send(Update),
     Skip,
-    /// The block may have ended its right to read. It waits for [`Subscription::check`] to be answered.
+    /// The block may have ended its right to read, or changed the margin. It waits for [`Subscription::check`] to be answered.
     Recheck,
 }
 
@@ -62,8 +67,18 @@ impl Subscription {
             Topic::Book(_) | Topic::Depth(_) => published.max(seen),
             _ => Height(published.0 + 1),
         };
-        let first = interest.from.unwrap_or(now).max(Height(1));
-        Self { interest, next: first, first, told: None, grant: None, query: None }
+        let oldest = if matches!(interest.topic, Topic::Margin(_)) { now } else { Height(1) };
+        let first = interest.from.unwrap_or(now).max(oldest);
+        Self {
+            interest,
+            next: first,
+            first,
+            told: None,
+            grant: None,
+            margin: None,
+            margin_as_of: Height(0),
+            query: None,
+        }
     }
 
     pub fn need(&self) -> Need {
@@ -97,6 +112,7 @@ impl Subscription {
             Topic::Book(market) | Topic::Trades(market) | Topic::Tickers(Some(market)) => {
                 (Some(market) > listed).then_some(Query::Book { market, depth: 1 })
             }
+            _ if let Topic::Margin(account) = self.interest.topic => Some(Query::Margin { account }),
             Topic::Account(account) => Some(Query::Account { account }),
             _ => None,
         }
@@ -107,6 +123,7 @@ impl Subscription {
         let asker = self.interest.asker;
         match answer {
             Answer::Book(_) => {}
+            Answer::Margin(view) => (self.margin_as_of, self.margin) = (view.height, Some(view.into())),
             Answer::Account(view) if asker == view.owner || asker.reads_all() => {}
             Answer::Account(view) => {
                 let grant =
@@ -129,6 +146,14 @@ impl Subscription {
         let CachedBlock { source, header, .. } = *block;
         let (topic, height) = (self.interest.topic, header.height);
         let index = || block.index.as_ref().expect("the cache gave what was needed");
+        let cursor_is_fresh = self.told.is_some_and(|told| height.0 < told.0 + CURSOR_EVERY_BLOCKS);
+        let own = match topic.basis() {
+            Topic::Account(account) => index().account(account, self.interest.asker),
+            _ => Vec::new(),
+        };
+        if self.may_have_lost_grant(block, &own) {
+            return (Step::Recheck, own.len());
+        }
         let (records, update) = match topic {
             Topic::Blocks => {
                 let block = block.whole().expect("the cache gave what was needed");
@@ -142,20 +167,25 @@ impl Subscription {
                 let trades = index().trades(market);
                 (trades.len(), Update::Trades(trades))
             }
-            Topic::Account(account) => {
-                let records = index().account(account, self.interest.asker);
-                (records.len(), Update::Account(records))
+            Topic::Account(_) => (own.len(), Update::Account(own)),
+            Topic::Fills(account) => {
+                let fills = index().fills(account, header);
+                (fills.len(), Update::Fills(fills))
             }
+            Topic::Margin(_) => match self.margin.take() {
+                Some(view) => (1 + own.len(), Update::Margin(view)),
+                None if cursor_is_fresh && (own.is_empty() || height <= self.margin_as_of) => {
+                    self.next = Height(height.0 + 1);
+                    return (Step::Skip, own.len());
+                }
+                None => return (Step::Recheck, own.len()),
+            },
             Topic::Headers => (1, Update::Header { source, header }),
             Topic::Tickers(_) | Topic::FullTickers(_) | Topic::Depth(_) => {
                 unreachable!("these read no block")
             }
         };
-        if matches!(&update, Update::Account(records) if self.may_have_lost_grant(block, records)) {
-            return (Step::Recheck, records);
-        }
         self.next = Height(height.0 + 1);
-        let cursor_is_fresh = self.told.is_some_and(|told| height.0 < told.0 + CURSOR_EVERY_BLOCKS);
         if height < self.first || records == 0 && cursor_is_fresh {
             return (Step::Skip, records);
         }

@@ -6,7 +6,7 @@ use std::io;
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::BookView;
-use tidewater_types::{Height, MarketId, Micros, Price, Side};
+use tidewater_types::{AccountId, Height, MarketId, Micros, Price, Side, Size};
 
 use super::replay;
 use crate::findings::{Findings, Promise};
@@ -58,13 +58,19 @@ impl Feeds {
                     Topic::Book(market) if after.is_none() => view(&mut books, market, height, usize::MAX),
                     _ => changes(topic, news.get(&topic).map_or(&[], Vec::as_slice)),
                 };
-                let missed = last_news.get(&topic).filter(|_| !matches!(topic, Topic::Depth(_)));
+                let due = match topic {
+                    Topic::Fills(account) => {
+                        Some(Fed::of_fills(topic, after, height, fills(account, records)))
+                    }
+                    _ => Fed::new(topic, after, height, &due),
+                };
+                let missed = last_news.get(&topic.basis()).filter(|_| !matches!(topic, Topic::Depth(_)));
                 if after.is_some_and(|after| after >= height || missed.is_some_and(|&missed| missed > after))
                 {
                     findings.add(Promise::Diverged, || {
                         format!("{topic:?} went from {after:?} to block {height}")
                     });
-                } else if Fed::new(topic, after, height, &due) != Some(fed) {
+                } else if due != Some(fed) {
                     findings.add(Promise::Diverged, || {
                         format!("{topic:?} differs from the chain at block {height}")
                     });
@@ -98,6 +104,15 @@ fn topics(record: &Record) -> [Option<Topic>; 3] {
         }
         _ => [None; 3],
     }
+}
+
+fn fills(account: AccountId, records: &[Record]) -> impl Iterator<Item = (u32, Price, Size)> {
+    (0..).zip(records).filter_map(move |(place, record)| match record {
+        Record::Fill(fill) if [fill.maker.account, fill.taker.account].contains(&account) => {
+            Some((place, fill.price, fill.size))
+        }
+        _ => None,
+    })
 }
 
 fn view(books: &mut BTreeMap<MarketId, Book>, market: MarketId, height: Height, levels: usize) -> Update {

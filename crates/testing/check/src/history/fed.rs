@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::{Digest, Height, codec};
+use tidewater_types::{Digest, Height, Price, Size, codec};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Fed {
@@ -15,6 +15,16 @@ pub struct Fed {
 }
 
 impl Fed {
+    /// Each fill is its place in the block, its price and its size.
+    pub fn of_fills(
+        topic: Topic,
+        after: Option<Height>,
+        height: Height,
+        fills: impl Iterator<Item = (u32, Price, Size)>,
+    ) -> Self {
+        Self { height, topic, after, content: Digest::of(&codec::encode(&Vec::from_iter(fills))) }
+    }
+
     /// `None` for what the chain cannot show. Of an account's records only the fills count.
     pub fn new(topic: Topic, after: Option<Height>, height: Height, update: &Update) -> Option<Self> {
         let encoded = match update {
@@ -25,6 +35,14 @@ impl Fed {
                     _ => None,
                 };
                 codec::encode(&Vec::from_iter(records.iter().filter_map(fill)))
+            }
+            Update::Fills(rows) => {
+                return Some(Self::of_fills(
+                    topic,
+                    after,
+                    height,
+                    rows.iter().map(|it| (it.cursor.place, it.item.price, it.item.size)),
+                ));
             }
             _ => return None,
         };

@@ -11,13 +11,15 @@ use super::{Call, Clients};
 use crate::MS;
 use crate::scenario::Scenario;
 
-const TOPICS: [Topic; 8] = [
+const TOPICS: [Topic; 10] = [
     Topic::Book(MarketId(0)),
     Topic::Book(MarketId(1)),
     Topic::Depth(Depth { market: MarketId(0), levels: 5, interval_ms: 100 }),
     Topic::Trades(MarketId(0)),
     Topic::Trades(MarketId(1)),
     Topic::Account(AccountId(1)),
+    Topic::Fills(AccountId(2)),
+    Topic::Margin(AccountId(0)),
     Topic::Tickers(Some(MarketId(1))),
     Topic::FullTickers(None),
 ];
