@@ -85,7 +85,8 @@ pub fn write(stored: &[Stored]) -> Vec<Bytes> {
 
 /// How many anchors a verifier works out again, or why it stops.
 pub fn verify(stored: &[Stored]) -> Result<u64, String> {
-    let mut verifier = Verifier::new(root());
+    let rules = stored[0].own.anchor.as_ref().map_or(Rules::CURRENT, |it| it.rules);
+    let mut verifier = Verifier::new(Anchor { rules, ..root() });
     write(stored).iter().try_for_each(|history| verifier.check(history))?;
     Ok(verifier.derived)
 }
@@ -103,6 +104,9 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
         "a ragged drawing"
     );
     let (mut parent, mut term, mut sequencer) = (root(), root().id.term, None);
+    if drawing.contains("old-rules") {
+        parent.rules = Rules::V3;
+    }
     let mut pens: Vec<Pen> = ReplicaId::all().map(Pen::new).collect();
     let (mut stored, mut changes) = (Vec::new(), Vec::new());
     for (column, time) in rows[0].iter().enumerate() {
