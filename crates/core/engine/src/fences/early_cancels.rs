@@ -1,12 +1,13 @@
 //! What an owner's cancel leaves behind, to stop an agent's order that it overtook.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use tidewater_types::{Key, SenderId, UnixMillis};
 
-use crate::store::{Keyed, Row, Table};
+use crate::store::{Keyed, Row, Slot, Table};
 
 /// No order with this key may run on an account that `owner` owns or supervises.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -25,24 +26,28 @@ impl Keyed for EarlyCancel {
 
 impl Row for EarlyCancel {}
 
+/// Those whose keys were made in one millisecond.
+#[derive(Default)]
+struct Cohort {
+    keys: HashSet<Key>,
+    slots: Vec<Slot>,
+}
+
 #[derive(Default)]
 pub struct EarlyCancels {
     pub table: Table<EarlyCancel>,
-    /// By key, and so by deadline.
-    sorted: BTreeSet<EarlyCancel>,
-    /// How many have each [`ending`]. Every order looks here first. Empty until the first.
+    /// Every order looks here. In an overload most cancels name an order that was just throttled, and there are millions. Those
+    /// that are in use then stay in the cache.
+    cohorts: BTreeMap<UnixMillis, Cohort>,
+    /// How many have each [`ending`], which is quicker still. Empty until the first.
     endings: Vec<u32>,
 }
 
-/// More than the keys that may still run can span.
-const MILLISECONDS: usize = 1 << 14;
-const ENDINGS_PER_MS: usize = 32;
+const ENDINGS: usize = 1 << 10;
 
-/// In an overload most cancels name orders that were throttled, and these fill any table of random places. They are older than
-/// the orders that come, so going by time keeps the places of those empty, and in the cache.
 #[inline(always)]
 fn ending(key: Key) -> usize {
-    key.created() as usize % MILLISECONDS * ENDINGS_PER_MS + key.as_u128() as usize % ENDINGS_PER_MS
+    key.as_u128() as usize % ENDINGS
 }
 
 impl EarlyCancels {
@@ -53,11 +58,10 @@ impl EarlyCancels {
     }
 
     pub fn raise(&mut self, owner: SenderId, key: Key) {
-        if self.sorted.insert(EarlyCancel { key, owner }) {
-            self.table.insert(EarlyCancel { key, owner });
-            if self.endings.is_empty() {
-                self.endings = vec![0; MILLISECONDS * ENDINGS_PER_MS];
-            }
+        let (cancel, cohort) = (EarlyCancel { key, owner }, self.cohorts.entry(key.deadline()).or_default());
+        if cohort.keys.insert(key) || self.table.find(cancel).is_none() {
+            cohort.slots.push(self.table.insert(cancel));
+            self.endings.resize(ENDINGS, 0);
             self.endings[ending(key)] += 1;
         }
     }
@@ -65,25 +69,23 @@ impl EarlyCancels {
     #[inline(always)]
     pub fn has(&self, key: Key) -> bool {
         self.endings.get(ending(key)).is_some_and(|&count| count > 0)
-            && self
-                .sorted
-                .range(EarlyCancel { key, owner: SenderId(0) }..)
-                .next()
-                .is_some_and(|it| it.key == key)
+            && self.cohorts.get(&key.deadline()).is_some_and(|cohort| cohort.keys.contains(&key))
     }
 
     /// Finding the account's owner and supervisors misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
     pub fn stops<I: Iterator<Item = SenderId>>(&self, key: Key, owners: impl FnOnce() -> I) -> bool {
-        self.has(key) && owners().any(|owner| self.sorted.contains(&EarlyCancel { key, owner }))
+        self.has(key) && owners().any(|owner| self.table.find(EarlyCancel { key, owner }).is_some())
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.
     pub fn forget(&mut self, now: UnixMillis) {
-        while let Some(&cancel) = self.sorted.first().filter(|cancel| cancel.key.deadline() < now) {
-            self.sorted.pop_first();
-            self.table.take(cancel);
-            self.endings[ending(cancel.key)] -= 1;
+        while let Some(cohort) = self.cohorts.first_entry().filter(|cohort| *cohort.key() < now) {
+            let Cohort { slots, .. } = cohort.remove();
+            for (_, &cancel) in self.table.load_each(&slots) {
+                self.table.prefetch_index(self.table.hash(cancel));
+            }
+            slots.into_iter().for_each(|slot| self.endings[ending(self.table.remove(slot).key)] -= 1);
         }
     }
 }
