@@ -1,4 +1,4 @@
-# Workers that only thin a flood: built, and taken out again
+# Workers only thin a flood
 
 ## The problem
 
@@ -23,25 +23,51 @@ debts do not. Heavy lanes also need the level at a second capacity.
 | Small shares need leeway of four times their square root | At a share of 1.6 a second that is four shares, so `cheat-wake` passed whole |
 | Copies that come in a backlog can be left out of the demand | Full machines deliver everything so. The thinning stopped just when it was needed |
 
-## Results
+## Taken out on a wrong measurement
 
-In virtual time it was the better. With the engine behind fourteen workers, 5 tests still failed, against 10 for the older
-workers. On real processes it was the worse. Each figure is from one run.
+In virtual time it was the better. On a machine at a load of 250, and on one with 5.3% of its time stolen, it was far worse, so it was taken out.
+The two commits were then played in turn on 32 idle cores. Lists are by seed.
 
-| run | older workers | forecast |
+| | older workers | first forecast |
 |---|---|---|
-| `saturated`, before the last two fixes: executed a second | 363,000, with no ledger and 0.4% of the time stolen | 167,000, with 5.3% stolen |
-| The same: quiet cancels' p99 | 122 ms | 400 ms, and 12 s for the crowd |
-| `cheat-wake` after those fixes, on a machine at a load of 250: quiet cancels' p99 | 484 ms | 5,390 ms |
-| The same: late copies, and takeovers | 512 and 2 | 6,224 and 20 |
+| `saturated`: executed a second once settled, in thousands | 420, 520, 560 | 470, 530, 520 |
+| Late | 33, 0, 139 | 0, 0, 0 |
+| `wrongly_throttled` | 2,699, 12, 0 | 3,492, 856, 0 |
+| `unfair` | 47, 0, 0 | 14, 0, 4 |
+| Quiet cancels' p99 in a settled second, about | 65 ms | 105 ms |
+| `overrun`: executed a second, in thousands | 200 | 240 |
+| Late, and `wrongly_throttled` | 5,125 and 63,253 | 96 and 13,818 |
+| The crowd's cancel p99 | 1.9 s | 10.6 s |
 
-Both sides failed both workloads. The forecast passed `cheat-pulse`, `cheat-pulse-together` and `cheat-keys`.
+So it was no worse but for a standing queue. That is arithmetic: the capacity is 90% of the speed at which executors take entries in, refused ones too, and
+1.25 times that is 112%. The queue then makes cancels too old to refuse.
 
-## Why the older workers stay
+## The rules that were changed
 
-The virtual test gives refusals, replication and lateness no cost, and those are what differ. The likely cause, which was not
-isolated: a quarter more is replicated, and once cancels wait 125 ms the engine may not refuse them, so that quarter runs too.
-Passing one share at most while the heavy lane waits did not end it. A design that fails open under load is worse than one that
-is a little unfair.
+| rule | or else |
+|---|---|
+| The leeway is 1.05 where the machines set the capacity, or where a holder's copies all come late. Elsewhere it adds 15,000 a second, up to 1.4 | That queue stands, and a slow link buys share. Passing less than a share to drain it, as the first forecast did, broke `unfair` |
+| In an overload's first second, a worker whose heavy lane waits holds throttled holders to their share of 250,000 | `overrun` passed 900,000 before a block lowered the capacity, and the backlog grew to 2.7 s |
+| Heaviness goes by when copies arrived | A backlog made a holder heavy, and so took its credit away |
+| Heavy copies draw only what went unused, and arrears take a twelfth of the capacity at most | A flooder's backlog lowered the level from 1,300 to 600, and throttled its neighbour |
+| Allowances add up to 100 ms of the budget, not 125 | The difference was paid back at once, so a signal got 79% of the capacity for 150 ms |
+| A class claims at least what its floors admit | A crowd's floors came on top of the capacity |
+| A take's allowance lasts as long as recent blocks, up to 200 ms | See below |
+| A gateway sends a cancel again if the engine's refusal of it comes after 200 ms | An executor that is behind tells of throttles too late. Every `wrongly_throttled` that was looked at was such a late one |
 
-Not tried: the fixed forecast on a quiet machine, a leeway of 1.05, and the older workers with that leeway.
+`costly` broke `unfair` only while its sweeps made blocks long. In virtual time, with blocks of 200 ms for 1.8 s:
+
+| a take's allowance | the last costly holder's worst window, in shares | the capacity used |
+|---|---|---|
+| 100 ms | 0.08 | 99 to 107% |
+| Three quarters of the last block | 0.08 | 93 to 111% |
+| Five quarters of it | 0.89 | 87 to 112% |
+| The last block, with no credit for that time | 0.89 | 93 to 108% |
+| **The same, falling by 1 ms a block** | 0.91 | 94 to 108% |
+
+Giving each holder its own fraction of a message, so that tiny shares do not all fall due together, made the smallest venue no better: 114% against 112%.
+
+## Limits of any design
+
+- Where the floor is the share, costly takes get 1.16 floors. A holder whose link stalls by 50 ms sends 1.15 within the promise.
+- A stall on the holders' own links looks like a silence and then a burst. At most 200 ms of it may be made up, so one of over 400 ms leaves under 90% used.
