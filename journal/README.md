@@ -50,6 +50,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 |---|---|
 | Queue priority by arrival, and how ties are broken | [time-priority](time-priority.md) |
 | Chains of replaces, and mass quotes by slot | [chains-and-slots](chains-and-slots.md) |
+| When stops fire, and what they cost | [stops](stops.md) |
 | Bounding the work of cancel-alls and timers | [bounded-sweeps](bounded-sweeps.md) |
 | Killing swept orders at once, and clearing them later | [lazy-sweeps](lazy-sweeps.md) |
 | Finding accounts to liquidate without a scan | [liquidation](liquidation.md) |
