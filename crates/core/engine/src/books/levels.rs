@@ -217,6 +217,17 @@ impl Levels {
         self.ladders[usize::from(market.0)][side as usize].best
     }
 
+    /// Starts loading the way to the first orders on these sides.
+    pub fn prefetch_fronts(&self, books: impl Iterator<Item = (MarketId, Side)>) {
+        let ladders =
+            books.filter_map(|(market, side)| Some(&self.ladders.get(usize::from(market.0))?[side as usize]));
+        let fronts = Vec::from_iter(ladders.flat_map(|ladder| ladder.by_rank.values().copied().take(2)));
+        fronts.iter().for_each(|&level| self.slab.prefetch_row(level));
+        for depth in 0..2 {
+            fronts.iter().for_each(|&level| self.queues.prefetch_front(self.slab[level].orders, depth));
+        }
+    }
+
     /// At least the size of every order on that side. It differs between replicas.
     #[inline(always)]
     pub fn largest(&self, market: MarketId, side: Side) -> Size {

@@ -96,6 +96,11 @@ impl Books {
         }
     }
 
+    /// For orders that are about to take. The stages would otherwise wait on their way to the makers.
+    pub fn prefetch_fronts<'a>(&self, takes: impl Iterator<Item = &'a Order>) {
+        self.levels.prefetch_fronts(takes.map(|order| (order.market, order.side.opposite())));
+    }
+
     /// For an order that is about to rest.
     #[inline(always)]
     pub fn prefetch_insertion(&self, id: OrderId) {

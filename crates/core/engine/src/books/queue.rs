@@ -137,9 +137,22 @@ impl Queues {
 
     #[inline(always)]
     pub fn prefetch_end(&self, queue: Queue) {
+        self.prefetch_run(queue.last);
+    }
+
+    /// Starts loading the run so many from the front. Those before it should have been.
+    #[inline]
+    pub fn prefetch_front(&self, queue: Queue, depth: usize) {
+        self.prefetch_run(
+            (0..depth).fold(queue.first, |run, _| self.runs.get(run).map_or(NO_RUN, |it| it.next)),
+        );
+    }
+
+    #[inline(always)]
+    fn prefetch_run(&self, run: u32) {
         // A level may have only stragglers.
-        let Some(cells) = self.cells.get(queue.last) else { return };
-        prefetch(&self.runs[queue.last]);
+        let Some(cells) = self.cells.get(run) else { return };
+        prefetch(&self.runs[run]);
         prefetch(&cells[0]);
         prefetch(&cells[CELLS as usize / 2]);
     }

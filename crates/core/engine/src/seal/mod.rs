@@ -75,6 +75,7 @@ impl Engine {
 
     /// The order of a block, which `docs/trading.md` promises.
     fn run_phases(&mut self, terms: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
+        self.accounts.index().prefetch_most_exposed();
         self.trading().fire_timers();
         self.run_phase(Phase::Prices, notify);
         self.markets.tend(self.clock.now());
@@ -83,7 +84,6 @@ impl Engine {
         self.run_phase(Phase::Deposits, notify);
         self.queues.of(Phase::Makes).sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
-        self.accounts.index().prefetch_most_exposed();
         let messages = self.block.executed() as usize + self.queues.len();
         let mut distressed = self.risk_pass().appraise(messages);
         self.run_ready_transfers(notify);

@@ -22,6 +22,9 @@ use crate::limits::STEPS_PER_SEAL;
 use crate::messages::{Claim, Phase};
 use crate::pipeline::pipeline;
 
+/// The books of so many takes are loaded together, before the first of them enters the pipeline.
+const FRONTS_AHEAD: usize = 32;
+
 impl Engine {
     pub(super) fn run_takes(&mut self, seal: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut takes = mem::take(self.queues.of(Phase::Takes));
@@ -49,7 +52,11 @@ impl Engine {
             .collect();
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
         let most_steps = self.block.meter.steps_total() + STEPS_PER_SEAL;
-        pipeline(self, &takes, |engine, _, &(ref entry, mut claim), notes| {
+        pipeline(self, &takes, |engine, at, &(ref entry, mut claim), notes| {
+            if at % FRONTS_AHEAD == 0 {
+                let coming = takes.iter().skip(at + FRONTS_AHEAD).take(FRONTS_AHEAD);
+                engine.books.prefetch_fronts(coming.filter_map(|(entry, _)| entry.action.order()));
+            }
             claim.guesses = Guesses::of(notes);
             if engine.block.meter.steps_total() >= most_steps && !engine.is_hopeless(entry, claim) {
                 if entry.key.deadline() >= engine.clock.now() {

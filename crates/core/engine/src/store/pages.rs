@@ -18,7 +18,7 @@ pub struct Pages<T, const N: usize = 1024> {
     /// `None` for a page that is in `shared`. Every message reads dozens of items, so this is kept plain.
     own: Vec<Option<Page<T, N>>>,
     shared: Vec<Option<Shared<T, N>>>,
-    /// Where each page is, whoever has it. Only for prefetching.
+    /// Where each page was when it was last shared. Only for prefetching.
     addresses: Vec<usize>,
     len: usize,
     /// `None` unless the pages are watched.
@@ -114,8 +114,10 @@ impl<T, const N: usize> Pages<T, N> {
 
     #[inline(always)]
     pub fn prefetch_by(&self, place: u32, prefetch: impl Fn(*const T)) {
-        if let Some(&page) = self.addresses.get(place as usize / N) {
-            let item = std::ptr::without_provenance::<T>(page).wrapping_add(place as usize % N);
+        if let Some(own) = self.own.get(place as usize / N) {
+            let shared = || std::ptr::without_provenance(self.addresses[place as usize / N]);
+            let item =
+                own.as_ref().map_or_else(shared, |page| page.as_ptr()).wrapping_add(place as usize % N);
             prefetch(item);
             // It may end in another cache line.
             if !size_of::<T>().is_power_of_two() {
@@ -146,7 +148,6 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
     #[cold]
     fn add_page(&mut self) {
         let page: Page<T, N> = boxed(vec![T::default(); N]);
-        self.addresses.push(page.as_ptr().addr());
         self.own.push(Some(page));
         if self.overwritten.is_some() {
             self.share(self.own.len() - 1);
@@ -162,11 +163,7 @@ impl<T: Clone, const N: usize> Pages<T, N> {
             return self.get_watched_mut(place);
         }
         match self.shared[number].take_if(|shared| shared.is_worn()) {
-            Some(shared) => {
-                let page = self.own[number].insert(shared.into_page());
-                self.addresses[number] = page.as_ptr().addr();
-                &mut page[at]
-            }
+            Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
             None => self.shared[number].as_mut().expect("the page is shared").patch(at),
         }
     }
@@ -196,6 +193,7 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     /// Returns the page with all its patches.
     fn share(&mut self, number: usize) -> Arc<Page<T, N>> {
         self.shared.resize_with(self.own.len(), || None);
+        self.addresses.resize(self.own.len(), 0);
         let (own, shared) = (&mut self.own[number], &mut self.shared[number]);
         let patched = shared.take_if(|shared| !shared.patches.is_empty());
         if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
