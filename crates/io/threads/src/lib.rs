@@ -8,12 +8,13 @@
 
 mod crowding;
 mod loan;
+mod seat;
 
 use std::hint::spin_loop;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::thread::{self, Thread};
 use std::time::{Duration, Instant};
 
@@ -21,6 +22,7 @@ use tidewater_engine::{Crew, Helpers};
 
 use self::crowding::Crowding;
 use self::loan::Loan;
+use self::seat::Seat;
 
 /// How long a helper spins: once it has been called, and after a job.
 const PATIENCE: [Duration; 2] = [Duration::from_micros(120), Duration::from_micros(30)];
@@ -41,7 +43,7 @@ pub fn start(threads: usize) -> io::Result<Crew> {
         let (shared, others) =
             (pool.shared.clone(), if number == 0 { pool.helpers.clone() } else { Vec::new() });
         let helper = thread::Builder::new().name(format!("helper-{number}"));
-        pool.helpers.insert(0, helper.spawn(move || shared.serve(number, &others))?.thread().clone());
+        pool.helpers.insert(0, helper.spawn(move || shared.serve(number, Seat::take(number, count), &others))?.thread().clone());
     }
     Ok(Crew::of(Arc::new(pool)))
 }
@@ -55,6 +57,8 @@ struct Pool {
 struct Shared {
     job: Loan,
     calls: AtomicU64,
+    /// At the last call.
+    engines_core: AtomicUsize,
     is_behind: AtomicBool,
     /// The helpers that have found the machine crowded.
     absent: AtomicU64,
@@ -63,11 +67,12 @@ struct Shared {
 
 impl Shared {
     /// `others` are the helpers that this one wakes.
-    fn serve(&self, number: usize, others: &[Thread]) {
+    fn serve(&self, number: usize, mut seat: Seat, others: &[Thread]) {
         let (mut heard, mut until, mut crowding) = (0, Instant::now(), Crowding::new());
         while !self.is_ending.load(Relaxed) {
             let calls = self.calls.load(Relaxed);
             if calls != heard {
+                seat.avoid(self.engines_core.load(Relaxed));
                 others.iter().for_each(Thread::unpark);
                 (heard, until) = (calls, Instant::now() + PATIENCE[0]);
             }
@@ -98,6 +103,7 @@ impl Helpers for Pool {
     }
 
     fn rouse(&self) {
+        self.shared.engines_core.store(seat::current_core(), Relaxed);
         self.shared.calls.fetch_add(1, Relaxed);
         self.helpers[0].unpark();
     }
