@@ -125,7 +125,6 @@ impl Runner {
                 self.listed = self.done();
             }
             self.engine.follow(job.anchor.rules, self.done.is_empty())?;
-            self.engine.live().inspect(|engine| engine.expect(job.steps.iter().map(Step::bytes).sum()));
             self.job = Some(job);
         }
         let Some(job) = &mut self.job else { return Ok(Progress::Idle) };

@@ -25,7 +25,7 @@ use self::loan::Loan;
 use self::seat::Seat;
 
 /// How long a helper spins: once it has been called, and after a job.
-const PATIENCE: [Duration; 2] = [Duration::from_micros(120), Duration::from_micros(30)];
+const PATIENCE: [Duration; 2] = [Duration::from_micros(50), Duration::from_micros(25)];
 
 const ABSENCE: Duration = Duration::from_millis(500);
 
@@ -43,7 +43,10 @@ pub fn start(threads: usize) -> io::Result<Crew> {
         let (shared, others) =
             (pool.shared.clone(), if number == 0 { pool.helpers.clone() } else { Vec::new() });
         let helper = thread::Builder::new().name(format!("helper-{number}"));
-        pool.helpers.insert(0, helper.spawn(move || shared.serve(number, Seat::take(number, count), &others))?.thread().clone());
+        pool.helpers.insert(
+            0,
+            helper.spawn(move || shared.serve(number, Seat::take(number, count), &others))?.thread().clone(),
+        );
     }
     Ok(Crew::of(Arc::new(pool)))
 }

@@ -176,7 +176,7 @@ impl Books {
                 },
                 &mut |piece| levels.follow(piece.as_ref().prefetch(), &mut queued),
                 &mut |piece| {
-                    let Moves { joined, left, .. } = piece.as_ref().prefetch();
+                    let Moves { joined, left, .. } = piece.as_ref();
                     sum.add(joined.iter().map(Row::sum).sum());
                     sum.subtract(left.iter().map(Row::sum).sum());
                     index.catch_up((joined.len() + left.len()) / MOVES_PER_CHANGE);

@@ -27,6 +27,9 @@ impl Part {
     fn of(needed: i64, there: i128) -> Option<Self> {
         let (needed, there) =
             (needed.checked_mul(Self::WHOLE.0.into())?, there.clamp(0, i64::MAX.into()) as i64);
+        if needed < there {
+            return Some(Self(1));
+        }
         Some(Self(u16::try_from(needed.checked_div(there)? + 1).ok()?)).filter(|&part| part <= Self::WHOLE)
     }
 

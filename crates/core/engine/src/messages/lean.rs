@@ -58,11 +58,6 @@ impl Engine {
         self.lean.crew = crew;
     }
 
-    /// Says that batches of so many bytes are about to be applied, so that helpers can wake meanwhile.
-    pub fn expect(&self, bytes: usize) {
-        self.lean.crew.expect(bytes / ENTRY_BYTES / self.lean.crew.grain());
-    }
-
     /// How many entries have gone the lean way, since this engine started.
     pub fn lean_total(&self) -> u64 {
         self.lean.decided[0]
@@ -79,7 +74,7 @@ impl Engine {
         reader: &mut Reader,
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> usize {
-        self.expect(reader.bytes());
+        self.lean.crew.expect(reader.bytes() / ENTRY_BYTES / self.lean.crew.grain());
         let mut storage = mem::take(&mut self.lean.wave);
         let wave = self.vet(reader, &mut storage);
         let (entries, mut rest, mut since) = (wave.len(), wave, Since::new(self.markets.len()));

@@ -91,9 +91,10 @@ impl Vetter<'_> {
         piece.iter_mut().for_each(|entry| assert!(reader.read(&mut entry.plain), "it was read before"));
         let naming = &places_where(piece, |entry| entry.plain.kind != PlainKind::Place);
         let placing = &places_where(piece, |entry| entry.plain.kind != PlainKind::Cancel);
+        let is_quiet = !self.loader.access.any_overdue();
         for entry in &mut *piece {
             entry.hash = hash_of(order_id(entry.plain.sender(), entry.plain.key()));
-            entry.is_ordinary = self.is_ordinary(entry.name());
+            entry.is_ordinary = is_quiet && self.is_ordinary(entry.name());
             (entry.is_post_only, entry.is_authorised, entry.part) = (false, false, Part::TOO_MUCH);
         }
         for &at in placing {
@@ -126,7 +127,6 @@ impl Vetter<'_> {
         let (access, now) = (self.loader.access, self.clock.now());
         sender != SenderId::OPERATOR
             && access.senders().check(sender).is_ok()
-            && !access.any_overdue()
             && !access.registry().is_rekeyed(sender)
             && key.deadline() >= now
             && key.created() <= now + KEY_LEAD_MS
