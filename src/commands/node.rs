@@ -34,7 +34,7 @@ pub struct Args {
     #[arg(long)]
     force_start: bool,
     /// For a primary or a follower: the most threads that its engine uses while it is behind. It has work for five
-    /// [default: half of its share of the machine's cores]
+    /// [default: a third of its share of the machine's cores, up to 3]
     #[arg(long, env = "TIDEWATER_THREADS")]
     threads: Option<NonZeroUsize>,
     #[arg(long, hide = true)]

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use crate::limits::sized;
 
 /// To wake a thread costs as much as a piece does, so fewer pieces than this are not shared.
-const LEAST_PIECES_SHARED: usize = 4;
+const LEAST_PIECES_SHARED: usize = 3;
 /// A follower that is so many pieces behind is taken over by a thread that is idle, though its tables are in another's cache.
 const MOST_PIECES_BEHIND: usize = 3;
 
@@ -42,7 +42,7 @@ pub struct Crew {
 
 impl Default for Crew {
     fn default() -> Self {
-        Self { helpers: None, grain: sized(128, 3) }
+        Self { helpers: None, grain: sized(64, 3) }
     }
 }
 
@@ -58,7 +58,7 @@ impl Crew {
         Self { helpers: Some(helpers), ..Self::default() }
     }
 
-    /// With so many entries to a piece. A test makes pieces tiny, so that small commits are shared too.
+    /// With so many entries to the smallest piece. A test makes pieces tiny, so that small commits are shared too.
     pub fn with_grain(self, entries: usize) -> Self {
         Self { grain: entries.max(1), ..self }
     }

@@ -42,7 +42,8 @@
 //! | If the venue fires it | A line in `seal`'s `run_phases` |
 //! | It is checked, trades and rests | `books::place` |
 //!
-//! To follow a message, start at `messages`. A new check on post-only orders or cancels also belongs in `messages::lean`.
+//! To follow a message, start at `messages`. A new check on orders or cancels, or a new tie to a resting order, also
+//! belongs in `messages::lean`, which is how a [`Crew`] of threads shares the work.
 
 mod access;
 mod accounts;

@@ -24,15 +24,15 @@ use self::crowding::Crowding;
 use self::loan::Loan;
 use self::seat::Seat;
 
-/// How long a helper spins: once it has been called, and after a job.
-const PATIENCE: [Duration; 2] = [Duration::from_micros(50), Duration::from_micros(25)];
-
+/// How long a helper spins for its next job. That outlasts the gaps within a commit. Longer gained nothing.
+const PATIENCE: Duration = Duration::from_micros(50);
+/// How long one stays away from a crowded machine.
 const ABSENCE: Duration = Duration::from_millis(500);
 
-/// How many threads suit an engine on this machine, which runs so many executors. Half of each one's cores are left to its
-/// archive and to the other nodes.
+/// How many threads suit an engine on this machine, which runs so many executors. Each one's archive and its replica's other
+/// nodes need twice the cores that it does. A fourth thread has gained nothing where it was measured.
 pub fn suitable(executors: usize) -> usize {
-    thread::available_parallelism().map_or(1, |cores| cores.get() / executors.max(1) / 2).max(1)
+    thread::available_parallelism().map_or(1, |cores| cores.get() / executors.max(1) / 3).clamp(1, 3)
 }
 
 /// A crew of up to so many threads, of which the engine's own is one. The others end when it is dropped.
@@ -77,10 +77,10 @@ impl Shared {
             if calls != heard {
                 seat.avoid(self.engines_core.load(Relaxed));
                 others.iter().for_each(Thread::unpark);
-                (heard, until) = (calls, Instant::now() + PATIENCE[0]);
+                (heard, until) = (calls, Instant::now() + PATIENCE);
             }
             if self.job.use_while_lent(number) {
-                until = Instant::now() + PATIENCE[1];
+                until = Instant::now() + PATIENCE;
                 if crowding.is_crowded(until) {
                     self.absent.fetch_add(1, Relaxed);
                     thread::sleep(ABSENCE);

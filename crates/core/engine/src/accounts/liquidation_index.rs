@@ -169,11 +169,6 @@ impl LiquidationIndex {
         }
     }
 
-    /// Starts loading what each seal reads of every market.
-    pub fn prefetch_most_exposed(&self) {
-        self.markets.iter().flatten().flat_map(|holders| &holders.by_price).for_each(Heap::prefetch_least);
-    }
-
     pub(super) fn is_balanced(&self) -> bool {
         self.markets.iter().all(|[one, other]| one.lots == other.lots)
     }

@@ -142,7 +142,7 @@ impl Trading<'_> {
 }
 
 impl Books {
-    /// And its label.
+    /// And all else that is tied to it. [`OrderRows::plain`](super::OrderRows::plain) must know of each.
     #[inline(always)]
     pub(super) fn drop_notes(&mut self, order: &Resting) {
         if order.is_noted() {

@@ -30,8 +30,10 @@ use crate::books::{MOVES_PER_CHANGE, Part};
 use crate::pipeline::pipeline;
 use crate::{Crew, Engine};
 
-/// The pieces of a wave. On one thread, so few that what is vetted stays in the cache.
-const MOST_PIECES: [usize; 2] = [4, 32];
+/// The most grains in a piece, and pieces in a wave. One thread does best with what stays in its nearest cache, and
+/// several with few handovers.
+const SHAPE_ALONE: (usize, usize) = (1, 4);
+const SHAPE_SHARED: (usize, usize) = (2, 32);
 /// An order that is placed or cancelled, in a batch.
 const ENTRY_BYTES: usize = 48;
 
@@ -74,12 +76,14 @@ impl Engine {
         reader: &mut Reader,
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> usize {
-        self.lean.crew.expect(reader.bytes() / ENTRY_BYTES / self.lean.crew.grain());
+        let (grains, pieces) = if self.lean.crew.threads() > 1 { SHAPE_SHARED } else { SHAPE_ALONE };
+        let size = grains * self.lean.crew.grain();
+        self.lean.crew.expect(reader.bytes() / ENTRY_BYTES / size);
         let mut storage = mem::take(&mut self.lean.wave);
-        let wave = self.vet(reader, &mut storage);
+        let wave = self.vet(reader, (size, pieces), &mut storage);
         let (entries, mut rest, mut since) = (wave.len(), wave, Since::new(self.markets.len()));
         while !rest.is_empty() {
-            let decided = self.decide(rest, &mut since, notify);
+            let decided = self.decide(rest, size, &mut since, notify);
             self.lean.decided[0] += decided as u64;
             // Where many entries need the full rules, they are best loaded together.
             let in_full = if decided < self.least_wave() / 2 { 2 * self.least_wave() } else { 1 };
@@ -93,22 +97,25 @@ impl Engine {
         entries
     }
 
-    /// Reads a wave.
-    fn vet<'a>(&mut self, reader: &mut Reader, storage: &'a mut Vec<Vetted>) -> &'a [Vetted] {
+    /// Reads a wave of up to so many pieces of this size.
+    fn vet<'a>(
+        &mut self,
+        reader: &mut Reader,
+        (size, pieces): (usize, usize),
+        storage: &'a mut Vec<Vetted>,
+    ) -> &'a [Vetted] {
         let (crew, mut starts, mut entries) = (&self.lean.crew, Vec::new(), 0);
-        while starts.len() < MOST_PIECES[usize::from(crew.threads() > 1)]
-            && entries == starts.len() * crew.grain()
-        {
+        while starts.len() < pieces && entries == starts.len() * size {
             starts.push(*reader);
-            entries += reader.skip(crew.grain());
+            entries += reader.skip(size);
         }
         storage.resize_with(storage.len().max(entries), Vetted::default);
         let wave = &mut storage[..entries];
         let vetter = self.vetter(entries);
-        crew.each(wave.chunks_mut(crew.grain()).zip(starts), |(piece, start)| vetter.vet(start, piece));
+        crew.each(wave.chunks_mut(size).zip(starts), |(piece, start)| vetter.vet(start, piece));
 
         // Appraising an account changes its cache, which the vetting could not.
-        let pieces = wave.chunks_mut(crew.grain()).filter(|piece| piece[0].is_any_unknown);
+        let pieces = wave.chunks_mut(size).filter(|piece| piece[0].is_any_unknown);
         let unknown = Vec::from_iter(pieces.flatten().filter(|entry| entry.part == Part::UNKNOWN));
         let accounts = Vec::from_iter(unknown.iter().map(|entry| entry.plain.order().account));
         pipeline(&mut self.accounts, &accounts, |all, _, &it, ()| _ = all.standing(&self.markets, it.into()));
@@ -125,6 +132,7 @@ impl Engine {
     fn decide(
         &mut self,
         entries: &[Vetted],
+        size: usize,
         since: &mut Since,
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> usize {
@@ -148,9 +156,9 @@ impl Engine {
                     refusals,
                 };
                 let (mut decider, [stakes, levels, sums]) = (Decider::new(desk, rows, since), followers);
-                let most = entries.len().div_ceil(crew.grain());
+                let most = entries.len().div_ceil(size);
                 crew.relay(most, [stakes, &mut scribe, levels, sums], |hand_out| {
-                    for end in (1..=most).map(|pieces| entries.len().min(pieces * crew.grain())) {
+                    for end in (1..=most).map(|pieces| entries.len().min(pieces * size)) {
                         let piece = decider.decide(&entries[decided..end]);
                         decided += piece.len();
                         hand_out(piece);

@@ -75,7 +75,6 @@ impl Engine {
 
     /// The order of a block, which `docs/trading.md` promises.
     fn run_phases(&mut self, terms: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
-        self.accounts.index().prefetch_most_exposed();
         self.trading().fire_timers();
         self.run_phase(Phase::Prices, notify);
         self.markets.tend(self.clock.now());

@@ -27,22 +27,19 @@ impl Places {
 /// Ranks must differ, so that the least does not depend on the order of changes.
 pub struct Heap<Rank> {
     cells: Vec<(Rank, Slot)>,
+    /// Each seal reads that of every heap, which so misses the cache far less.
+    least: Option<Rank>,
 }
 
 impl<Rank> Default for Heap<Rank> {
     fn default() -> Self {
-        Self { cells: Vec::new() }
+        Self { cells: Vec::new(), least: None }
     }
 }
 
 impl<Rank: Copy + Ord> Heap<Rank> {
     pub fn least(&self) -> Option<Rank> {
-        self.cells.first().map(|&(rank, _)| rank)
-    }
-
-    #[inline]
-    pub fn prefetch_least(&self) {
-        self.cells.first().inspect(|&cell| prefetch(cell));
+        self.least
     }
 
     /// From the least, at a cost that depends only on how many are taken.
@@ -73,6 +70,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
         let Some(at) = places.of(slot) else { return };
         places.0[slot.0] = None;
         let last = self.cells.pop().expect("the slot is in this heap");
+        self.least = self.least.filter(|_| !self.cells.is_empty());
         if at < self.cells.len() {
             self.sift(places, at, last);
         }
@@ -98,6 +96,9 @@ impl<Rank: Copy + Ord> Heap<Rank> {
             let next = parent.or_else(child);
             self.cells[at] = next.map_or(cell, |next| self.cells[next]);
             places.0[self.cells[at].1.0] = NonZeroU32::new(at as u32 + 1);
+            if at == 0 {
+                self.least = Some(self.cells[at].0);
+            }
             let Some(next) = next else { return };
             at = next;
         }

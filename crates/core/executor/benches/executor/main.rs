@@ -1,5 +1,5 @@
 //! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
-//! `MIMALLOC_PURGE_DELAY=-1 THREADS=1,4 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
+//! `MIMALLOC_PURGE_DELAY=-1 THREADS=1,3 cargo bench -p tidewater-executor [-- ROW[:SECONDS]...]`.
 //!
 //! A workload with bursts is played in real time, and any other as fast as the executor takes it.
 
@@ -32,7 +32,7 @@ fn main() {
     if chosen.is_empty() {
         chosen = rows::ROWS.map(|row| row.0.to_owned()).into();
     }
-    let threads = std::env::var("THREADS").unwrap_or_else(|_| "1,2,4".into());
+    let threads = std::env::var("THREADS").unwrap_or_else(|_| "1,2,3".into());
     for word in chosen {
         let workload = rows::load(&word);
         let is_paced = workload.bursts().next().is_some();
