@@ -113,6 +113,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
                 start_us: Arc::new(start_us.into()),
                 // A generator takes about a quarter of these, and here it has the machine to itself.
                 cores: 3 * available_parallelism()?.get(),
+                own_cores: &[],
             };
             generator::run(job, |progress| {
                 meter.update(start_us, progress);

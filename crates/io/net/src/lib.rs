@@ -28,7 +28,7 @@ pub use clock::{mono_us, now};
 pub use emulation::{Faults, Limp};
 pub use net::{Event, Net, TURN_PER_WORK, TURNS_PER_PACE};
 pub use poller::{Poller, Readiness, Wake};
-pub use priority::give_way;
+pub use priority::{give_way, take_short_turns};
 pub use socket::{listen, network};
 pub use stream::TlsStream;
 pub use versions::Versions;

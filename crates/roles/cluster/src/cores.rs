@@ -27,7 +27,7 @@ pub(crate) struct Cores {
     pub reserved: BTreeMap<NodeId, usize>,
     /// Where the nodes' other threads run, or none for anywhere.
     pub shared: Vec<usize>,
-    /// Those that no executor or gateway has.
+    /// Those that are not reserved.
     pub others: Vec<usize>,
     /// A second cluster on the machine would choose the same cores, so it reserves none.
     _claim: Option<UnixDatagram>,
@@ -63,12 +63,12 @@ impl Cores {
             free.clone()
         };
         let shared = give(|it| matches!(it, NodeId::Primary(_)), usable / 2);
-        let others = give(|it| matches!(it, NodeId::Gateway(_)), usable / 2);
+        give(|it| matches!(it, NodeId::Gateway(_)), usable / 2);
         if usable >= LEAST_CORES_TO_SET_APART {
             give(|it| matches!(it, NodeId::Worker(..)), usable * 3 / 4);
             plan.shared = shared;
         }
-        Self { others, ..plan }
+        Self { others: free, ..plan }
     }
 }
 

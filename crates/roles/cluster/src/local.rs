@@ -46,7 +46,8 @@ impl LocalCluster {
         let mut ports =
             Ports::new(options.steady_ports, before.map(|before| before.replicas[0].primary.port()));
         let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
-        let cores = Cores::plan(file.processes()).unwrap_or_default();
+        let spare = file.gateway_ids().last().filter(|_| options.spare_gateway).map(NodeId::Gateway);
+        let cores = Cores::plan(file.processes().filter(|&node| Some(node) != spare)).unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
         let spawner = Spawner::new(&executable, &cores)?;
         let state = State {

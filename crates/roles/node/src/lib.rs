@@ -104,6 +104,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options, shutdown: &Shutd
     check_membership(cluster, node).map_err(Stop::for_good)?;
     ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
     raise_open_file_limit()?;
+    tidewater_net::take_short_turns();
     let epochs = Epochs::claim(cluster, &nodes)?;
 
     let core = |node| options.core.filter(|_| !matches!(node, NodeId::Primary(_)));

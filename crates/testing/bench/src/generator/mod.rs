@@ -106,10 +106,12 @@ pub struct Job<'a> {
     pub start_us: Arc<OnceLock<Micros>>,
     /// The cores that this process may count on.
     pub cores: usize,
+    /// Those that it has to itself. If there are enough, each thread that sends keeps to one.
+    pub own_cores: &'a [usize],
 }
 
 pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<()> {
-    let Job { site, population, slice, history, start_us, cores } = job;
+    let Job { site, population, slice, history, start_us, cores, own_cores } = job;
     let roster = Arc::new(Roster::load(&site, &population.workload)?);
     let bundles = wiring::bundles(&population.workload, &site, slice)?;
     let crews = crew::crews(&population, &roster, bundles, cores, &site.file);
@@ -140,8 +142,11 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
             Recorder::create(history, &parts::name(slice, Slice { index: number as usize, count }))?;
         let (shared, progress) = (shared.clone(), Arc::new(Mutex::new(Progress::default())));
         published.push(progress.clone());
-        let drive =
-            move || Driver::new(shared, crew, (slice.index as u32) << 8 | number, recorder, progress)?.run();
+        let core = own_cores.get(number as usize).copied().filter(|_| count <= own_cores.len());
+        let drive = move || {
+            core.map(|core| tidewater_cluster::confine(&[core])).transpose()?;
+            Driver::new(shared, crew, (slice.index as u32) << 8 | number, recorder, progress)?.run()
+        };
         threads.push(thread::Builder::new().name(format!("generator-{number}")).spawn(drive)?);
     }
     if threads.is_empty() {

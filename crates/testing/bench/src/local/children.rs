@@ -130,6 +130,7 @@ pub fn serve_as_generator() -> Result<()> {
         history: &options.history,
         start_us,
         cores: options.cores,
+        own_cores: if count == 1 { &options.spare_cores } else { &[] },
     };
     generator::run(job, |progress| Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&progress)?)?))
 }
