@@ -20,6 +20,9 @@ const MAX_FRAME_BYTES: usize = 256 << 20;
 /// A peer that falls this far behind loses its link, and catches up as after any other break. The largest message
 /// does not count, or one that is larger than this could never be sent.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// A busy worker's turns take 4 ms. With one read in each, a gateway's link to it would carry under a million messages
+/// a second.
+const READS_PER_TURN: usize = 4;
 
 struct Channel {
     stream: TlsStream,
@@ -173,7 +176,12 @@ impl Channel {
     }
 
     fn receive(&mut self, peer: NodeId, now_us: Micros, events: &mut Vec<Event>) -> io::Result<()> {
-        let read = self.read(peer, events);
+        let mut read = self.read(peer, events);
+        for _ in 1..READS_PER_TURN {
+            if read.is_ok() && self.stream.is_readable() {
+                read = self.read(peer, events);
+            }
+        }
         while let Some(message) = self.delay_line.as_mut().and_then(|line| line.pop_due(now_us)) {
             events.push(Event::Message(peer, message));
         }
