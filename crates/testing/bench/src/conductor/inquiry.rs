@@ -18,6 +18,8 @@ use super::RECOVERY;
 const IN_FLIGHT: usize = 16;
 /// Each costs the venue two searches of a block. A run with more gets no figure.
 const MOST_RACES: usize = 20_000;
+/// Nor does one whose races' blocks add up to more entries than this, which take a quarter of a minute to search.
+const MOST_SEARCHED_ENTRIES: u64 = 400_000_000;
 /// No cancel runs this long after it was made.
 const CANCEL_LIFE_MS: u64 = tidewater_types::key::KEY_LIFETIME_MS;
 
@@ -32,6 +34,7 @@ pub(super) struct Inquiry {
     forgotten_until: UnixMillis,
     /// A cancel, and a take that filled its order and may have been made after it.
     races: Vec<(OrderRef, OrderRef)>,
+    searched_entries: u64,
 }
 
 impl Inquiry {
@@ -42,11 +45,12 @@ impl Inquiry {
             takers: HashMap::default(),
             forgotten_until: 0,
             races: Vec::new(),
+            searched_entries: 0,
         }
     }
 
     pub fn note(&mut self, block: &Block) {
-        let mut ran = Vec::new();
+        let (mut ran, races_before) = (Vec::new(), self.races.len());
         // The checker reports a block that cannot be read.
         for record in block.records().map_while(Result::ok) {
             match record {
@@ -63,6 +67,7 @@ impl Inquiry {
                 _ => {}
             }
         }
+        self.searched_entries += ((self.races.len() - races_before) * ran.len()) as u64;
         let drawn = usize::from_le_bytes(std::array::from_fn(|place| block.header.body.0[place]));
         self.blocks.push((block.header.height, ran.get(drawn % ran.len().max(1)).copied()));
         if block.header.time > self.forgotten_until + 3 * CANCEL_LIFE_MS {
@@ -97,7 +102,7 @@ impl Inquiry {
             .map_ok(|event| record(&event))
             .try_collect::<()>()
             .await?;
-        if self.races.len() > MOST_RACES {
+        if self.races.len() > MOST_RACES || self.searched_entries > MOST_SEARCHED_ENTRIES {
             return Ok(());
         }
         let time = |((cancel, taker), operator)| async move {

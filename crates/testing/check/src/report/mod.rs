@@ -27,7 +27,7 @@
 //! | `late_at_gateway`, `late_at_client` | Keys that took over 3 blocks, counted from their arrival, and from the newest block that the client had seen |
 //! | `late_from_client_percent` | The second as a part of all keys held to 3 blocks. Over 0.1 breaks `late` |
 //! | `stale_fills` | Counts by least head start: 0, 2, 5, 10 and 25 ms |
-//! | `stale_fills_by_arrival` | The same by the venue's stamps, which have ticks of 2 ms. It covers cancels whose key is at most 100 ms after the take's (5 on one machine), and is `null` beyond 20,000 of those |
+//! | `stale_fills_by_arrival` | The same by the venue's stamps, which have ticks of 2 ms. It covers cancels whose key is at most 100 ms after the take's (5 on one machine), and is `null` beyond 20,000 of those, or if their blocks add up to 400 million entries |
 //! | `consensus_message_bytes` | `p50` and `max` |
 //! | `replica_peak_rss_mb`, `replica_cpu_cores` | Of the busiest replica with its workers |
 //! | `generator_lag_ms` | From due time to the socket |
