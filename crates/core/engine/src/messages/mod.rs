@@ -58,6 +58,7 @@ impl Engine {
             && void.is_none()
             && let Some((found, order)) = self.books.locate(order_id(entry.sender, order), notes.named)
             && entry.sender != SenderId::OPERATOR
+            && !self.books.stops().awaits(name_of(entry))
             && let (account, outcome) =
                 (order.account, Outcome { height: self.block.height(), effect: cancelled(order) })
             && self.keys.add(entry.sender, entry.key, content, self.clock.now(), outcome)

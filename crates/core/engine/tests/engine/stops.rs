@@ -255,7 +255,9 @@ fn a_stop_whose_entry_came_to_nothing_does_not_close_an_older_position() {
 fn an_agent_that_may_place_no_order_may_place_no_stop() {
     let (mut venue, ann, _) = long();
     let agent = venue.onboard();
-    venue.run(ann.0, orders::Supervisor { account: ann.1, agent }.into());
+    let limits = Limits { max_order_value: Some(Money(0)), ..Limits::default() };
+    let grant = LimitedGrant { account: ann.1, agent, markets: Vec::new(), expires: None, limits };
+    venue.run(ann.0, Action::GrantWithin(grant.into()));
     let mut stop = stop_loss(ann, 0, 9_900);
     (stop.trigger.whole_position, stop.trigger.entry) = (true, Some(Key::new(venue.now, u128::MAX)));
     assert_eq!(venue.run(agent, stop.into()), Effect::Rejected(Rejection::GrantLimit));
@@ -271,6 +273,18 @@ fn a_stop_keeps_nothing_of_the_place_of_an_order_that_it_replaces() {
         bytes(&venue.engine.snapshot()).len()
     });
     assert_eq!(same_price, another);
+}
+
+#[test]
+fn a_stop_whose_entry_turns_out_to_be_a_cancel_is_removed() {
+    let (mut venue, ann, _) = long();
+    let order = venue.send(ann.0, Action::Place(post_only(ann.1, Sell, 1, 10_500)));
+    let (cancel, mut stop) = (venue.entry(ann.0, Action::Cancel { order }), stop_loss(ann, 1, 9_900));
+    stop.trigger.entry = Some(cancel.key);
+    assert_eq!(venue.run(ann.0, stop.into()), Effect::Done);
+    venue.commit(cancel);
+    venue.seal();
+    assert_eq!(waiting(&venue, ann), []);
 }
 
 #[test]

@@ -66,8 +66,8 @@ struct Exchange {
     as_one: BTreeMap<SenderId, (Key, bool)>,
     /// The fills that stops have yet to follow.
     unfollowed: Vec<block::Fill>,
-    /// Replacements that stops have come to name, until they have run.
-    heirs: BTreeSet<OrderRef>,
+    /// Entries, and replacements, that stops name before they have run.
+    awaited: BTreeSet<OrderRef>,
     arrivals: Arrivals,
     grants: BTreeMap<(AccountId, SenderId), (Vec<MarketId>, Option<u64>)>,
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
@@ -361,7 +361,7 @@ impl Reference {
         self.annotate(entry, account, effect);
         self.exchange.expiries.extend(expiry(entry).map(|time| (time, name)));
         let outcome = Outcome { height: Height(self.height + 1), effect };
-        self.exchange.heirs.remove(&name);
+        self.exchange.awaited.remove(&name);
         self.fates.insert(name, Fate::Ran { content: entry.action.fingerprint(), outcome });
         self.exchange.records.push(Record::Ran { entry: entry.clone(), account, effect });
     }

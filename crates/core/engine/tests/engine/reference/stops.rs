@@ -150,7 +150,7 @@ impl Exchange {
             }
             let cut = if trigger.whole_position { 0 } else { by_pair };
             let has_entry = trigger.entry.is_some_and(|key| {
-                self.find(stop.other(key)).is_some() || self.heirs.contains(&stop.other(key))
+                self.find(stop.other(key)).is_some() || self.awaited.contains(&stop.other(key))
             });
             if by_pair > 0 && (is_flat && !has_entry || !order.reduce_only) || cut > 0 && cut >= order.size.0
             {
@@ -189,7 +189,7 @@ impl Exchange {
     pub fn pass_on_links(&mut self, old: OrderRef, new: OrderRef, order: &Order) {
         let watchers = self.watchers(old);
         if watchers.iter().chain(&self.watchers(new)).all(|it| position(&it.order) == position(order)) {
-            self.heirs.insert(new);
+            self.awaited.insert(new);
             watchers.iter().for_each(|it| self.rename(it.name, old.key, Some(new.key)));
         }
     }
@@ -245,6 +245,8 @@ impl Reference {
         if let Some(other) = new.trigger.pair.and_then(|key| self.exchange.stop_mut(new.other(key))) {
             other.trigger.pair = Some(name.key);
         }
+        let coming = new.trigger.entry.map(|key| new.other(key)).filter(|&it| self.is_coming(it));
+        self.exchange.awaited.extend(coming);
         self.exchange.stops.push(new);
         Ok(Effect::Done)
     }
