@@ -76,6 +76,8 @@ The last column also has stops and holders' fees. No quiet machine was at hand t
 The search for money found nothing in 100,000 seeds that use all of this but supervisors. Two of its rules had to learn something first. A fill that brings its own margin
 adds nothing to a deficit, and a rebate from the outsider's own fee is no theft.
 
+The reference model found one bug here: once a table had been eased, a maker's fill was judged by the eased tier, and its order removed.
+
 ## What is left
 
 1. An account that has ever chosen a leverage, or reached a tier, takes the long path for its post-only orders in every market. A maker would want the short one.

@@ -142,13 +142,16 @@ impl Exchange {
         self.check_listed(market)?;
         ensure(leverage != Some(0) && leverage <= Some(self.market(market).spec.max_leverage), BadLeverage)?;
         let (old, holder) = (self.choice(account, market), self.holder(account, market));
-        ensure(old.2 <= entry.key || (old.0, old.1) == (leverage, isolated), Superseded)?;
+        // A key from the future overtakes nothing.
+        let newest =
+            if old.2.created() > self.now.saturating_add(1_000) { entry.key } else { entry.key.max(old.2) };
+        ensure(newest == entry.key || (old.0, old.1) == (leverage, isolated), Superseded)?;
         let size = self.size(holder, market);
         let has_orders = self.open.iter().any(|it| (it.order.account, it.order.market) == (account, market));
         ensure(old.1 == isolated || size == 0 && !has_orders, MarginModeLocked)?;
 
         let mut new = self.clone();
-        new.leverages.choices.insert((account, market), (leverage, isolated, entry.key.max(old.2)));
+        new.leverages.choices.insert((account, market), (leverage, isolated, newest));
         new.leverages
             .held
             .insert((holder, market), self.tier(holder, market).max(self.listed_tier(market, size)));
