@@ -128,6 +128,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Compressing batches | [packed-batches](packed-batches.md) |
 | Several threads for the engine, with no change of rules | [a-table-to-a-thread](a-table-to-a-thread.md) |
 | What collapses at ten times the venue | [peak-hour](peak-hour.md) |
+| Seven replicas on one machine, at full load | [sharing-one-machine](sharing-one-machine.md) |
 | What had to change on many machines | [separate-machines](separate-machines.md) |
 | What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
 
