@@ -260,6 +260,32 @@ unseen. The stall inside an overloaded venue stops at its first length, so its t
 | Rechecks of every key; details sent to each gateway that attaches; trials that run; `clear_some_on` | Justified. Each new test asserts as much of what replaced it |
 | Known issues that became ordinary tests | As strict or stricter. That of a stall on a holder's own link passes only by the contract's new wording |
 
+## The forecast, spans, stops and isolated margin
+
+**Judged by** a model that had written none of these changes, from the diffs between `02e2a7cc` and `ddea107a`. It ran none of the
+tests, and did not review the reference model's new rules. No existing workload or check of the audit changed, and no test lost a seed.
+
+| change | justified? | is the new one as strict? |
+|---|---|---|
+| Costly takes in flight may get 1.17 floors, 2,269, where the known issue asked for 2,200 | Yes: the contract now does | Nearly. It adds a lower bound and counts cut takes, but grants the 1.17 without working out which copies pass test 1 |
+| Eleven other known issues of fairness became ordinary tests, the stall of 300 ms among them | Yes | Stricter. Seed 3 is still a known issue, and now admits too much where it admitted too little |
+| Bills no longer make a holder heavy | Yes: workers get no bills | The assertion went with its subject |
+| The capacity tests' executor works only for copies that ran | Partly: a refusal is cheap | A little kinder. The real engine does work for a refusal |
+| The store's tests shed blocks by spans, in place of a limit | Yes | Yes. The limit's path has a test of its own |
+| Reads of discarded blocks are tested with no store | Yes: with one they must now be whole | Stricter, with `stored.rs`. The hint of `export` in `status` is no longer checked there |
+| The money search does not count a rebate from the outsider's own fee as the gang's gain | Yes: the outsider chose to pay it | Yes. It is capped at that fill's fee |
+| A fill may cost an isolated position the margin that it brings | Yes: that adds to no deficit | Yes. Cross positions are judged as before |
+| The search withdraws what the engine says it may | Yes | Yes: the reference model works that figure out by itself |
+| The reference model is told which opening stops fired, at capacities under 1,000 | It has no ledger | Closing stops, and all others, are judged in full |
+| The comparison with the model leaves out liquidation prices | They are new | **Too loose.** Only a few long positions test them |
+| The checker lets a supervisor cancel | Yes | **Too loose.** It would pass a supervisor's cancel by key that succeeds while the order rests |
+| A stop's fill is never stale | **No:** the contract goes by when the taker was sent | **Too loose** for a stop that was sent after the cancel |
+| The simulator reads old blocks from the store | It is new | **Too loose.** After a new epoch it accepts `EpochEnded` for any block |
+| A simulated node may halt as too old | Yes | Yes: only an old release, and only after `finalize` |
+| A book's first snapshot comes one block later | Yes: the protocol names no height | Yes |
+| `bench` gives no stale fills by arrival beyond 400 million entries | It is a figure, and no promise | The count by sending is still given |
+| The tests that stops and `updateLeverage` are not offered went, and the lean path's twin moved | Yes | Yes. The twin has the same assertions, and more traffic |
+
 ## Still too loose
 
 - After any loss of a quorum, the checker allows a reopening about 2.25 s longer than the outage. It used to allow only the gap
