@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and what went wrong.
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
 
+Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
+
 [bugs/](bugs/README.md) lists the bugs, each of which has an entry of its own.
 
 ## Ordering and recovery
