@@ -48,4 +48,4 @@ So a block's messages now use up its time for stops, down to 256 a seal. That ha
 - A sweep removes stops at once, and not [lazily](lazy-sweeps.md). A holder of weight 100 could make that 80 ms.
 - Others' stops can fill a winner's resting order before it is deleveraged.
 - Open and past orders do not show their expiry.
-- Hyperliquid's open orders show a fired stop-limit as a plain limit order, and no size left for a part-filled stop of a whole position.
+- Hyperliquid's open orders show a fired stop-limit as a plain limit order, since the engine drops its trigger.

@@ -288,6 +288,19 @@ fn a_stop_whose_entry_turns_out_to_be_a_cancel_is_removed() {
 }
 
 #[test]
+fn a_stop_of_a_whole_position_shows_what_its_last_fill_left() {
+    let (mut venue, ann, bob) = long();
+    let mut stop = stop_loss(ann, 0, 9_900);
+    stop.trigger.whole_position = true;
+    venue.run(ann.0, stop.into());
+    venue.send(bob.0, Action::Place(post_only(bob.1, Buy, 20, 9_900)));
+    venue.move_marks(&[(A, 9_900)]);
+    let query = Query::Stops { account: ann.1, after: None };
+    let Some(Answer::Stops { stops, .. }) = venue.engine.query(ann.0, &query) else { panic!() };
+    assert_eq!((stops[0].filled, stops[0].order.size), (Size(20), Size(70)));
+}
+
+#[test]
 fn a_position_and_a_holder_have_only_so_many_stops() {
     let (mut venue, ann, _) = long();
     (1..64).for_each(|market| venue.list(&format!("M{market}")));

@@ -157,7 +157,7 @@ impl Trading<'_> {
         let mut rest = Waiting { trigger: Trigger { entry: None, pair, ..trigger }, ..stop };
         if filled > 0 {
             (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
-            rest.order.size.0 = if trigger.whole_position { 0 } else { size.0 - filled };
+            rest.order.size.0 = size.0 - filled;
         }
         let may_pass =
             |why| matches!(why, Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit);

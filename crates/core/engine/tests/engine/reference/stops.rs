@@ -446,7 +446,7 @@ impl Reference {
         };
         if filled > 0 {
             (stop.filled, stop.misses) = (stop.filled.saturating_add(filled), 0);
-            stop.order.size.0 = stop.order.size.0.min(lots - filled);
+            stop.order.size.0 = lots - filled;
         }
         let waits_again = order.reduce_only && tries_again && exchange.lots_of(&stop) > 0;
         let alone = Trigger { entry: None, pair: None, ..trigger };
