@@ -177,6 +177,8 @@ impl Intake<'_> {
             // What is held up on a link that then closes is never released.
             let was_released = admitted || copy.arrived.is_some();
             let held_us = if was_released { self.run.faults.held_us(copy.sent_us, copy.gateway) } else { 0 };
+            // Its key had run before it was sent, so any steps and any cut were an earlier copy's.
+            let is_retold = matches!(copy.end, End::Outcome { outcome, .. } if outcome.height <= copy.seen);
             let offer = Offer {
                 sent_us: offset_us,
                 copy: copy.number,
@@ -186,10 +188,10 @@ impl Intake<'_> {
                 held_us: held_us.try_into().unwrap_or(u32::MAX),
                 list_price: cost.try_into().unwrap_or(u16::MAX),
                 cost,
-                ran: admitted || matches!(copy.end, End::Outcome { .. }),
+                ran: !is_retold && (admitted || matches!(copy.end, End::Outcome { .. })),
                 admitted,
                 cut: false,
-                throttled: copy.end.is_throttled(),
+                throttled: !is_retold && copy.end.is_throttled(),
                 served: self.run.is_served(sender),
                 unjudged: (copy.end == End::Unheard && !admitted)
                     || self.run.faults.excuse(copy.sent_us, copy.gateway),

@@ -89,6 +89,23 @@ fn a_refused_copy_of_a_take_that_was_later_cut_used_only_its_list_price() {
 }
 
 #[test]
+fn a_cut_is_judged_by_the_copy_that_ran_and_not_by_a_later_retry() {
+    let retried_after_a_cut_at = |cost| {
+        let mut script = Script::new();
+        busy_at(&mut script, 5 * T);
+        let entry = script.entry(5 * T, TAKER, plain_take());
+        for detail in [Detail::Cost(cost), Detail::CUT] {
+            script.record(next(5 * T), Record::Detail { message: name(&entry), detail });
+        }
+        script.run_in(next(5 * T), 5 * T, &entry, UNFILLED);
+        script.answer(8 * T, &entry, outcome(next(5 * T), UNFILLED));
+        script
+    };
+    retried_after_a_cut_at(25).breaks(WronglyThrottled);
+    retried_after_a_cut_at(26).holds();
+}
+
+#[test]
 fn an_idle_venue_cuts_nothing() {
     let mut script = Script::new();
     run_with(&mut script, 5 * T, plain_take(), &[Detail::Cost(30), Detail::CUT], UNFILLED);
