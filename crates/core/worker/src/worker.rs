@@ -345,6 +345,8 @@ impl Worker {
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
         self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us)
             .with_lane_patience(progress.lane_patience_us);
+        // While links are slow, a gateway that has lost its own replica is as good as far, even in this region.
+        self.timers.trailing_us += self.timers.round_trip_us.saturating_sub(self.given_round_trip_us) * 3 / 2;
         self.health.record(now_us, &progress, &self.timers);
         self.intake.arrivals.gateways.note_front(now_us, progress.front);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
