@@ -67,7 +67,31 @@ So it was no worse but for a standing queue. That is arithmetic: the capacity is
 
 Giving each holder its own fraction of a message, so that tiny shares do not all fall due together, made the smallest venue no better: 114% against 112%.
 
+## Results
+
+Each column had another host, and the machines' speed was raised meanwhile in other ways. So no rule was measured by itself on real processes.
+
+| on 32 cores | without the last two rules | with all |
+|---|---|---|
+| `saturated` | Of two runs, one had 158 late throttles | Three of three exit 0 |
+| `overrun` | 450,000 a second, none late, 700 late throttles | 390,000, none late or wrongly throttled |
+| The twelve `cheat-` files | All exit 0 | All but one, which had 45% of its time stolen |
+| `costly` | 72 late, 520 `unfair` | 928, 151 and 0 late; 255, 222 and 256 `unfair` |
+| `crash-closers` | 15,896 and 3,615 late | 0 and 44 late |
+| `signal-burst` | | Exits 0 |
+
 ## Limits of any design
 
 - Where the floor is the share, costly takes get 1.16 floors. A holder whose link stalls by 50 ms sends 1.15 within the promise.
 - A stall on the holders' own links looks like a silence and then a burst. At most 200 ms of it may be made up, so one of over 400 ms leaves under 90% used.
+
+## What is left, in order
+
+1. `costly`. Clearing four million orders makes blocks last over 200 ms. The first window to fail then had 111 and 116% of the capacity in two runs, and 0.88
+   shares in the third. Clear dead orders between seals, and out of the capacity.
+2. `crash-closers`. Its 300,000 fills take two seals of about 200 ms. Fewer steps to a seal would make the last closers late, so fills must get cheaper.
+3. `overrun`'s floor. Executors that take in 1.5 million a second before the first throttle run about 600,000 after it. Most of a throttled crowd's cancels then miss their
+   orders or follow them closely, and both are slow paths. The generator and the gateways also take cores from them.
+4. Quiet cancels' p99 reaches 130 to 300 ms in an overload's first second, against an aim of 58. Ten times the speed at rest has not been offered, since one machine cannot generate it.
+5. A venue of 134 a second, and a retry behind a copy that is then refused. Each has a test that is expected to fail.
+6. Executors still send workers a `Bill`. It only feeds the `cost_percent` that `usage` shows.
