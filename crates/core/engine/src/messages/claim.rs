@@ -3,9 +3,9 @@
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::OrderRef;
 use tidewater_types::risk::Control;
-use tidewater_types::stamp::Stamp;
 use tidewater_types::{AccountId, Action, GatewayId, MarketId, Order, Rejection, Size, TimeInForce};
 
+use super::cost::Arrival;
 use crate::books::{Guesses, Priority};
 use crate::fences::{Candidate, Moment};
 use crate::keys::Ticket;
@@ -86,8 +86,7 @@ pub struct Claim {
     pub guesses: Guesses,
     /// It was committed in an earlier block.
     pub has_waited: bool,
-    /// The earliest that it can have reached its gateway. Its cost counts as of then.
-    pub arrived: Stamp,
+    pub arrived: Arrival,
     /// How the cancel half of a replace failed, or that it has waited too long.
     pub veto: Option<Rejection>,
     /// It will most likely be rejected before its price is looked at. This only spares prefetching.
@@ -106,7 +105,7 @@ impl Claim {
             filled: Size(0),
             guesses: Guesses::NONE,
             has_waited: false,
-            arrived: Stamp::default(),
+            arrived: Arrival::default(),
             veto: None,
             is_doomed,
         }

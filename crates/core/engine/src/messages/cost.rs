@@ -2,11 +2,12 @@
 
 use std::mem;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_shares::Offer;
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
-use tidewater_types::stamp::{Stamp, TICK_MS};
+use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, Entry, GatewayId, SenderId};
 
@@ -17,10 +18,16 @@ use crate::block::name_of;
 use crate::clock::Clock;
 use crate::shares::FairShares;
 
-/// See [`Claim::arrived`].
+/// A message reached the venue at its stamp, or up to so much earlier.
+#[derive(Clone, Copy, Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct Arrival {
+    stamp: Stamp,
+    waited_ms: u16,
+}
+
 #[inline(always)]
-pub(super) fn arrival(routed: &Routed) -> Stamp {
-    Stamp(routed.stamp.0.wrapping_sub(routed.attempt.map_or(0, |it| it.waited_ms / TICK_MS as u16)))
+pub(super) fn arrival(routed: &Routed) -> Arrival {
+    Arrival { stamp: routed.stamp, waited_ms: routed.attempt.map_or(0, |it| it.waited_ms) }
 }
 
 /// `None` for a message that draws on no share.
@@ -70,25 +77,30 @@ impl Engine {
     }
 
     #[inline]
+    fn offer_since(&self, entry: &Entry, Arrival { stamp, waited_ms }: Arrival) -> Option<Offer> {
+        Some(Offer { waited_ms: waited_ms.into(), ..self.offer(entry, stamp)? })
+    }
+
+    #[inline]
     pub(crate) fn room_for(&mut self, take: &Entry, claim: Claim) -> u32 {
-        let offer = self.shares.ledger.may_cut().then(|| self.offer(take, claim.arrived)).flatten();
+        let offer = self.shares.ledger.may_cut().then(|| self.offer_since(take, claim.arrived)).flatten();
         offer.map_or(u32::MAX, |offer| self.shares.ledger.room(offer))
     }
 
     /// Call it as a message ends, before its record.
     #[inline(always)]
-    pub(super) fn charge(&mut self, entry: &Entry, gateway: GatewayId, arrived: Stamp) {
+    pub(super) fn charge(&mut self, entry: &Entry, gateway: GatewayId, arrived: Arrival) {
         if let Some(extra) = self.block.meter.take_extra() {
             self.charge_extra(entry, gateway, arrived, extra);
         }
     }
 
     #[cold]
-    fn charge_extra(&mut self, entry: &Entry, gateway: GatewayId, arrived: Stamp, extra: u32) {
+    fn charge_extra(&mut self, entry: &Entry, gateway: GatewayId, arrived: Arrival, extra: u32) {
         if mem::take(&mut self.block.meter.is_cut) {
             self.block.explain(name_of(entry), gateway, Detail::CUT);
         }
-        let Some(offer @ Offer { holder, sender, class, cost, .. }) = self.offer(entry, arrived) else {
+        let Some(offer @ Offer { holder, sender, class, cost, .. }) = self.offer_since(entry, arrived) else {
             return;
         };
         self.block.explain(name_of(entry), gateway, Detail::Cost(cost + extra));

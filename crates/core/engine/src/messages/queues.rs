@@ -6,10 +6,10 @@ use std::{io, mem};
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::block::OrderRef;
-use tidewater_types::stamp::Stamp;
 use tidewater_types::{Action, Entry, GatewayId, Order};
 
 use super::claim::{Claim, Phase};
+use super::cost::Arrival;
 use crate::block::name_of;
 use crate::books::Priority;
 use crate::keys::Keys;
@@ -41,7 +41,7 @@ struct Waiting {
     gateway: GatewayId,
     priority: Priority,
     /// Rules 3 had another number here. A take that waited across the upgrade meets the reopening, and costs nothing.
-    arrived: Stamp,
+    arrived: Arrival,
     entry: Entry,
 }
 
