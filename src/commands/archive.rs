@@ -4,7 +4,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use anyhow::bail;
-use tidewater_archive::Archive;
+use tidewater_archive::spans::Mark;
+use tidewater_archive::{Archive, Piece};
 use tidewater_archivist::{Named, join_epochs, join_recent};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::{ClusterFile, Store};
@@ -12,6 +13,8 @@ use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
 use tidewater_verify::WithTail;
+
+use super::table::remark;
 
 #[derive(clap::Args)]
 pub struct Blocks {
@@ -39,6 +42,9 @@ impl Blocks {
                 bail!("no block has the height {given}: a new epoch has {found} in its place");
             }
         }
+        if self.from.is_none() && !is_store(&self.source) {
+            remark_on_the_store(archive.files.list()?.iter().map(|(name, _)| name));
+        }
         Ok(archive)
     }
 
@@ -48,6 +54,14 @@ impl Blocks {
 
     pub fn to(&self) -> Option<Height> {
         self.to.map(Height)
+    }
+}
+
+/// Says so if the files of these names are only the newest part of an archive.
+pub fn remark_on_the_store<'a>(mut names: impl Iterator<Item = &'a String> + Clone) {
+    let has_the_first = names.clone().filter_map(|name| Piece::parse(name)).any(|piece| piece.start == 1);
+    if let Some(mark) = names.find_map(|name| Mark::parse(name)).filter(|_| !has_the_first) {
+        remark(format_args!("This archive relies on the store for the blocks up to {}.", mark.height));
     }
 }
 

@@ -7,8 +7,6 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
-use tidewater_archive::Piece;
-use tidewater_archive::spans::Mark;
 use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, NodeName, Store};
@@ -93,11 +91,7 @@ pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result
 
 /// A backup with a gap is kept, since there may be no better one.
 fn report_gaps(backup: &Path, manifest: &Manifest) -> ExitCode {
-    let has_the_first =
-        manifest.files.keys().filter_map(|name| Piece::parse(name)).any(|piece| piece.start == 1);
-    if let Some(mark) = manifest.files.keys().find_map(|name| Mark::parse(name)).filter(|_| !has_the_first) {
-        remark(format_args!("It relies on the store for the blocks up to {}.", mark.height));
-    }
+    super::archive::remark_on_the_store(manifest.files.keys());
     match check_span(Arc::new(tidewater_store::Folder(backup.to_owned()))) {
         Ok(()) | Err(VerifyError::Empty) => ExitCode::SUCCESS,
         Err(gap) => {

@@ -101,7 +101,7 @@ async fn the_past_is_read_from_the_store_as_it_was_from_the_disks_and_is_unavail
         .await;
     venue.cluster.kill(Target::All).unwrap();
     fs::remove_dir_all(venue.path().join("data")).unwrap();
-    assert_says(run(&format!("backup recent --from {URL} --recent")), "It relies on the store");
+    assert_says(run(&format!("backup recent --from {URL} --recent")), "relies on the store");
     run("restore recent");
     venue.cluster.restart(Target::All, Disk::Kept).unwrap();
     await_trading(&venue, key).await;

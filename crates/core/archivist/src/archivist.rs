@@ -191,6 +191,12 @@ impl Archivist {
         self
     }
 
+    /// An archive follower has every block from this `number` on, so no span is made without them.
+    pub fn with_an_archive_from(mut self, number: Option<u64>) -> Self {
+        self.history.stored.archive_from = number;
+        self
+    }
+
     /// Takes back from `folder` whatever the archive lacks and no epoch has undone.
     pub fn with_set_aside(mut self, folder: Box<dyn SetAside>) -> Self {
         self.reclaim.add(folder);

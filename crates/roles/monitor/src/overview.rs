@@ -188,6 +188,10 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
         ("peers_with_other_settings", "The nodes' cluster files differ."),
         ("negative_equity_accounts", "Some accounts have negative equity."),
         ("disk_low", "A disk is nearly full."),
+        (
+            "archive_store_failing",
+            "The store is down, or some of the past is damaged there: see the replicas' logs.",
+        ),
     ] {
         if most(metric).is_some_and(|value| value > 0.0) {
             warnings.push(warning.into());

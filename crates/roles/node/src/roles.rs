@@ -157,7 +157,9 @@ fn executor(
     let executor = executor.restored_into(cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default());
     let threads = options.threads.map_or_else(|| suitable_threads(cluster, node), usize::from);
     let executor = executor.with_crew(tidewater_threads::start(threads)?);
-    let archivist = archivist.with_index(Box::new(index), rank);
+    let archives = cluster.follower_ids().map(|id| cluster.follower(id)).filter(|it| it.archive);
+    let archive_from = archives.map(|it| it.archive_from.unwrap_or(1)).min();
+    let archivist = archivist.with_index(Box::new(index), rank).with_an_archive_from(archive_from);
     Ok((
         executor,
         Discarded::all_in(node, &folder)?.fold(archivist, |all, it| all.with_set_aside(Box::new(it))),

@@ -110,7 +110,7 @@ impl Reading {
         if !Fault::of(error).needs_another_copy() {
             return;
         }
-        tracing::warn!(file, %error, "a file of the store's spans is damaged or gone");
+        tracing::debug!(file, %error, "a file of the store's spans is damaged or gone");
         let mut state = self.state();
         state.damaged = Some(span);
         // Another node may have mended the span, with other files.

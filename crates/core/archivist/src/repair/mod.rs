@@ -193,8 +193,10 @@ impl Repairs {
             self.peers.start_round(context.links);
         }
         let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;
-        let again_us =
-            self.peers.poll(|| history.gaps(newest).into_iter().filter(is_wanted).collect(), context);
+        let of_the_store =
+            || history.stored.wanted.iter().copied().filter(|&it| !history.catalog().covers(it));
+        let gaps = || history.gaps(newest).into_iter().chain(of_the_store()).filter(is_wanted).collect();
+        let again_us = self.peers.poll(gaps, context);
         let has_ended = self.in_round && self.peers.is_done();
         if has_ended {
             (self.in_round, self.round_us) = (false, context.now_us + ROUND_EVERY_US);

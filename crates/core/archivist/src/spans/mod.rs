@@ -15,7 +15,7 @@ mod turn;
 
 use std::sync::Arc;
 
-use tidewater_archive::spans::Cache;
+use tidewater_archive::spans::{Cache, Mark};
 use tidewater_archive::{Kind, Ranges, Store};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Status;
@@ -48,6 +48,8 @@ pub struct Keeper {
     turn_us: Micros,
     warn_us: Micros,
     has_failed: bool,
+    /// The span that waits for a peer's pieces, and when to look whether another node has mended it.
+    unmended: Option<(Mark, Micros)>,
     made_total: u64,
 }
 
@@ -73,6 +75,7 @@ impl Keeper {
             turn_us: 0,
             warn_us: 0,
             has_failed: false,
+            unmended: None,
             made_total: 0,
         }
     }
@@ -104,6 +107,8 @@ impl Keeper {
             let unexamined = self.examined[kind as usize].gaps(&(0..mark.end(kind))).collect();
             &history.on_disk(kind) & &unexamined
         });
+        let overdue = self.unmended.filter(|&(_, due_us)| now_us >= due_us);
+        history.stored.suspect = history.stored.suspect.or(overdue.map(|(span, _)| span));
         let next_end = (mark.number() + 1).next_multiple_of(self.span_blocks);
         let has_unread = unread.iter().any(|ranges| !ranges.is_empty());
         if !has_unread && next_end > newest.number() && history.stored.suspect.is_none() {
@@ -150,11 +155,24 @@ impl Keeper {
             (self.has_made_the_last, self.waiting_since) = (is_own, None);
             self.made_total += u64::from(is_own);
         }
+        if let Some(span) = outcome.looked_at
+            && (!outcome.wanted.is_empty() || self.unmended.is_some_and(|(unmended, _)| unmended == span))
+        {
+            self.unmended = (!outcome.wanted.is_empty()).then_some((span, now_us + WARN_EVERY_US));
+            history.stored.wanted.clone_from(&outcome.wanted);
+        }
         if let Some(checked) = outcome.checked {
             history.stored.checked = history.stored.checked.max(checked.until);
             self.examined.iter_mut().zip(checked.examined).for_each(|(all, new)| all.extend(new));
             self.confirmed.iter_mut().zip(checked.confirmed).for_each(|(all, new)| all.extend(new));
         }
+        // Each is then read back when it comes, which mends the span.
+        for piece in outcome.wanted {
+            [&mut self.examined, &mut self.confirmed]
+                .into_iter()
+                .for_each(|it| it[piece.kind as usize].remove(piece.range()));
+        }
+        self.has_failed |= !history.stored.wanted.is_empty();
     }
 
     pub fn describe(&self, status: &mut Status) {

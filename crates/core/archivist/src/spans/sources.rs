@@ -67,6 +67,7 @@ impl<'a> Sources<'a> {
         copies.sort_by_key(|it| Reverse(it.piece.end));
         // No hash says whose history a piece of fates is of, so only a node's own is beyond doubt.
         let own_fates = own.filter(|_| kind == Kind::Fates);
+        let is_only_there = own.is_none() && !copies.is_empty();
         for stored in copies.into_iter().filter(|it| own_fates.is_none_or(|own| own == it.piece)) {
             let Some(file) = if_sound(turn.piece(stored, last))? else {
                 self.take_away(stored)?;
@@ -75,6 +76,10 @@ impl<'a> Sources<'a> {
             if own_fates.map(|own| read(&turn.local, own)).transpose()?.is_none_or(|own| own == file) {
                 return Ok(Some((stored, file)));
             }
+        }
+        if is_only_there {
+            let cause = format!("the store's only {} piece that holds {point} is damaged", kind.name());
+            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }
         let source = if own.is_some() { &turn.local } else { self.everything()? };
         let Some(piece) = source.catalog.covering(kind, point) else {
@@ -86,21 +91,22 @@ impl<'a> Sources<'a> {
         let stored = self.stored(piece, file.len() as u64);
         turn.check(stored, &file, last)?;
         turn.put(stored.epoch, &stored.name(), &file)?;
+        self.known.push(stored);
         Ok(Some((stored, file)))
     }
 
     /// Puts a bad copy out of the sight of those who read the folder, if this node can replace all of it.
     fn take_away(&self, bad: StoredPiece) -> io::Result<()> {
         let Self { turn: turn @ Turn { store, local, mark, .. }, epoch, .. } = *self;
-        let is_unused =
-            bad == self.stored(bad.piece, bad.length) && bad.piece.start >= mark.end(bad.piece.kind);
-        if is_unused
+        if bad == self.stored(bad.piece, bad.length)
             && local.catalog.covers(bad.piece)
             && let Some(file) = if_sound(store.get(epoch, &bad.name()))?
         {
             if check(bad.piece, &file).is_ok() {
-                if !is_off_chain(local, bad.piece, &file, bad.piece.end) {
-                    // Another node has just replaced it.
+                // A span may use its start, or another node has just replaced it.
+                if bad.piece.start < mark.end(bad.piece.kind)
+                    || !is_off_chain(local, bad.piece, &file, bad.piece.end)
+                {
                     return Ok(());
                 }
                 turn.put(epoch, &format!("{}abandoned-{}", attempt_prefix(self.attempt), bad.piece), &file)?;

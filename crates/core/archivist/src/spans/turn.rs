@@ -5,7 +5,7 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 
 use tidewater_archive::spans::{Cache, Manifest, Mark, Reading, StoredPiece};
-use tidewater_archive::{Archive, Fault, Kind, Ranges, SPANS, Store, attempt_prefix, check};
+use tidewater_archive::{Archive, Fault, Kind, Piece, Ranges, SPANS, Store, attempt_prefix, check};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Epoch, Height};
@@ -48,6 +48,9 @@ pub struct Outcome {
     pub next: Option<(Mark, bool)>,
     pub checked: Option<Checked>,
     pub mended: u64,
+    /// The last span that was suspected, and what is needed from peers to mend it.
+    pub looked_at: Option<Mark>,
+    pub wanted: Vec<Piece>,
     pub failed_deletes: u64,
     pub failure: Option<io::Error>,
     pub is_store_down: bool,
@@ -91,7 +94,7 @@ impl Turn {
                 found => Ok(found.zip(Some(false))),
             });
         let checked = self.read_next_back();
-        let mended = self.mend_all(&mut outcome.mended);
+        let mended = self.mend_all(&mut outcome);
         let results = [next.map(|it| outcome.next = it), checked.map(|it| outcome.checked = it), mended];
         outcome.failed_deletes = self.failed_deletes.get();
         Outcome { failure: results.into_iter().filter_map(Result::err).next_back(), ..outcome }
@@ -301,38 +304,62 @@ impl Turn {
     }
 
     /// A span is made from those before it, which may need mending first.
-    fn mend_all(&self, mended: &mut u64) -> io::Result<()> {
+    fn mend_all(&self, outcome: &mut Outcome) -> io::Result<()> {
         let mut spans = Vec::from_iter(self.suspect.take());
         while let Some(span) = spans.pop() {
-            match (self.mend(span), self.suspect.take()) {
+            outcome.looked_at = Some(span);
+            match (self.mend(span, &mut outcome.wanted), self.suspect.take()) {
                 (Err(_), Some(earlier)) if earlier.height < span.height => spans.extend([span, earlier]),
                 (Ok(false), _) => break,
-                (result, _) => *mended += u64::from(result?),
+                (result, _) => outcome.mended += u64::from(result?),
             }
         }
         Ok(())
     }
 
-    /// Makes a span again if any of it is damaged or gone, and says whether it did.
-    fn mend(&self, until: Mark) -> io::Result<bool> {
-        let (after, known, gone) = match if_sound(self.manifest(0, until))? {
-            Some(manifest) => {
-                let all = Kind::ALL.map(|kind| whole(&manifest, kind));
-                if if_sound(self.read_back(&manifest, &all, true))?.is_some() {
-                    return Ok(false);
-                }
-                let gone = Kind::ALL.map(|kind| lacking(&manifest, kind));
-                (Some(manifest.span.after), manifest.pieces, gone)
-            }
-            None => Default::default(),
-        };
+    /// Makes a span again if any of it is damaged or gone, and says whether it did. It adds to `wanted` the pieces of which
+    /// neither this node nor the store has a sound copy.
+    fn mend(&self, until: Mark, wanted: &mut Vec<Piece>) -> io::Result<bool> {
+        let manifest = if_sound(self.manifest(0, until))?;
+        let known = manifest.as_ref().map(|it| it.pieces.clone()).unwrap_or_default();
+        let gone = manifest.as_ref().map(|it| Kind::ALL.map(|kind| lacking(it, kind))).unwrap_or_default();
         let Some(mut sources) = Sources::new(self, known, gone) else { return Ok(false) };
-        let after = match (after, until.number().saturating_sub(self.span_blocks)) {
-            (Some(after), _) => after,
-            (None, 0) => Mark::default(),
-            (None, number) => Mark::new(&sources.header(number)?.ok_or(ErrorKind::NotFound)?, 0),
-        };
-        tracing::warn!(last = %until.height, "making a span of the store again, since some of it is damaged or gone");
-        self.publish(&self.make(sources, after, until)?).map(|()| true)
+        if let Some(manifest) = &manifest {
+            let mut is_sound = if_sound(self.read_back(manifest, &Default::default(), true))?.is_some();
+            for &stored @ StoredPiece { piece, .. } in &manifest.pieces {
+                if if_sound(self.piece(stored, until.number()))?.is_none() {
+                    is_sound = false;
+                    sources.list(piece)?;
+                    let first = piece.start.max(manifest.span.range(piece.kind).start);
+                    wanted.extend(
+                        if_sound(sources.take(piece.kind, first, until.number()))?.is_none().then_some(piece),
+                    );
+                }
+            }
+            if is_sound {
+                return Ok(false);
+            } else if let Some(piece) = wanted.first() {
+                return Err(io::Error::other(format!(
+                    "the store's {piece} is damaged or gone, so peers are asked for it"
+                )));
+            }
+        }
+        let after = manifest.map_or_else(|| self.start_of(until, &mut sources), |it| Ok(it.span.after))?;
+        self.publish(&self.make(sources, after, until)?)?;
+        tracing::warn!(last = %until.height, "made a span of the store again, since some of it was damaged or gone");
+        Ok(true)
+    }
+
+    /// Of a span whose manifest is lost. If those that name it are lost too, it goes by today's length.
+    fn start_of(&self, until: Mark, sources: &mut Sources) -> io::Result<Mark> {
+        let reading = Reading::new(self.cache.clone(), self.mark);
+        match reading.patiently(&*self.store, || reading.first_span(|it| it.until.height >= until.height)) {
+            Ok(Some(span)) => return Ok(span.after),
+            Err(error) if reading.damaged().is_none() => return Err(error),
+            _ if until.number() <= self.span_blocks => return Ok(Mark::default()),
+            _ => {}
+        }
+        let last = sources.header(until.number() - self.span_blocks)?.ok_or(ErrorKind::NotFound)?;
+        Ok(Mark::new(&last, self.fates_end(last).min(until.fates_end)))
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Kind, Piece, SPANS};
 use tidewater_executor::{Retention, Role};
 use tidewater_store::{FakeBucket, FakeDisk};
@@ -166,6 +167,20 @@ impl Venue {
     }
 
     #[track_caller]
+    fn assert_same_once_mended(&mut self) {
+        for question in self.questions() {
+            let is_served = (0..200).any(|_| {
+                self.world.run_ms(100);
+                let [answer, expected] = [NODE, WHOLE].map(|node| self.ask(node, &question));
+                let must_wait = matches!(answer, Answer::Error(QueryError::Unavailable | QueryError::Busy));
+                assert!(answer == expected || must_wait, "{question:?}: {answer:?} for {expected:?}");
+                answer == expected
+            });
+            assert!(is_served, "{question:?}");
+        }
+    }
+
+    #[track_caller]
     fn assert_flat(&self, node: NodeId) {
         let held =
             self.world.header(node).height.number() as f64 - self.world.metric(node, "archive_oldest_block");
@@ -296,21 +311,43 @@ fn a_damaged_index_or_manifest_gives_no_wrong_answer_and_is_made_again() {
         venue.trade(8);
         venue.damage(|name| name.starts_with(prefix));
         venue.restart(0, in_spans());
-        for question in venue.questions() {
-            let is_served = (0..200).any(|_| {
-                venue.world.run_ms(100);
-                let [answer, expected] = [NODE, WHOLE].map(|node| venue.ask(node, &question));
-                assert!(
-                    answer == expected
-                        || matches!(answer, Answer::Error(QueryError::Unavailable | QueryError::Busy)),
-                    "{prefix} {question:?}: {answer:?} for {expected:?}"
-                );
-                answer == expected
-            });
-            assert!(is_served, "{prefix} {question:?}");
-        }
+        venue.assert_same_once_mended();
         venue.assert_flat(NODE);
     }
+}
+
+#[test]
+fn neighbouring_manifests_that_are_lost_are_made_again_with_their_fates() {
+    let mut venue = Venue::new(1);
+    venue.trade(12);
+    let is_lost = |name: &str| Mark::height_of_span(name).is_some_and(|it| (1_400..=1_500).contains(&it.0));
+    venue.store.files().retain(|(_, name), _| !is_lost(name));
+    venue.restart(0, in_spans());
+    venue.world.run_ms(2_000);
+    assert_eq!(venue.ask(NODE, &Query::Block { height: Height(1_450) }), UNAVAILABLE);
+    venue.world.run_ms(2_000);
+    venue.assert_same(NODE);
+}
+
+#[test]
+fn a_damaged_piece_of_a_span_is_reported_until_a_follower_supplies_it() {
+    let mut venue = Venue::new(1);
+    venue.trade(8);
+    let disk = venue.world.kill(WHOLE);
+    venue.damage(|name| {
+        Piece::parse(name).is_some_and(|it| it.kind != Kind::Fates && it.range().contains(&8))
+    });
+    let first_orders = Query::Past(PastQuery::Orders { account: MINE, span: Span::default() });
+    assert_eq!(venue.ask(NODE, &first_orders), UNAVAILABLE);
+    venue.trade(2);
+    assert_eq!(venue.world.metric(NODE, "archive_store_failing"), 1.0);
+    venue.world.store = None;
+    venue.world.start(WHOLE, Role::Follower { upstreams: vec![NODE] }, frequent(), disk);
+    venue.trade(4);
+    assert_eq!(venue.world.metric(NODE, "archive_store_failing"), 0.0);
+    venue.assert_same_once_mended();
+    venue.assert_flat(NODE);
+    assert!(crate::store::verified(&venue.store) > 3_000);
 }
 
 #[test]
@@ -498,4 +535,22 @@ fn a_replica_that_has_discarded_less_than_the_maker_adds_its_blocks_to_the_spans
     venue.assert_flat(executor(1));
     let first = Query::Block { height: Height(1) };
     assert_eq!(venue.ask(executor(1), &first), venue.ask(WHOLE, &first));
+}
+
+#[test]
+fn the_spans_wait_for_what_only_an_archive_follower_has() {
+    let discarding = Retention { discard_beyond_mb: Some(1), ..in_spans() };
+    let mut venue = Venue::without_a_store(Rules::CURRENT, 1, discarding);
+    venue.trade(4);
+    venue.world.trade_ms(15_000, 20);
+    assert!(venue.world.metric(NODE, "archive_oldest_block") > 1_000.0);
+    venue.world.archive_from = Some(1);
+    venue.restart(0, discarding);
+    venue.trade(2);
+    assert_eq!(venue.world.metric(NODE, "archive_store_failing"), 1.0);
+    let (disk, everything) = (venue.world.kill(WHOLE), Retention { everything: true, ..frequent() });
+    venue.world.start(WHOLE, Role::Follower { upstreams: vec![NODE] }, everything, disk);
+    venue.trade(10);
+    venue.assert_flat(NODE);
+    venue.assert_same(NODE);
 }

@@ -88,6 +88,7 @@ pub struct World {
     /// For nodes that start from now on.
     pub backlog: Backlog,
     pub heavy_per_s: Option<u64>,
+    pub archive_from: Option<u64>,
     pub restored_into: Epoch,
     pub store: Option<Arc<dyn Store>>,
     pub index: Option<crate::lasting_index::Lasting>,
@@ -123,6 +124,7 @@ impl World {
             restored_into: Epoch(0),
             backlog: Backlog::default(),
             heavy_per_s: None,
+            archive_from: None,
             store: None,
             index: None,
             set_aside: None,
@@ -147,7 +149,7 @@ impl World {
     pub fn start(&mut self, id: NodeId, role: Role, retention: Retention, disk: FakeDisk) {
         let (executor, mut archivist) =
             Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
-        archivist = archivist.with_backlog(self.backlog);
+        archivist = archivist.with_backlog(self.backlog).with_an_archive_from(self.archive_from);
         if let Some(store) = self.store.clone() {
             archivist = archivist.with_store(
                 store,
