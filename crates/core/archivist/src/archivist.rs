@@ -361,6 +361,7 @@ impl Archivist {
         // The rows of blocks that are discarded would be lost.
         let is_resting =
             self.history.limit_bytes().is_none() && self.indexers.as_ref().is_some_and(Indexers::may_rest);
+        self.history.unindexed.release(if is_resting { u64::MAX } else { self.reader.indexed });
         if let Some(indexers) = &mut self.indexers {
             let is_indexing = self.conditions.is_serving && !is_resting;
             for (question, fate) in indexers.poll(self.reader.indexed, is_indexing, now_us, &mut self.out) {

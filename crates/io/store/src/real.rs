@@ -21,6 +21,8 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const PIECE_BYTES: usize = 128 << 10;
 /// A queue with this many more requests waiting has fallen behind, and writes without resting.
 const BEHIND_REQUESTS: usize = 4;
+/// It also syncs less often. At 8 ms a sync, small pieces would carry only 16 MB/s.
+const BEHIND_PIECE_BYTES: usize = 1 << 20;
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const HOLD_LOOK: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(2);
@@ -337,7 +339,7 @@ impl Write for SyncedPieces<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.file.write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
         self.unsynced_bytes += written;
-        if self.unsynced_bytes >= PIECE_BYTES {
+        if self.unsynced_bytes >= if self.rests { PIECE_BYTES } else { BEHIND_PIECE_BYTES } {
             self.unsynced_bytes = 0;
             let started = Instant::now();
             self.file.sync_data()?;

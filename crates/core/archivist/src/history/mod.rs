@@ -6,6 +6,7 @@
 //! | `tail` | onto the disk meanwhile |
 //! | `local` | which pieces are on the disk, and which are damaged |
 //! | `stored` | which the store stands in for |
+//! | `unindexed` | what the index has yet to read |
 //! | `view` | reading, on another thread |
 //!
 //! | when | what happens |
@@ -28,6 +29,7 @@ mod local;
 mod run;
 mod stored;
 mod tail;
+mod unindexed;
 mod view;
 mod writer;
 
@@ -49,6 +51,7 @@ pub use self::item::Item;
 use self::local::LocalPieces;
 pub use self::run::Run;
 use self::stored::StoredPast;
+use self::unindexed::Unindexed;
 pub use self::view::View;
 pub use self::writer::Backlog;
 use self::writer::Writer;
@@ -62,6 +65,7 @@ pub type FailedRead = (Piece, io::Error);
 
 pub struct History {
     pub writer: Writer,
+    pub unindexed: Unindexed,
     local: LocalPieces,
     pub stored: StoredPast,
     /// Until the [survey](crate::survey) has ended.
@@ -107,6 +111,7 @@ impl History {
     ) -> Self {
         Self {
             writer: Writer::new(disk),
+            unindexed: Unindexed::default(),
             local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
             stored: StoredPast {
                 files: listing.iter().filter_map(|(name, _)| Mark::parse(name)).collect(),
@@ -166,6 +171,7 @@ impl History {
             sound: self.archive(),
             damaged: Archive { files: self.background.files(), catalog: self.local.damaged.clone() },
             unwritten: self.writer.runs().cloned().collect(),
+            unindexed: self.unindexed.blocks.clone(),
             lacking: if self.is_repairing || self.writer.has_given_up {
                 QueryError::Unavailable
             } else {
@@ -177,6 +183,7 @@ impl History {
     }
 
     pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed, now_us: Micros) {
+        self.unindexed.push(sealed.block.clone());
         self.writer.push(disk, &self.local.sound, sealed, now_us);
     }
 

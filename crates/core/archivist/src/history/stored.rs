@@ -91,21 +91,12 @@ impl History {
         self.limit_bytes.filter(|_| !self.is_partial && self.stored.cache.as_ref().is_none_or(is_far_ahead))
     }
 
-    /// What this node lacks and will not get: it has discarded that or every peer has denied it, and no archive has it.
+    /// What this node lacks and will not get: it has discarded that, or every peer has denied it.
     pub fn gone(&self, kind: Kind) -> Ranges {
         let denied =
             self.denied.iter().filter(|gap| gap.kind == kind && !self.is_repairing).map(|gap| gap.range());
         let discarded = self.held(kind).first().filter(|_| self.is_full()).map(|first| 0..first.start);
-        let end = match self.stored.archive_from {
-            Some(0 | 1) => 0,
-            Some(number) if kind != Kind::Fates => number,
-            _ => u64::MAX,
-        };
-        denied
-            .chain(discarded)
-            .map(|range| range.start..range.end.min(end))
-            .filter(|range| !range.is_empty())
-            .collect()
+        denied.chain(discarded).filter(|range| !range.is_empty()).collect()
     }
 
     pub fn on_disk(&self, kind: Kind) -> Ranges {

@@ -28,6 +28,7 @@ pub struct View {
     pub(super) newest: BlockHeader,
     pub(super) damaged: Archive,
     pub(super) unwritten: Vec<Run>,
+    pub(super) unindexed: imbl::Vector<Block>,
     /// What to say of a block or a key that is not here.
     pub(super) lacking: QueryError,
     /// Only fates below this can be known to be gone.
@@ -39,7 +40,7 @@ pub struct View {
 
 impl View {
     pub fn block(&self, height: Height) -> Result<Block, QueryError> {
-        let unwritten = self.unwritten(height, |run| &run.blocks);
+        let unwritten = self.unwritten(height, |run| &run.blocks).or_else(|| find(&self.unindexed, height));
         unwritten.map_or_else(|| self.read(Kind::Records, height.number(), |it| it.block(height)), Ok)
     }
 
@@ -95,9 +96,7 @@ impl View {
     }
 
     fn unwritten<T: Item>(&self, height: Height, items: fn(&Run) -> &imbl::Vector<T>) -> Option<T> {
-        self.unwritten.iter().map(items).find_map(|items| {
-            items.get(height.number().checked_sub(items.front()?.height().number())? as usize).cloned()
-        })
+        self.unwritten.iter().map(items).find_map(|items| find(items, height))
     }
 
     fn spans_at(&self, kind: Kind, point: u64) -> Option<&Reading> {
@@ -135,6 +134,10 @@ impl View {
             }
         })
     }
+}
+
+fn find<T: Item>(items: &imbl::Vector<T>, height: Height) -> Option<T> {
+    items.get(height.number().checked_sub(items.front()?.height().number())? as usize).cloned()
 }
 
 impl Blocks for View {

@@ -123,6 +123,7 @@ impl Keeper {
             local: history.archive(),
             snapshots,
             gone: Kind::ALL.map(|kind| history.gone(kind)),
+            archive_from: history.stored.archive_from,
             span_blocks: self.span_blocks,
             mark,
             newest,

@@ -29,6 +29,8 @@ pub struct Turn {
     pub snapshots: Vec<Name>,
     /// What this node lacks, and no peer will give it.
     pub gone: [Ranges; 3],
+    /// The first block of the fullest archive follower, which will upload all from there on.
+    pub archive_from: Option<u64>,
     pub span_blocks: u64,
     pub mark: Mark,
     pub newest: Height,
@@ -198,7 +200,12 @@ impl Turn {
             let known = self.local.catalog.held(kind) | &self.gone[kind as usize];
             known.gaps(&(self.mark.end(kind)..end)).next().is_none()
         };
-        let Some(mut sources) = Sources::new(self, Vec::new(), self.gone.clone()) else { return Ok(None) };
+        let gone = Kind::ALL.map(|kind| match (self.archive_from, &self.gone[kind as usize]) {
+            (Some(0 | 1), _) => Ranges::new(),
+            (Some(first), gone) if kind != Kind::Fates => gone & &std::iter::once(0..first).collect(),
+            (_, gone) => gone.clone(),
+        });
+        let Some(mut sources) = Sources::new(self, Vec::new(), gone) else { return Ok(None) };
         for end in
             self.ends().take_while(|end| is_ready(Kind::Input, end + 1) && is_ready(Kind::Records, end + 1))
         {

@@ -1,5 +1,6 @@
 //! Under heavy load two replicas index the past, and all seven answer for it.
 
+use tidewater_archivist::Backlog;
 use tidewater_store::FakeDisk;
 use tidewater_types::AccountId;
 use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
@@ -59,4 +60,16 @@ fn another_takes_the_place_of_one_that_dies_or_freezes() {
     assert_each_gives_the_newest_fill(&mut world);
     world.kill(executor(2));
     assert_eq!(indexing(&world).len(), 2);
+}
+
+#[test]
+fn fills_are_read_though_a_slow_disk_has_made_a_node_give_its_records_up() {
+    let mut world = World::with_venue(0, frequent());
+    world.backlog = Backlog { run_bytes: 5_000, derived_bytes: 1, ..Backlog::default() };
+    world.start_replica(0, frequent(), FakeDisk::default());
+    world.node(executor(0)).disk_stalled = true;
+    world.trade_ms(2_000, HEAVY);
+    world.node(executor(0)).disk_stalled = false;
+    assert!(world.metric(executor(0), "archive_deferred_blocks_total") > 100.0);
+    assert_each_gives_the_newest_fill(&mut world);
 }
