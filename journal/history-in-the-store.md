@@ -1,7 +1,5 @@
 # History in the store, and disks as caches
 
-This is the plan for all of it. The table at the end says which steps are built. The rest is reasoned, and untried.
-
 ## The problem
 
 The record was safe, and could not grow. On 0.3.0:
@@ -17,94 +15,89 @@ The record was safe, and could not grow. On 0.3.0:
 Three things cause all of these. Each node holds its own cut of everything. A piece's name does not say whose history it
 is, so nothing in the store can be used unread. And the index is one tree that only its maker can use.
 
-## Names
-
-A piece is called `KIND-FIRST-END-HASH`. `FIRST` is a whole height, with its epoch, and no piece spans two epochs.
-`HASH` is 16 hex digits of its last block's header. A piece of fates is named by the blocks that retired its keys, and then
-by the keys' times. So a fork cuts fates as it cuts blocks, and nobody guesses from times which are undone.
-
-A piece is of a chain exactly if the chain has that header. The state already records where each epoch ended. With the hash
-of each end too, it names the last piece of every epoch, whose first header names the piece before, and so on. A
-*span's* manifest, below, lists those hashes, so one small read vouches for a thousand pieces.
-
-No two histories then share a name, so nothing is ever moved out of the way:
-
-| goes | since |
-|---|---|
-| `undone-`, `abandoned-`, `attempt-N-` | A file of another history is simply not listed by the chain |
-| `discarded-epoch-N/` for pieces, and taking them back | They stay where they are. Logs are still set aside |
-| `unknown-`, `damaged-` | A copy that fails its checksums is replaced. The version goes into the name |
-| `fork.rs`, `epochs/`, `repair/{attempt,chain}.rs` | They work out from content what the name now says |
-
-An epoch's random tag alone would be shorter, and would need no manifest. It cannot tell apart two histories of epoch 0, as
-after an upgrade that was undone, nor any from before 0.4.0.
-
-**Old pieces keep their bytes.** A part's checksum covers the old name, which the new one gives. One walk from the newest
-snapshot, by each piece's first parent hash, reads two headers a piece and renames those that it reaches. It runs while the node
-trades, and a kill loses only its place. Across a gap it needs today's rules, which therefore move to the `upgrade` crate. A
-store cannot rename, so there a manifest gives each old piece's old path.
-
 ## Spans
 
-A **span** is 65,536 blocks by number, about half an hour, or less where an epoch ends. Its bounds are the same on every node,
-which pieces' are not. When it is over, one node writes to the store:
+A **span** is 16,384 blocks. Its manifest is named by its last block's height and hash, so a node finds it from its own header, with no
+listing, and no other history has that name. It names the store's pieces where they lie, and the span's index. Eight spans get a summary,
+which says which of them have each list, and so do eight summaries. A node keeps only the newest span's name.
 
-1. Its pieces, if the store lacks them, joined into files of 64 MB.
-2. Its **index**: the lists in order of key, in pages of 32 KiB that are compressed by column, with a two-level directory.
-3. Its **manifest**: each file's name and length, the first and last times, and the state that the index carries on: open candles and
-   waiting amendments.
+| choice | what else was considered |
+|---|---|
+| The manifest points at the pieces that were uploaded anyway | Joining them into large files would upload all twice, and delete from the record |
+| The maker indexes the store's pieces | Copying its own index would be cheaper. But this is also the read-back, the check of the chain and the migration |
+| The index's progress is a row of each span | So the next maker and an empty replica go on from it with the code of a restart |
+| A node's own index has a tree for each span | One tree could not drop old rows without rewriting the rest |
+| A reader fails on a miss, and runs again after the fetch | Blocking would hold the index's lock while the store hangs. An asynchronous index was a rewrite |
+| Summaries of 8 | With 64, a quiet account's first page would look in up to 145 roots at a year |
+| The last maker goes on, and others wait by rank | Turns by span gain nothing, since each span needs the one before |
 
-The turn goes by the span's number, and passes to the next replica after a wait, as uploads do today. So the store's derived data is made once.
-Two that both do it write the same index, since it is a function of the blocks. A node gives a span up only once it has read all of that back.
+## Age
 
-A page must not ask 17,000 spans a year whether an account did anything. Each 64 spans get a **summary**, with a 64-bit mask for each list,
-and each 64 summaries another. A cold page then takes two requests at each of three levels, and three for each span that has rows.
-Pages may be short, so one ends after eight spans. An order's late changes are a list like any other, and are found the same way.
+Generated in virtual time with two executors, a store in memory, spans of 16 empty blocks and one run each. At the default length, as many spans take a day,
+ten days and three months.
 
-## The disk
+| spans | 200 | 2,000 | 20,000 |
+|---|---|---|---|
+| Files on the disk | 9 | 10 | 9 |
+| Requests for a cold page of the first fills | 16 | 27 | 31 |
+| The same page, warm, ms | 0.6 | 1.0 | 1.0 |
+| An empty replica is whole after, virtual ms | 550 | 550 | 550 |
+| Pieces that it fetched | 7 | 6 | 7 |
+| A start and its first 2 s, ms of real time | 33 | 77 | 205 |
 
-A node keeps the open span as today, with the index in its tree, and any span that it has not read back. All else goes
-through one cache of `cache_mb`, in stretches of 256 KiB, behind the `Files` trait that readers already use. Reads of the
-store have threads of their own and never hold the index's lock, so a store that hangs costs only old reads, which say
-`unavailable`. With no store, finished spans stay on the disk, and peers copy them, index and all.
+The last row still grows, since the store's pieces of the last 200,000 blocks are listed, which no start waits for. Only the last column
+is past that bound. Its snapshots, one in 40 minutes, are all listed.
 
-A start, an empty replica and a restore then need a snapshot, the open span's pieces and the newest manifest. The catalog
-in memory holds spans, and not 44 million pieces a year.
+With real processes and SeaweedFS, at a load of 60 to 90 on 32 cores, from a folder of 0.3.0, once each:
 
-The tree of 0.3.0 serves the old blocks until one node has written their spans. It does so from the tree's rows, by era, so
-rows whose blocks were discarded survive.
+| spans of 16 blocks | cold start | empty replica | `backup --recent`, restore and start | 100 old fills by the command line, cold and warm |
+|---|---|---|---|---|
+| 64 | 0.4 s | 0.7 s | 3.8 s | 0.24 s with 131 requests, and 0.09 s |
+| 200 | 0.2 s | 0.8 s | 2.2 s | 0.35 s with 133, and 0.10 s |
+
+A third size did not grow within the script's limit. So a restore has been timed over only a threefold age.
 
 ## Bytes
 
-| in `calm`, with random keys | now | planned | how |
-|---|---|---|---|
-| Entries | 20 | 16 | A cancel names its order by its place in the span, in place of 9 random bytes |
-| Attempts, new in 0.4.0 | Not measured | 0.3 | Serials as differences |
-| The DAG | 6 | 5 | See [the-archive.md](the-archive.md) |
-| Records | 5.5 | 5.5 | |
-| Fates | 2.5 | 2.5 | |
-| Index: orders | 9 | 3 | See below |
-| Index: fills and the ledger | 7 | 4 | By column, in place of LZ4 |
+The last third of 25 s of `calm` on a real venue, whose generator gave each key 74 random bits, by `cargo bench -p tidewater-archivist`.
 
-The index's two rows are estimates of a measured sum. That gives 36, within the 40 that is needed. The aim of 25 would take records that are made
-again by replay.
-
-An order that never fills needs only the block that placed it, and when and how it ended. The live index names it by a 64-bit hash,
-since it keeps no table of live orders. A finished span knows both ends of nearly every order, so it can file the end under the order's
-place among its account's, in about two bytes.
-
-## Steps
-
-| step | state |
+| bytes a message | |
 |---|---|
-| Derived data keeps up at any load | Built: [cheaper-history.md](cheaper-history.md) |
-| A start lists only the newest pieces | Built, below |
-| Credentials are renewed | Built |
-| Names | Next, since all that follows trusts them |
-| Manifests, reads through the store, and the cache | |
-| The index in spans, and summaries | |
-| A restore from a snapshot alone | |
-| Smaller spans | |
+| Input, with its DAG | 27.0 |
+| Records | 6.4 |
+| Fates | 2.4 |
+| Index: 17.8 on a node, and in a span | 8.8 |
+| **In the store. The target of 40 is missed** | **44.6** |
+
+- An order's ending keeps two or three bytes of its hash, in place of eight, where the maker sees no other order with those. It was not measured alone.
+- Fills and trades by column save 0.5.
+- Storing a column's differences saves 0.3 in spans. It would save 0.8 in pieces, where it is off.
+- By estimate, the key that a cancel names costs 6. Pointing at its order would make one block's decoding need hundreds of others.
+- The SDKs count up within a millisecond, which a codec that knew senders could use. Nothing does yet.
+
+## What went wrong
+
+All but the last were found by tests of an archive with gaps, or of a damaged store.
+
+| case | cause |
+|---|---|
+| A replica that had discarded less lost its extra blocks from sight | It made a second chain of spans, with other bounds. It now looks for the first, and adds its pieces to it |
+| Replicas that discard left out what an archive follower had | They called it gone before the follower's turn to upload. The cluster file now says that there is one |
+| After a lost store was given up, pages lacked rows and did not say so | The index trusted that spans never lack what it had left to them. It now compares holes before it reads any |
+| Neighbouring manifests came back without fates | Their bounds were guessed, where a summary had them |
+| A damaged piece stayed so | Peers were not asked |
+| An empty replica would have listed the whole store | It began before it knew the venue's age |
+
+## What is left, in order
+
+1. Pieces are still named by number alone, so `fork.rs`, `epochs/`, `repair/{attempt,chain}.rs` and the six prefixes remain. Spans confine
+   them to the open span, to a venue with no store, and to `verify`, `export` and a whole `backup`. Those three should read manifests first.
+   They would then also notice a store that lacks its start, which now passes for one whose first blocks were discarded.
+2. With no store there are no spans, so a new disk still fetches and indexes everything.
+3. Nothing scrubs old spans. Damage is found when it is read, and damaged records are not made again by replay.
+4. Blocks that turn up after their span was made are served, but not indexed.
+5. One thread makes a span, and its index alone takes about 450 ns a message. Above a million or so a second, disks would grow until the load falls.
+6. The day's figures need the store after each restart, since the cache is emptied.
 
 ## A start that does not list the archive
 
@@ -119,6 +112,3 @@ newest pieces do not reach back to its snapshot, or if any is of another history
 
 With 120,000 more pieces in each of seven folders, a cold start took 0.4 s twice, where a new venue's took 0.3 and 0.3.0's 2.5. But the first, which
 moved them, took 29.5 s, with all seven on one file system and a load of over 100. That move should not hold up a start, and still does.
-
-Three things still grow, until there are spans: the catalog in memory, one kept snapshot an hour in the folder itself, and the listing that the
-first block of a new epoch waits for.

@@ -23,3 +23,12 @@ times: by two replicas, and by the span's maker. With no store the work is only 
 be read from the disk. Peers could copy finished spans in its place.
 
 Records and fates are still made seven times. Look-ups of old keys, which are part of trading, read them on every replica.
+
+## In `peak-hour`
+
+One run, with seven replicas on one machine and one disk, and a reader that asked each gateway in turn for the newest trade. Five replicas rested.
+For 30 s at 800,000 messages a second the newest trade was at most 0.6 s old when it came, though two reads in the first 8 s took 3 s.
+
+Then the archive's writes fell behind on all seven, with up to 1.1 GB waiting. They gave up records that the index had not read, and **no
+trade could be read for 35 s**, until one had replayed them. The index now has its own hold on the newest 256 MiB of blocks, and a queue that is
+behind syncs every MiB in place of every 128 KiB. That slow syncs were the cause is a guess, and the run has not been repeated since.

@@ -41,6 +41,11 @@ impl Clock {
         lists.push(List::Clock, spot(block.cursor), block);
     }
 
+    /// Counts as lost what `other` has lost too.
+    pub fn lose(&mut self, other: &Self) {
+        self.lost.extend(&other.lost);
+    }
+
     pub fn set_backs(&self) -> u16 {
         u16::try_from(self.set_backs.len()).unwrap_or(u16::MAX)
     }

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_archive::spans::Unread;
+use tidewater_archive::spans::{Mark, Unread};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
@@ -81,6 +81,8 @@ pub struct Index {
     retry_from: u64,
     /// The last block of the spans that it has been compared with.
     pub(crate) compared: u64,
+    /// Its holes take in those of the spans up to here.
+    pub(crate) reviewed: Mark,
     pub(crate) is_of_a_span: bool,
     /// The size of the next write.
     flush_bytes: usize,
@@ -101,6 +103,7 @@ impl Index {
             unconfirmed: 0,
             retry_from: 0,
             compared: 0,
+            reviewed: Mark::default(),
             is_of_a_span: false,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
@@ -168,7 +171,9 @@ impl Index {
     pub fn advance(&mut self, blocks: &dyn Blocks, budget_bytes: usize) -> bool {
         self.lists.store.stored = blocks.stored();
         let result = self.try_advance(blocks, budget_bytes);
-        self.unless_damaged(result).unwrap_or(false)
+        let has_more = self.unless_damaged(result).unwrap_or(false);
+        self.review_spans();
+        has_more
     }
 
     /// An index that fails goes on from what its store has, or is made again if that is damaged.
@@ -192,7 +197,7 @@ impl Index {
     pub(crate) fn resume(&mut self, progress: Progress) -> io::Result<()> {
         let successions = Successions::load(&self.lists, progress.last)?;
         (self.flushed, self.unconfirmed) = (Some(progress.last), 0);
-        self.progress = Progress { successions, ..progress };
+        (self.progress, self.reviewed) = (Progress { successions, ..progress }, Mark::default());
         Ok(())
     }
 

@@ -57,6 +57,28 @@ impl Index {
         }
     }
 
+    /// Spans that were made anew, after a store was lost, lack rows that this index has left to them. No page reads any span
+    /// until it can say so.
+    pub(crate) fn review_spans(&mut self) {
+        let gaps: Ranges = self.lists.store.gaps().collect();
+        let Some(Stored { reading, .. }) = &mut self.lists.store.stored else { return };
+        if gaps.is_empty() || reading.mark == self.reviewed {
+            return;
+        }
+        let Ok(theirs) = progress_at(reading, reading.mark) else {
+            reading.mark = Mark::default();
+            return;
+        };
+        let [own, lacking]: [Ranges; 2] =
+            [&self.progress, &theirs].map(|it| it.holes.iter().map(|it| it.0..it.1).collect());
+        let holes = &own | &(&lacking & &gaps);
+        if holes != own {
+            self.progress.holes = holes.into_iter().map(|hole| (hole.start, hole.end)).collect();
+            self.progress.clock.lose(&theirs.clock);
+        }
+        self.reviewed = reading.mark;
+    }
+
     fn give_way_to(&mut self, reading: &Reading, mark: Mark) -> io::Result<()> {
         let (theirs, end) = (progress_at(reading, mark)?, mark.number() + 1);
         let ranges = |holes: &[(u64, u64)]| -> Ranges {

@@ -56,10 +56,17 @@ impl Volumes {
         progress_in(|keys| self.volumes[self.volumes.len() - 1].store.scan(keys))
     }
 
+    /// The blocks whose rows are left to the spans.
+    pub fn gaps(&self) -> impl DoubleEndedIterator<Item = Range<u64>> {
+        self.volumes
+            .windows(2)
+            .map(|pair| pair[0].numbers.end..pair[1].numbers.start)
+            .filter(|gap| !gap.is_empty())
+    }
+
     /// The block from which all rows are on this node.
     pub fn local_from(&self) -> u64 {
-        let pairs = self.volumes.windows(2).rev().map(|pair| (pair[0].numbers.end, pair[1].numbers.start));
-        pairs.filter(|(end, start)| end < start).map(|(_, start)| start).next().unwrap_or(1)
+        self.gaps().next_back().map_or(1, |gap| gap.end)
     }
 
     /// Makes the next write begin a volume, at the block `first`.

@@ -492,6 +492,8 @@ fn an_empty_replica_lists_nothing_before_it_knows_how_old_the_venue_is() {
 #[test]
 fn a_venue_whose_store_is_lost_says_unavailable_until_its_marks_are_removed() {
     let mut venue = Venue::new(7);
+    venue.world.index = Some(Default::default());
+    venue.restart(0, in_spans());
     venue.trade(8);
     venue.store.files().clear();
     venue.restart(0, in_spans());
@@ -509,6 +511,11 @@ fn a_venue_whose_store_is_lost_says_unavailable_until_its_marks_are_removed() {
             assert_eq!(venue.world.metric(NODE, "archive_stored_block"), 0.0);
         }
         venue.world.start_replica(replica, in_spans(), disk);
+        venue.world.index = None;
+    }
+    for _ in 0..200 {
+        let page = venue.ask(NODE, &fills(Span::default()));
+        assert!(!matches!(&page, Answer::Past(PastAnswer::Fills(page)) if !page.incomplete), "{page:?}");
     }
     venue.trade(8);
     venue.assert_flat(NODE);
