@@ -5,7 +5,6 @@ use std::path::Path;
 use tidewater_client::Error;
 use tidewater_cluster::status::metric;
 use tidewater_config::{ClusterFile, Store};
-use tidewater_node::backup::is_running;
 use tidewater_types::query::past::{PastQuery, Span};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Height, SenderId};
@@ -30,14 +29,6 @@ async fn answers(venue: &Venue, questions: &[Query]) -> Vec<Result<Answer, Error
     answers
 }
 
-/// Returns once each node has let go of its folder.
-async fn kill(venue: Venue, folder: &Path) {
-    drop(venue);
-    let file = ClusterFile::load(&folder.join("cluster.toml")).unwrap();
-    eventually("the nodes' end", async || file.nodes().all(|node| !is_running(&file, node)).then_some(()))
-        .await;
-}
-
 async fn hand_over(folder: &Path, server: &Server<'_>) {
     let venue = Venue::start_nodes(folder).await;
     let newest = venue.sender(SenderId::OPERATOR).header(None).await.unwrap();
@@ -48,7 +39,7 @@ async fn hand_over(folder: &Path, server: &Server<'_>) {
     let questions = Vec::from_iter(fills.chain(heights.map(|height| Query::Block { height })));
     let before = answers(&venue, &questions).await;
     assert!(format!("{:?}", &before[..6]).contains("price"));
-    kill(venue, folder).await;
+    drop(venue);
 
     let mut file = ClusterFile::load(&folder.join("cluster.toml")).unwrap();
     file.store = Some(Store { url: URL.into(), endpoint: server.endpoint(), region: "us-east-1".into() });
@@ -57,7 +48,7 @@ async fn hand_over(folder: &Path, server: &Server<'_>) {
     // It is killed on the way.
     let venue = Venue::start_nodes(folder).await;
     venue.await_all("a span", &NODES[..1], |it| metric(it, "archive_stored_block") > Some(0.0)).await;
-    kill(venue, folder).await;
+    drop(venue);
     let venue = Venue::start_nodes(folder).await;
     for name in ["archive_oldest_block", "index_local_from_block"] {
         venue.await_all(name, &NODES, |it| metric(it, name) > Some(newest.height.0 as f64)).await;

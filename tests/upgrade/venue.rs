@@ -2,9 +2,9 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
 use std::path::Path;
-use std::process::Stdio;
+use std::process::Command;
 use std::time::Duration;
 
 use tidewater_client::{Client, Error, Options, Sender, SigningKey};
@@ -17,7 +17,7 @@ use tidewater_types::risk::Control;
 use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
 
 use crate::room::room_for_a_venue;
-use crate::weed::{KEY_ID, SECRET};
+use crate::weed::{KEY_ID, Running, SECRET};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -77,20 +77,30 @@ impl Venue {
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();
         let file = ClusterFile::load(&path).unwrap();
         let spawn = |node: NodeId| {
-            let mut command = tokio::process::Command::new(BINARY);
-            command.args(["node", &node.to_string(), "--dir"]).arg(folder).stderr(Stdio::null());
+            let mut command = Command::new(BINARY);
+            command
+                .args(["node", &node.to_string(), "--dir"])
+                .arg(folder)
+                .stderr(File::create(folder.join(format!("{node}.log"))).unwrap());
             command.envs([
                 ("AWS_ACCESS_KEY_ID", KEY_ID),
                 ("AWS_SECRET_ACCESS_KEY", SECRET),
                 ("NO_PROXY", "*"),
             ]);
-            command.kill_on_drop(true).spawn().unwrap()
+            Running(command.spawn().unwrap())
         };
-        let nodes: Vec<_> = file.processes().map(spawn).collect();
+        let mut nodes: Vec<_> = file.processes().map(spawn).collect();
         let is_ready = |it: &Vec<Report>| {
             it.len() == file.nodes().count() && it.iter().all(|report| report.status.waiting_for.is_none())
         };
-        eventually("every node", async || Some(reports(&file)).filter(is_ready)).await;
+        eventually("every node", async || {
+            for (node, Running(process)) in file.processes().zip(&mut nodes) {
+                let log = || fs::read_to_string(folder.join(format!("{node}.log"))).unwrap();
+                assert!(process.try_wait().unwrap().is_none(), "{node} has stopped: {}", log());
+            }
+            Some(reports(&file)).filter(is_ready)
+        })
+        .await;
         Self::connect(file, Box::new((nodes, turn))).await
     }
 

@@ -69,7 +69,7 @@ impl<'a> Server<'a> {
     }
 }
 
-pub struct Running(Child);
+pub struct Running(pub Child);
 
 impl Drop for Running {
     fn drop(&mut self) {

@@ -98,6 +98,14 @@ impl Witness {
         self.headers[&height]
     }
 
+    /// The height of the block with this number, on the chain of the newest.
+    pub fn height_of(&self, number: u64) -> Height {
+        let mut heights = (0..=self.newest.height.epoch().0)
+            .rev()
+            .map(|it| Height(number).in_epoch(tidewater_types::Epoch(it)));
+        heights.find(|height| self.headers.contains_key(height)).expect("every block has been seen")
+    }
+
     /// A restore has discarded what came after `kept`. No height may get another header even so.
     pub fn go_back_to(&mut self, kept: BlockHeader, shards: u8) {
         let (headers, disks) = (std::mem::take(&mut self.headers), self.proofs.disks.clone());

@@ -1,8 +1,8 @@
 //! In a venue with an object store, the past must be whole once the disks have let go of it.
 
 use rand::Rng;
-use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{Height, NodeId};
+use tidewater_types::NodeId;
+use tidewater_types::query::{Answer, Query};
 
 use super::Story;
 use crate::world::{Failure, World};
@@ -32,10 +32,9 @@ impl Story<'_> {
             metrics(world, "archive_oldest_block").into_iter().any(|oldest| oldest > newest.number())
         })?;
         for _ in 0..BLOCKS_TO_READ {
-            let height = Height(self.world.random.random_range(1..=newest.number()));
+            let height = self.world.witness.height_of(self.world.random.random_range(1..=newest.number()));
             match self.ask(Query::Block { height })? {
                 Answer::Block(block) if block.header == self.world.witness.header_at(height) => {}
-                Answer::Error(QueryError::EpochEnded) if newest.epoch().0 > 0 => {}
                 other => return Err(format!("block {height} is {other:?}")),
             }
         }
