@@ -80,6 +80,25 @@ fn an_owners_cancel_removes_its_agents_order_or_stops_it_on_the_way() {
 }
 
 #[test]
+fn a_supervisor_is_not_told_that_an_order_is_cancelled_if_it_rests_then_or_later() {
+    for placed_at in [2 * T, 4 * T] {
+        let (mut script, supervisor) =
+            (Script::new(), orders::Supervisor { account: ACCOUNTS[0], agent: TAKER });
+        script.run(T, MAKER, supervisor.into(), Effect::Done);
+        let resting = script.run(placed_at, AGENT, quote(), RESTS);
+        script.run(
+            3 * T,
+            TAKER,
+            Action::Cancel { order: resting.key },
+            Effect::Rejected(Rejection::Ambiguous),
+        );
+        script.holds();
+        script.run(3 * T, TAKER, Action::Cancel { order: resting.key }, DONE);
+        script.breaks(CancelMissed);
+    }
+}
+
+#[test]
 fn one_record_may_stand_for_a_sweep_if_the_others_follow_within_2_s() {
     let revoke = Action::Revoke { account: ACCOUNTS[0], agent: AGENT };
     for (sender, action, cause, promise) in [

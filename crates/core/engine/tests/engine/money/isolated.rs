@@ -126,17 +126,21 @@ fn a_bankrupt_cross_pool_leaves_an_isolated_position_and_its_orders_alone() {
 
 #[test]
 fn a_position_is_liquidated_just_past_the_price_that_its_margin_and_tier_give() {
-    for (added, tiers, cents) in [(0, &[][..], 9_091), (1_000, &[], 8_081), (0, &[(99, 10)], 9_474)] {
+    let longs = [(0, &[][..], 9_091), (1_000, &[], 8_081), (0, &[(99, 10)], 9_474)];
+    let shorts = [(0, &[][..], 10_891), (1_000, &[], 11_881), (0, &[(99, 10)], 10_476)];
+    for (added, tiers, cents) in longs.into_iter().chain(shorts) {
         let (mut venue, [ann, bob]) = set_up(1, [5_000, RICH]);
         venue.set_tiers(tiers);
         venue.choose(ann, 10, true);
-        venue.trade(A, ann, bob, 100);
+        let (buyer, seller, side, past) =
+            if cents < 10_000 { (ann, bob, Buy, cents - 1) } else { (bob, ann, Sell, cents + 1) };
+        venue.trade(A, buyer, seller, 100);
         venue.move_margin(ann, added);
         assert_eq!(venue.position(ann).liquidation_price, Some(Price(cents)));
-        venue.rests(bob, Buy, 100, cents - 1).unwrap();
+        venue.rests(bob, side, 100, past).unwrap();
         venue.move_marks(&[(A, cents)]);
-        assert_eq!((venue.lots(ann, A), venue.choose(ann, 10, true)), (100, Effect::Done));
-        venue.move_marks(&[(A, cents - 1)]);
+        assert_eq!((venue.lots(ann, A).abs(), venue.choose(ann, 10, true)), (100, Effect::Done));
+        venue.move_marks(&[(A, past)]);
         assert_eq!((venue.lots(ann, A), venue.pools(ann)[0]), (0, 0));
         assert!(venue.pools(ann)[1] > 4_000 - added);
     }

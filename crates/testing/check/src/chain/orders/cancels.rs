@@ -83,9 +83,19 @@ impl Orders<'_> {
         self.authority.controls(sender, account) || self.supervisors.contains(&(sender, account))
     }
 
+    /// The senders that may have orders on the accounts that it owns or supervises.
+    fn reached_by(&self, sender: SenderId) -> impl Iterator<Item = SenderId> {
+        let owners = self
+            .supervisors
+            .iter()
+            .filter(move |it| it.0 == sender)
+            .filter_map(|it| self.authority.owner(it.1));
+        self.authority.agents_of(sender).chain(owners.flat_map(|it| self.authority.agents_of(it).chain([it])))
+    }
+
     /// The cancel succeeded before its order came, which may be the sender's own or an agent's.
     fn overtook(&mut self, sender: SenderId, order: OrderRef) -> io::Result<()> {
-        if self.authority.agents_of(sender).next().is_some() {
+        if self.reached_by(sender).next().is_some() {
             self.cancelled_by_owner.insert((sender, order.key));
         }
         self.by_key.file(order, Evidence::CancelledUnseen { position: self.position })
@@ -94,7 +104,7 @@ impl Orders<'_> {
     fn check_agents_order_is_gone(&mut self, owner: SenderId, key: Key) {
         let named: Vec<OrderRef> = match owner {
             SenderId::OPERATOR => self.resting.keys().copied().filter(|order| order.key == key).collect(),
-            _ => self.authority.agents_of(owner).map(|sender| OrderRef { sender, key }).collect(),
+            _ => self.reached_by(owner).map(|sender| OrderRef { sender, key }).collect(),
         };
         named.into_iter().for_each(|order| self.check_gone(owner, order));
     }

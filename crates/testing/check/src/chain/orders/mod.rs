@@ -192,9 +192,10 @@ impl Orders<'_> {
     }
 
     fn check_not_cancelled_by_owner(&mut self, name: OrderRef, account: AccountId) {
-        let owner = (!self.cancelled_by_owner.is_empty()).then(|| self.authority.owner(account)).flatten();
-        if owner
-            .is_some_and(|owner| owner != name.sender && self.cancelled_by_owner.contains(&(owner, name.key)))
+        let has_cancelled = |it| it != name.sender && self.cancelled_by_owner.contains(&(it, name.key));
+        let supervisors = self.supervisors.iter().filter(|it| it.1 == account).map(|it| it.0);
+        if !self.cancelled_by_owner.is_empty()
+            && supervisors.chain(self.authority.owner(account)).any(has_cancelled)
         {
             self.findings.add(Promise::CancelMissed, || {
                 format!(
