@@ -112,6 +112,7 @@ def test_a_bracket_is_placed_whole_or_not_at_all_and_its_stop_ends_its_take_prof
 def test_a_positions_stops_follow_its_size_and_outlive_a_scheduled_cancel(desk: Desk) -> None:
     desk.sdk.order(desk.coin, True, 0.5, 100, IOC)
     cloid, pair = Cloid.from_int(7), [desk.exit("tp", 101, 0, limit=102), desk.exit("sl", 95, 0)]
+    pair[0] = {**pair[0], "cloid": Cloid.from_int(8)}
     said = statuses(desk.sdk.bulk_orders([pair[0], {**pair[1], "cloid": cloid}], grouping="positionTpsl"))
     desk.sdk.order(desk.coin, True, 1.5, 100, IOC)
     desk.sdk.order(desk.coin, True, 1, 97, GTC)
@@ -123,5 +124,6 @@ def test_a_positions_stops_follow_its_size_and_outlive_a_scheduled_cancel(desk: 
     assert shown == [("Price above 101", True), ("Price below 96", True)]
     desk.mark("101")
     until(lambda: desk.state(said[0]["resting"]["oid"]) == "triggered")
+    assert desk.link.info.query_order_by_cloid(desk.link.address, pair[0]["cloid"])["order"]["status"] == "triggered"
     assert status(desk.sdk.cancel_by_cloid(desk.coin, cloid)) == "success"
     assert [(it["limitPx"], it["sz"]) for it in desk.open()] == [("102", "2")]

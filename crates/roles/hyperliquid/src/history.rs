@@ -207,7 +207,15 @@ impl Account {
     }
 
     async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
-        Ok(self.find_open(is_named).await?.map(shown_open))
+        let Some(mut open) = self.find_open(is_named).await? else { return Ok(None) };
+        // Only the history knows that an order which rests was a stop.
+        if open.trigger.is_none()
+            && !is_quote(open.name)
+            && let Ok(Some(FullOrder { trigger: trigger @ Some(_), .. })) = self.order(open.name).await
+        {
+            (open.trigger, open.is_triggered) = (trigger, true);
+        }
+        Ok(Some(shown_open(open)))
     }
 
     /// An order that a modify has ended says nothing of its cloid until the history has that modify too.

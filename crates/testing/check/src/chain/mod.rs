@@ -124,10 +124,6 @@ pub(crate) fn index(
             found: None,
             trading,
         };
-        // A stop's fill is never stale, since it was not sent to take what it met.
-        let fired =
-            records.iter().filter_map(|it| if let Record::Fired(it) = it { Some(it.0.name) } else { None });
-        let fired = foldhash::HashSet::from_iter(fired);
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => {
@@ -146,9 +142,7 @@ pub(crate) fn index(
                 Record::Capacity { per_s } => summary.found = Some(per_s),
                 Record::Detail { message, detail } => chain.bills.note_detail(message, detail),
                 Record::Fill(fill) => {
-                    if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order)
-                        && !fired.contains(&taker)
-                    {
+                    if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order) {
                         by_key.file(maker, Evidence::Made { fill: chain.fills })?;
                         by_key.file(taker, Evidence::Took { fill: chain.fills })?;
                         chain.fills += 1;
