@@ -213,6 +213,6 @@ impl Index {
         kept.sort_unstable();
         kept.dedup();
         let moved = private.iter().map(|place| (kept.partition_point(|it| it < place) as Place, place));
-        self.join(codec::encode(&Vec::from_iter(moved)).into(), &kept)
+        self.join(codec::encode(&Vec::from_iter(moved)), &kept)
     }
 }
