@@ -262,7 +262,7 @@ unseen. The stall inside an overloaded venue stops at its first length, so its t
 
 ## The forecast, spans, stops and isolated margin
 
-**Judged by** a model that had written none of these changes, from the diffs between `02e2a7cc` and `ddea107a`. It ran none of the
+**Judged by** a model that had written none of these changes, from the diffs between `02e2a7cc` and `6fbd9c38`. It ran none of the
 tests, and did not review the reference model's new rules. No existing workload or check of the audit changed, and no test lost a seed.
 
 | change | justified? | is the new one as strict? |
@@ -277,10 +277,11 @@ tests, and did not review the reference model's new rules. No existing workload 
 | A fill may cost an isolated position the margin that it brings | Yes: that adds to no deficit | Yes. Cross positions are judged as before |
 | The search withdraws what the engine says it may | Yes | Yes: the reference model works that figure out by itself |
 | The reference model is told which opening stops fired, at capacities under 1,000 | It has no ledger | Closing stops, and all others, are judged in full |
-| The comparison with the model leaves out liquidation prices | They are new | **Too loose.** Only a few long positions test them |
-| The checker lets a supervisor cancel | Yes | **Too loose.** It would pass a supervisor's cancel by key that succeeds while the order rests |
-| A stop's fill is never stale | **No:** the contract goes by when the taker was sent | **Too loose** for a stop that was sent after the cancel |
-| The simulator reads old blocks from the store | It is new | **Too loose.** After a new epoch it accepts `EpochEnded` for any block |
+| The comparison with the model leaves out liquidation prices | They are new | It was too loose, since only longs tested them. **Mended:** shorts do too, though still in a few cases |
+| The checker lets a supervisor cancel | Yes | No: it passed a supervisor's cancel by key that succeeded while the order rested. **Mended**, with a planted test |
+| A stop's fill is never stale | **No:** the contract goes by when the taker was sent | No, for a stop that was sent after the cancel. **Put back** |
+| A cut is not charged to a retry that was sent after its client saw the key's block | Yes: an earlier copy ran | Yes. That copy is still judged, as a planted test shows |
+| The simulator reads old blocks from the store | It is new | It accepted `EpochEnded` for any block after a new epoch. **Mended** |
 | A simulated node may halt as too old | Yes | Yes: only an old release, and only after `finalize` |
 | A book's first snapshot comes one block later | Yes: the protocol names no height | Yes |
 | `bench` gives no stale fills by arrival beyond 400 million entries | It is a figure, and no promise | The count by sending is still given |
