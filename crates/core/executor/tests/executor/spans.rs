@@ -73,14 +73,16 @@ impl Venue {
                 time_in_force: TimeInForce::GoodTillCancelled,
                 reduce_only: false,
                 self_trade: Default::default(),
-                price: Price(if round % 4 == 0 { 1_000 } else { 990 }),
+                price: Price(if round.is_multiple_of(4) { 1_000 } else { 990 }),
                 size: Size(15),
             };
             let earlier = |rounds| round.checked_sub(rounds).map(|at: usize| self.orders[at].0);
-            let after = earlier(2).filter(|_| round % 5 == 0).map(Predecessor::Amend);
+            let after = earlier(2).filter(|_| round.is_multiple_of(5)).map(Predecessor::Amend);
             let (placement, label) = (Placement { order, after, deadline: None }, label(round));
             let key = world.submit(0, ALICE, Action::PlaceLabelled(Box::new(Labelled { placement, label })));
-            if let Some(order) = earlier(if round % 2 == 0 { 3 } else { 36 }).filter(|_| round % 3 == 0) {
+            if let Some(order) =
+                earlier(if round.is_multiple_of(2) { 3 } else { 36 }).filter(|_| round.is_multiple_of(3))
+            {
                 world.submit(0, ALICE, Action::Cancel { order });
             }
             let bids = vec![(Price(970 + round as u32 % 7), Size(1))];

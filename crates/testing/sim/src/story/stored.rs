@@ -24,7 +24,7 @@ impl Story<'_> {
             return Ok(());
         }
         self.world.note("the store stays up");
-        self.world.is_store_healed = true;
+        self.world.heal_store();
         let newest = self.world.witness.newest.height;
         // A node looks at the store about once a second, whatever the topology.
         let limit_us = self.deadline_us() - self.world.now_us() + 4_000_000;

@@ -8,6 +8,11 @@ use crate::{MS, Random};
 const PERIOD_MS: u64 = 400;
 
 impl World<'_> {
+    pub fn heal_store(&mut self) {
+        self.is_store_healed = true;
+        self.scenario.store.iter().for_each(|store| store.set_down(false));
+    }
+
     /// In a third of the periods it goes down, after a few more requests.
     pub(super) fn tend_store(&mut self) {
         let (Some(store), period) = (&self.scenario.store, self.now_us() / (PERIOD_MS * MS)) else { return };
