@@ -3,7 +3,8 @@
 ## The problem
 
 The executor had to run `sustained`'s mix at 2.5 million a second on one thread and 6 on eight, and an entry of `peak-hour` in well
-under 1,250 ns. **Threads give 1.2 to 1.4 times, and nothing beyond three, so 6 million is missed.** They also cost CPU.
+under 1,250 ns. **Both rates are missed: it runs 2.0 million on one thread, and 2.5 on two or three**, which cost
+more CPU. An entry of `peak-hour` takes 900 ns.
 
 ## The options
 
@@ -11,7 +12,7 @@ under 1,250 ns. **Threads give 1.2 to 1.4 times, and nothing beyond three, so 6 
 |---|---|
 | Shards by holder | A prototype with fewer features gave 5.4 times on eight threads. It changes ten rules, and splits every table, while stops and isolated margin were being added to them. Not built |
 | Run what commutes in parallel, and the rest in order | One entry in a dozen is a take, or misses or overtakes its order. Runs would be too short |
-| **Decide in order on one thread, and give each derived table to another** | Built. No rule changes, a hot holder or market costs nothing, and the borrow checker proves the split |
+| **Decide in order on one thread, and give each derived table to another** | Built. No rule changes, no holder or market is tied to one thread, and the borrow checker proves the split |
 
 I expected the ordered part to be 45 ns of 280. It is about 100 of 340, and a seal, which stays on one thread, is 50 more. I had
 counted instructions, and not the misses that remain in that part. Anybody who needs more than 1.5 times must build the shards.
@@ -46,6 +47,25 @@ In the second run of each pair helpers spun for 150 µs between jobs, and in the
 | Pieces of 64 entries for 128 | 6 to 15% of a cancel |
 | The sizes that deleveraging needs are set 128 at a time | Not told apart from noise |
 
+## The whole executor
+
+`cargo bench -p tidewater-executor` on an idle virtual machine, three runs in turn, in ns an entry of the engine's thread. The host was
+busy in the third. Each row that shows a state hash ended on one, before and on any number of threads.
+
+| | before | one thread | two | three |
+|---|---|---|---|---|
+| `sustained` | 463, 500, 494 | 494, 510, 610 | 405, 385, 592 | 429, 380, 399 |
+| Its helpers' CPU | | | 273, 263, 367 | 545, 483, 499 |
+| `peak-hour`'s first 10 s | 848, 993, 1,281 | 897, 886, 1,265 | 830, 744, 904 | 854, 738, 1,071 |
+| Its longest commit, ms | 52, 56, 56 | 9, 10, 16 | 13, 14, 14 | 12, 11, 15 |
+| Good-till-cancelled | 676, 627, 1,117 | 734, 692, 1,019 | | 551, 609, 940 |
+| One market | 418, 450, 726 | 432, 437, 521 | | 366, 422, 848 |
+| One holder | 431, 538, 907 | 571, 493, 540 | | 584, 509, 688 |
+| A cancel of `big-burst` | 260, 285, 458 | **348, 407, 508** | | 241, 257, 280 |
+
+**So on one thread a burst's cancel costs 11 to 43% more than before**, although the engine alone shows no loss. I did not find why. Six runs
+of the whole venue, on one thread and on two, met their time limit, so the default of one for a local cluster of 32 cores is a guess.
+
 ## What failed
 
 - **Rayon's pool.** Its threads slept between a commit's jobs. Waking them took 45 ns an entry of the engine's thread, and they came too late
@@ -63,8 +83,9 @@ half of the simulator's seeds failed at once. The test of twins missed the secon
 
 ## What is left, in order
 
-1. The seal is a third of `peak-hour`, at 3 to 4 µs a take, and no thread helps with it. `crash`'s longest takes 33 ms.
-2. Only plain entries are shared. A label, a deadline, a mass quote or a signatory ends a wave. So, for one entry, do limits on a grant, a chosen
+1. Find that loss in a burst. Passes that only prefetch overlap with no other work, and batches now run 160 KiB at a time, not 24.
+2. The seal is a third of `peak-hour`, at 3 to 4 µs a take, and no thread helps with it. `crash`'s longest takes 33 ms.
+3. Only plain entries are shared. A label, a deadline, a mass quote or a signatory ends a wave. So, for one entry, do limits on a grant, a chosen
    leverage, and a replace of an order from the same commit. Such traffic runs on one thread.
-3. Vet the next pieces while the first are decided: up to 20 ns.
-4. Keys and orders' rows by sender, which would split the ordered part. Shares and priorities must still be given in order.
+4. Vet the next pieces while the first are decided: up to 20 ns.
+5. Keys and orders' rows by sender, which would split the ordered part. Shares and priorities must still be given in order.

@@ -2,6 +2,7 @@
 
 use std::mem;
 
+use tidewater_policy::planted::Bug;
 use tidewater_types::batch::PlainKind;
 use tidewater_types::block::OrderRef;
 use tidewater_types::{Class, Effect, Fate, Order, Outcome, Rejection, Size};
@@ -35,6 +36,10 @@ impl<'a> Decider<'a> {
     /// Decides these entries, or those before one that needs the full rules.
     #[inline(never)]
     pub fn decide(&mut self, entries: &[Vetted]) -> Piece {
+        // That bug is planted in the full rules.
+        if Bug::RunWhatWasRefused.is_planted() {
+            return Piece::default();
+        }
         let guesses = self.load(entries);
         (self.piece.deeds, self.piece.moves) =
             (Vec::with_capacity(entries.len()), Moves::with_capacity(entries.len()));
