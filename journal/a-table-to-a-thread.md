@@ -64,7 +64,7 @@ busy in the third. Each row that shows a state hash ended on one, before and on 
 | A cancel of `big-burst` | 260, 285, 458 | **348, 407, 508** | | 241, 257, 280 |
 
 **So on one thread a burst's cancel costs 11 to 43% more than before**, although the engine alone shows no loss. I did not find why. Six runs
-of the whole venue, on one thread and on two, met their time limit, so the default of one for a local cluster of 32 cores is a guess.
+of the whole venue, on one thread and on two, were cut off after 50 s, so the default of one for a local cluster of 32 cores is a guess.
 
 ## What failed
 
