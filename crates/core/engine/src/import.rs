@@ -16,6 +16,7 @@ use tidewater_types::{AccountId, MarketId, Price, SenderId, UnixMillis};
 use crate::Engine;
 use crate::accounts::{Pool, Position};
 use crate::markets::{Basis, Market, Prices, Vote};
+use crate::messages::Arrival;
 
 type Times = Vec<Range<UnixMillis>>;
 
@@ -74,7 +75,9 @@ impl Engine {
         self.take_section("labels", &old.labels);
         self.take_section("pledges", &old.pledges);
         self.take_section("settling", &old.settling);
-        self.take_section("waiting", &old.waiting);
+        // A take that waited across the upgrade meets the reopening, and costs nothing.
+        let waiting = old.waiting.iter().map(|it| (it.gateway, it.priority, Arrival::default(), &it.entry));
+        self.take_section("waiting", &Vec::from_iter(waiting));
         self.take_section("kept_places", &old.kept_places);
         self.take_section("stranded", &old.stranded);
         self.take_section("keys", &old.keys);

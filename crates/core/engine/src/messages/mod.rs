@@ -30,6 +30,7 @@ pub use self::admin::hash_of;
 use self::cancels::cancelled;
 use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};
+pub use self::cost::Arrival;
 use self::grants::Role;
 pub use self::intake::Applied;
 pub use self::lean::Lean;

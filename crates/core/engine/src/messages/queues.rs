@@ -40,7 +40,6 @@ pub struct SealQueues {
 struct Waiting {
     gateway: GatewayId,
     priority: Priority,
-    /// Rules 3 had another number here. A take that waited across the upgrade meets the reopening, and costs nothing.
     arrived: Arrival,
     entry: Entry,
 }
