@@ -56,6 +56,7 @@ rate = 0
 mix = { take = 1 }
 leverage = 20
 gateway = 4
+failover = false
 
 [[group]]
 name = "deaf"
