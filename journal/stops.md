@@ -48,4 +48,5 @@ So a block's messages now use up its time for stops, down to 256 a seal. That ha
 - A sweep removes stops at once, and not [lazily](lazy-sweeps.md). A holder of weight 100 could make that 80 ms.
 - Others' stops can fill a winner's resting order before it is deleveraged.
 - Open and past orders do not show their expiry.
+- Where a grant's limit cuts a stop into pieces, `Fired` has only the piece. So the checker cannot tell how much waits again.
 - Hyperliquid's open orders show a fired stop-limit as a plain limit order, since the engine drops its trigger.
