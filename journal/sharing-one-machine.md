@@ -7,7 +7,7 @@ and `peak-hour` collapsed. All figures here are from real processes on 32 EPYC c
 
 **Hosts differ by more than most changes do.** Nearly the same build had a p99 of 133 and 155 in `big-burst` on one, and 345 to 539
 on another, with no time stolen on either. My guess is that the cores are hyperthreads with busy neighbours. So each comparison is
-within one host, and most are single runs. [performance.md](../docs/performance.md) has the whole workloads.
+within one host, and most are single runs. [performance.md](../docs/performance.md) has three checked runs of each.
 
 ## The regression was a wait for a core
 
@@ -63,12 +63,14 @@ ones nothing changed. Counting from the last ping of any kind made two failovers
 
 ## What is left, in order
 
-1. The executor's one thread binds all three loads. In `peak-hour` a quarter of it is seals.
+1. The executor's one thread binds all three loads. In `peak-hour` a quarter of it is seals. A local venue with `TIDEWATER_THREADS=2`
+   was not timed.
 2. Throttling `peak-hour`'s makers frees little, since their messages are the cheap ones, so the capacity slides far. And a seal of 30 ms outlasts
    `CapacityFinder`'s span of 25, so it never probes. With a span of 70, one run came back from 570,000 to 780,000, where the other slid on.
    Let the span follow the length of a block, and run the simulator's overloads.
 3. Where `big-burst` takes over about 450 ms, throttling begins, seals pass the heavy lanes, and the makers are late.
 4. With 36% stolen, `peak-hour` still fell to nothing within 15 s. I did not find why.
+   On a quiet host it settles at 330,000 to 430,000.
 5. Over half of a gateway is still the kernel's, at two system calls for a quiet message. CPU outside the engine is not halved.
 6. In `calm` no function of ours has over 5% of a primary. Only a longer pace would reach 0.7 cores.
 7. `peak-hour` takes 26 s to set up, 30 to read its blocks again and 40 to check.
