@@ -32,3 +32,10 @@ For 30 s at 800,000 messages a second the newest trade was at most 0.6 s old whe
 Then the archive's writes fell behind on all seven, with up to 1.1 GB waiting. They gave up records that the index had not read, and **no
 trade could be read for 35 s**, until one had replayed them. The index now has its own hold on the newest 256 MiB of blocks, and a queue that is
 behind syncs every MiB in place of every 128 KiB. That slow syncs were the cause is a guess, and the run has not been repeated since.
+
+## A whole `peak-hour` afterwards
+
+One run, with 1.45% stolen, held 800,000 a second for all 40 s. Its cancel p99 was 137 ms, and it broke only `late`, by 0.16% at
+the clients. Of 25 reads of the newest trade, 22 were at most 1.02 s old. Three failed after about 5 s, when both indexers were 20 to 50
+blocks behind. A page of the newest rows is `unavailable` until its index has reached the newest block, so a steady lag may fail every
+try. Answering up to the block that the reader has seen is the next thing to try.
