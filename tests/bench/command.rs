@@ -61,7 +61,8 @@ fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
     for name in ["cluster.toml", "ca.pem", "bench.roster"] {
         fs::copy(bench.path("venue").join(name), bench.path("public").join(name)).unwrap();
     }
-    let start = (tidewater_bench::clock::now_us() / 1_000_000 + 8).to_string();
+    // The steps share only a time of day, which must leave the slowest machine room to log in and place its quotes.
+    let start = (tidewater_bench::clock::now_us() / 1_000_000 + 60).to_string();
     let step = |arguments: &[&str]| {
         let mut command = bench.command(&["--history", "history", "--start", &start]);
         command.args(arguments).stderr(Stdio::piped()).spawn().unwrap()

@@ -93,8 +93,9 @@ def test_a_large_modify_by_cloid_gets_its_first_outcome_again(link: Link) -> Non
 
 
 def test_a_modify_by_cloid_takes_an_order_with_a_later_nonce_unless_it_was_told_of_none(link: Link) -> None:
-    cloid = Cloid.from_int(1)
-    missed, earlier = (link.signed(modifies((cloid.to_raw(), 48_000 + at)), now_ms() - 10 - at) for at in range(2))
+    cloid, nonce = Cloid.from_int(1), now_ms() - 10
+    # Both are older than the order. The one that misses cancels the cloid, which stops what is older than itself.
+    missed, earlier = (link.signed(modifies((cloid.to_raw(), 48_000 + at)), nonce + at) for at in range(2))
     assert "never placed" in status(link.post(missed).json())["error"]
     link.rest(True, 0.001, 49_000, cloid=cloid)
     assert "error" in status(link.post(missed, 1).json()) and link.open_prices() == ["49000"]
