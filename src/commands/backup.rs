@@ -12,7 +12,7 @@ use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, NodeName, Store};
 use tidewater_node::backup::{self, Manifest, Restored};
 use tidewater_types::{Epoch, NodeId, ReplicaId};
-use tidewater_verify::{VerifyError, check_span};
+use tidewater_verify::{VerifyError, check_beginning, check_span};
 
 use super::table::{print, remark};
 
@@ -72,7 +72,7 @@ pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result
                 Ok(())
             })?;
         print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
-        let verdict = report_gaps(&to, &manifest);
+        let verdict = report_gaps(&to, &manifest, super::archive::is_store(&from) && !recent);
         return Ok(if has_left_out { ExitCode::FAILURE } else { verdict });
     }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
@@ -86,13 +86,15 @@ pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result
     if !is_running && !manifest.has_logs() && node.replica().is_some() {
         remark("Its logs are left out, since not all of its workers are here and stopped.");
     }
-    Ok(report_gaps(&to, &manifest))
+    Ok(report_gaps(&to, &manifest, false))
 }
 
 /// A backup with a gap is kept, since there may be no better one.
-fn report_gaps(backup: &Path, manifest: &Manifest) -> ExitCode {
+fn report_gaps(backup: &Path, manifest: &Manifest, is_all_of_a_store: bool) -> ExitCode {
     super::archive::remark_on_the_store(manifest.files.keys());
-    match check_span(Arc::new(tidewater_store::Folder(backup.to_owned()))) {
+    let files = Arc::new(tidewater_store::Folder(backup.to_owned()));
+    let beginning = if is_all_of_a_store { check_beginning(files.clone(), None) } else { Ok(()) };
+    match beginning.and_then(|()| check_span(files)) {
         Ok(()) | Err(VerifyError::Empty) => ExitCode::SUCCESS,
         Err(gap) => {
             remark(format_args!(

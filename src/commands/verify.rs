@@ -6,9 +6,9 @@ use std::process::ExitCode;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use tidewater_node::backup;
-use tidewater_verify::{Verified, VerifyError, verify};
+use tidewater_verify::{Verified, VerifyError, check_beginning, verify};
 
-use super::archive::Blocks;
+use super::archive::{Blocks, is_store};
 use super::table::print;
 
 #[derive(clap::Args)]
@@ -29,9 +29,16 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     }
     let bar = ProgressBar::no_length();
     let failure = || format!("cannot verify {}", blocks.source);
-    let result = verify(blocks.open().with_context(failure)?.files, blocks.from(), blocks.to(), |so_far| {
-        bar.set_length(so_far.goal);
-        bar.set_position(so_far.last.height.number());
+    let files = blocks.open().with_context(failure)?.files;
+    let beginning = match is_store(&blocks.source) && blocks.from().is_none() {
+        true => check_beginning(files.clone(), blocks.to()),
+        false => Ok(()),
+    };
+    let result = beginning.and_then(|()| {
+        verify(files, blocks.from(), blocks.to(), |so_far| {
+            bar.set_length(so_far.goal);
+            bar.set_position(so_far.last.height.number());
+        })
     });
     bar.finish_and_clear();
     if let Err(reason @ (VerifyError::Mismatch(_) | VerifyError::Missing(_))) = &result {

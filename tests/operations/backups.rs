@@ -161,23 +161,28 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
 }
 
 #[test]
-fn a_store_with_a_damaged_file_still_gives_a_backup() {
+fn a_store_with_damaged_or_lost_files_gives_a_backup_and_never_passes_for_whole() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     succeed(venue.folder_of(PRIMARY).path(), "backup ../../stored");
     venue.stop(|_| true);
     let whole = number_after("blocks 1 to ", &succeed(&dir, "verify stored"));
+    let last_block =
+        Archive::open(Arc::new(Folder(dir.join("stored")))).unwrap().block(Height(whole)).unwrap();
     let is_records = |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().starts_with("records-");
     fs::write(files_in(&dir.join("stored")).into_iter().filter(is_records).min().unwrap(), "damaged")
         .unwrap();
 
     let (endpoint, _requests) = mock_store::serve(dir.join("stored"));
+    let on_the_store = |words: &str| {
+        let mut command = command(&dir, &format!("{words} {}", mock_store::URL));
+        command.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("NO_PROXY", "*")]);
+        let output = command.env("AWS_ENDPOINT_URL", &endpoint).output().unwrap();
+        (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+    };
     let back_up = |to: &str| {
-        let mut backup = command(&dir, &format!("backup {to} --from {}", mock_store::URL));
-        backup.envs([("AWS_ACCESS_KEY_ID", "test"), ("AWS_SECRET_ACCESS_KEY", "test"), ("NO_PROXY", "*")]);
-        let output = backup.env("AWS_ENDPOINT_URL", &endpoint).output().unwrap();
-        let said = String::from_utf8(output.stderr).unwrap();
-        assert!(output.status.code() == Some(1) && said.contains("It is left out"), "{said}");
+        let (code, said) = on_the_store(&format!("backup {to} --from"));
+        assert!(code == Some(1) && said.contains("It is left out"), "{said}");
         said
     };
     back_up("rest");
@@ -187,15 +192,35 @@ fn a_store_with_a_damaged_file_still_gives_a_backup() {
     // Input after the newest snapshot cannot be made again, so the backup ends before it.
     let stored = dir.join("stored");
     let archive = Archive::open(Arc::new(Folder(stored.clone()))).unwrap();
+    let store = |new: NewPiece| {
+        let mut file = fs::File::create(stored.join(new.piece.name())).unwrap();
+        new.write(&mut file).unwrap();
+    };
     let mut replay = archive.replay(Height(whole)).unwrap();
+    let last = [NewPiece::input(vec![Arc::new(replay.clone())]), NewPiece::records_alone(vec![last_block])];
     replay.header.height = Height(whole + 2);
-    let later = NewPiece::input(vec![Arc::new(replay)]);
-    let mut file = fs::File::create(stored.join(later.piece.name())).unwrap();
-    later.write(&mut file).unwrap();
+    store(NewPiece::input(vec![Arc::new(replay)]));
     fs::write(stored.join(format!("input-{:016}-{:016}", whole + 1, whole + 2)), "damaged").unwrap();
     let said = back_up("start");
     assert!(said.contains(&format!("lacks the input of block {}", whole + 1)), "{said}");
     assert_eq!(number_after("blocks 1 to ", &succeed(&dir, "verify start")), whole);
+
+    // A bucket's rule of expiry takes the genesis along with the oldest blocks.
+    for file in files_in(&stored) {
+        let name = file.file_name().unwrap().to_str().unwrap().to_owned();
+        if !name.starts_with("fates-") && tidewater_verify::newest_snapshot([&name]) != Some(Height(whole)) {
+            fs::remove_file(file).unwrap();
+        }
+    }
+    last.into_iter().for_each(store);
+    for words in ["verify", "backup end --from"] {
+        let (code, said) = on_the_store(words);
+        assert!(
+            code == Some(1) && said.contains(&format!("lacks the blocks before {whole}")),
+            "{code:?} {said}"
+        );
+    }
+    assert_eq!(on_the_store(&format!("verify --from {whole}")).0, Some(0));
 }
 
 /// The epochs of restores that are each planned from a saved cluster file, with these words.

@@ -54,5 +54,6 @@
 | A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](unreadable-snapshots-deleted.md) |
 | `verify` passed for a height that a restore had undone | [verify-ignored-epochs](verify-ignored-epochs.md) |
 | `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](verify-passed-on-damage.md) |
+| `verify` and `backup --from` passed a store that had lost its oldest blocks | [verify-passed-a-store-without-its-start](verify-passed-a-store-without-its-start.md) |
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](verify-while-discarding.md) |
 | The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](withdrawals-loop.md) |

@@ -6,4 +6,4 @@
   still refused. Its test damaged only records.
 - **Fix:** A backup of the store ends before the gap, names the block, and exits 1. The store keeps what follows.
 - **Cost:** None.
-- **Test:** `a_store_with_a_damaged_file_still_gives_a_backup`.
+- **Test:** `a_store_with_damaged_or_lost_files_gives_a_backup_and_never_passes_for_whole`.

@@ -6,4 +6,4 @@
 - **Cause:** It followed the rule for a replica, where the remedy is to back up another.
 - **Fix:** It names the file, leaves it out, keeps the backup and exits 1, as for a gap.
 - **Cost:** None.
-- **Test:** `a_store_with_a_damaged_file_still_gives_a_backup`.
+- **Test:** `a_store_with_damaged_or_lost_files_gives_a_backup_and_never_passes_for_whole`.

@@ -9,6 +9,6 @@ mod verify;
 
 pub use ledgers::Ledgers;
 pub use roll_forward::{RolledForward, check_file, newest_snapshot};
-pub use span::check_span;
+pub use span::{check_beginning, check_span};
 pub use tail::{WithTail, fold_tail};
 pub use verify::{Verified, VerifyError, verify};

@@ -43,6 +43,17 @@ pub fn check_span(files: Arc<dyn Files>) -> Result<(), VerifyError> {
     Ok(())
 }
 
+/// Fails if an archive that discards nothing, as a store's, lacks its first blocks. Release 0.1.0 kept few of its own.
+pub fn check_beginning(files: Arc<dyn Files>, to: Option<Height>) -> Result<(), VerifyError> {
+    let span = Span::find(files, None, to)?;
+    match (span.late_start()?, span.snapshots.first()) {
+        (Some(first), Some(oldest)) if !is_released(&span.archive, *oldest)? => {
+            Err(VerifyError::Mismatch(format!("the store lacks the blocks before {first}")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// Whether the snapshot is of a state under the rules of release 0.1.0.
 fn is_released(archive: &Archive, snapshot: Name) -> Result<bool, VerifyError> {
     Ok(Replayer::load(&*archive.files, &snapshot.file())?.engine().rules() == Rules::V1)
@@ -143,11 +154,16 @@ impl Span {
     /// A node that discards its oldest blocks removes the genesis with them.
     fn check_start(&self) -> Result<(), VerifyError> {
         let has_genesis = self.snapshots.first().is_some_and(|name| name.height == Height(0));
-        let first_input = self.archive.catalog.held(Kind::Input).first().map_or(1, |run| run.start);
-        if has_genesis && first_input > 1 && self.is_since_the_release(first_input)? {
-            return Err(VerifyError::Missing(Height(first_input - 1)));
+        if has_genesis && let Some(first) = self.late_start()? {
+            return Err(VerifyError::Missing(Height(first - 1)));
         }
         Ok(())
+    }
+
+    /// The first block whose input is here, unless it is block 1 or of release 0.1.0.
+    fn late_start(&self) -> Result<Option<u64>, VerifyError> {
+        let first = self.archive.catalog.held(Kind::Input).first().map_or(1, |run| run.start);
+        Ok((first > 1 && self.is_since_the_release(first)?).then_some(first))
     }
 
     /// A node discards records and snapshots before their input. Those blocks can be neither run nor hashed.
