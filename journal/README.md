@@ -134,7 +134,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What had to change on many machines | [separate-machines](separate-machines.md) |
 | What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
 
-## Testing
+## Testing and the manual
 
 | decision | entry |
 |---|---|
@@ -145,3 +145,4 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How the benchmark's makers quote after a price jump | [requoting](requoting.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
 | Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
+| What belongs in the manual | [short-manual](short-manual.md) |

@@ -41,3 +41,21 @@ Two processes with the same certificate are told apart by age: every peer prefer
 
 The engine forgets keys after 11 s, so it cannot tell which ran at a time that will come again. Keeping them after every leap would tax each cold start.
 Refusing all keys of those times would stop the venue, a year later, for as long as the mistake lasted. So the clock skips those times and then runs slow.
+
+## What a backup holds
+
+| source | the backup has |
+|---|---|
+| A running node | All that the venue had answered when the command began. It waits for the next snapshot |
+| A follower that no replica answers | What it holds, with a warning |
+| A stopped node, even after a power cut | All but its last second. If a replica's workers share its host, it adds the logs, which hold the rest |
+| The store, with `--from s3://BUCKET/PREFIX` | All of it, or with `--recent` only the last hour or so |
+
+`backup` refuses a node's damaged file, and leaves out one of the store's. If files or blocks are missing it keeps the
+backup, names the gap, and exits 1. A backup of the store ends before any gap in the input after its newest snapshot. Of
+several nodes in a folder, `backup` takes one that runs. It takes a replaced node's data only if `--node` names it.
+
+The first `restore` writes a new epoch and the backup's identity into the cluster file, and hosts then accept
+only that backup, until they have run. For `tidewater up`, that first command is enough. Each `restore` prepares the
+backup beside the old data, which needs room for both, and changes nothing if that fails. It then
+sets the old data aside. A backup's logs count as far as its workers hold the batches that its primary names.

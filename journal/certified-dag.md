@@ -72,3 +72,31 @@ A replica does not count the time that it was itself stalled as the leader's sil
 | The largest region freezes | 267, 258, 265 | 113, 86, 88 |
 
 The two rows that moved least were the gateways' wait for their own worker, and are in [gateway-failover.md](gateway-failover.md).
+
+## A worked example
+
+Replicas 0 to 2 share a region, and 0 leads. Replica 3 is 8 ms away. A cancel reaches replica 1's worker, which puts it
+in batch 9. Times leave out syncs and batch intervals.
+
+```text
+              0 ms                            8 ms               16 ms
+replica 0     batch 9 ─▶ anchor A ─▶ vote 1 ────────────────────▶ counts four: A commits
+                ▲           │                                       ▲
+replica 1     batch 9       ├──────▶ vote 2 ────────────────────────┤
+replica 2       ├▶ stored   ├──────▶ vote 3 ────────────────────────┤
+replica 3       └───────────┴───────────────▶ stored ─▶ vote 4 ─────┘
+```
+
+The leader proposes batch 9 as soon as it has it. Replica 3 gets the batch and the anchor together, and its vote is the
+fourth. Replica 1 counts the same votes at 16 ms, runs the cancel and answers. For an order, the leader would first have
+waited 16 ms for replica 3's receipt.
+
+| from | Tidewater takes | and differs |
+|---|---|---|
+| Narwhal | Workers store batches on a quorum, and primaries order only their digests, on a DAG | It tolerates crashes only, so receipts are unsigned and a majority is enough |
+| Autobahn | Batches form lanes, so one tip stands for all before it | Lanes belong to workers, and only some may be proposed before their certificate |
+| Bullshark | Committing an anchor orders its history, and votes are links in the DAG | There are no lock-step rounds. One leader writes every anchor |
+| Viewstamped Replication | A leader holds office until a quorum replaces it, and a restarted replica recovers before it votes | Its views are called terms, and every primary counts the votes itself |
+
+Replicas also compare every fourth block's hash. One stops, and says why, if four others agree on a different hash, or
+if three do and none agrees with it.

@@ -21,3 +21,8 @@ found with no table of slots. A name for each slot would have been simpler still
 
 A plain cancel names no sender. Hashing orders by key alone would let many senders with one key fill a bucket of the index.
 So the engine tries each of the owner's agents, only after the owner's own order was not found, and says `Ambiguous` beyond 256.
+
+## Protection's window
+
+A fill may count toward market-maker protection for a sixteenth longer than the window. The liquidation of one position that
+trips it finishes first, as an order does.

@@ -150,3 +150,48 @@ unsettled for 30 s in 2 of 21,000 seeds of the search. Its price is that the los
 unsettled for that second, and that waiting accounts use turns of liquidation. It was first set aside because an account that is bankrupt at the pending prices by 1
 hands over as much as before. That is true, but it is the limit above: such a pair would keep the same leg by holding it in a second account from the start. The first three
 options are the ways to prevent it, and each costs more. `money::pending` has the bound.
+
+## Rounding, and the worst cases
+
+- **Shares** are exact to a lot while the holders times the bankrupt accounts are at most 256. Beyond that, lots are
+  drawn in evenly spaced pieces of at most a 256th of open interest, and every lot has the same chance.
+- **Profit in doubt pays for no closing.** An account that has some closes only the lots that make up its deficit, nearer
+  the settled value and rounded up to a lot. The others close at the mark once their markets are settled.
+- **A deficit that comes back** goes last to accounts that it has emptied. If it can reach no others, the whole position
+  closes at the settled value. A ring of 2,000 accounts ends in about 110 blocks. Beyond that its time grows with the
+  square of their number.
+- **The venue charges nothing.** If funding has left the settled value between two ticks, a fill there has the one nearer
+  the mark. The rest shows as a fee for the winner and a rebate for the loser.
+- **An owner's first 100 accounts** take their full share of a deficit, lot for lot.
+- **If over 262,144 positions are at risk**, every market that has moved stays unsettled until liquidation has caught up.
+
+While a market is frozen:
+
+- Initial margin holds back the distance to the settled value, on both sides. Margins never fall below those at that
+  value, and funding is charged on it.
+- Liquidation goes by the lesser of two equities: that at the marks, and that with frozen markets at their settled
+  values. An account's view adds any net gain in them to its maintenance margin.
+
+A pledge:
+
+- It adds to the account's initial margin, and is no part of a lot's share of equity, nor of the backer's equity.
+- The account gives it back from any equity that it comes to have, also a deposit: first to other winners, then to the
+  cover, and last to its owner's accounts. Equals share in proportion. Both ledgers show the cause `Insurance`.
+- What is left is final once no money can reach the account, from its markets or from those who owe it. Accounts that
+  back each other in a ring may keep 0.001.
+
+The figures are at a leverage of 50, with no cover.
+
+| case | bound | example |
+|---|---|---|
+| Two owners hold opposite sides, or one does with its losing side isolated | They gain the others' share of the deficit | On 40,000, a fall of 30% gives 140,000 if others hold half of the winning side |
+| One owner is long in one account, and short a related market in another | It gains the deficit | 280,000 on 40,000 |
+| A halt spans the jump, and an owner's accounts hedge each other | Its opposite positions may be spent on pledges, so others bear up to the whole deficit | 39,750, against 14,635 with no halt |
+| A winner is hedged in another market | It bears its share of the deficit, though its hedge took that profit. So it can lose all that it has | A deficit of 600 takes a deposit of 420 |
+| The same, and its share is a pledge | It may be liquidated meanwhile. The pledge comes back, but not the penalty or the loss on the book | It loses 40 of 420, and none with margin for that leg alone |
+
+An account that is bankrupt both at the marks and at the pending prices is deleveraged at the marks. So winners miss the
+pending move on the lots that are closed, and whoever has the best order in the book gets that move on a hedger's winning leg.
+
+A winner never gives up more than its profit between the settled value and the mark. That is not measured from its entry:
+if it only won back a loss, or entered at a price that was still pending, the money is part of its deposit.

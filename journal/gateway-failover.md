@@ -88,3 +88,19 @@ A subscription is only a cursor into the chain of blocks, and nothing is queued 
 up, reading slowly and crossing a change of executor are then one code path: a block is streamed, fetched or
 already on the shelf. An agent's right to read is asked of the engine again before any block that holds a
 grant or a revocation naming it, so the gateway holds no copy of the rules of authority.
+
+## The thresholds
+
+When a worker's oldest copy has waited 1.5 times the usual, and at least 40 ms, the gateway sends its cancels to a spare
+too. If the venue turns out to have gone on without that worker, the gateway leaves it and sends its copies again. When
+a worker has only become slower, a few messages go through each spare as well, to compare them. The gateway leaves a
+worker that a spare clearly beats, and an executor that lags the others. It tries them again after 1 s, doubling with
+each relapse to 32 s.
+
+A gateway holds copies through a failover, and gives up after about a second without a block or a healthy worker, or up to 5 s
+when everything is slow.
+
+A gateway takes no new logins, and says `Goodbye` to each client once that has nothing in flight. After about a second,
+or about four on `global`, it takes no new messages: the client sends them elsewhere after the `Goodbye`, or they are
+refused as `Unavailable`. Its HTTP port closes after 1 s. It exits once every request is answered, and after 8 s at
+most.

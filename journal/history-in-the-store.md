@@ -112,3 +112,22 @@ newest pieces do not reach back to its snapshot, or if any is of another history
 
 With 120,000 more pieces in each of seven folders, a cold start took 0.4 s twice, where a new venue's took 0.3 and 0.3.0's 2.5. But the first, which
 moved them, took 29.5 s, with all seven on one file system and a load of over 100. That move should not hold up a start, and still does.
+
+## Corner cases
+
+Replicas upload each piece within seconds, and some snapshots, under `PREFIX/venue-ID/epoch-N/`. Every `span_blocks` blocks make a
+**span**, which one replica indexes into `spans/`. Each node then reads the span back, and removes it from its disk. An archive
+from before there was a store goes the same way, oldest first, while the venue trades. Blocks that only an archive follower has
+are waited for, until it uploads them.
+
+Where the folder holds another history of the epoch, nodes leave that alone, and begin their files' names with `attempt-1-`. A stray
+piece amid their own becomes `abandoned-NAME`.
+
+`verify`, `export` and `backup --from` read the newest epoch's folder, and the older ones up to where it forked. The
+store cannot tell a drill from the venue, so they must be told which epoch is the venue's:
+
+| the newest epoch | is read if |
+|---|---|
+| Was begun by a restore | The cluster file in `--dir` names it, and the store has its first block |
+| Was begun by a forced start since | It undid no stored block |
+| Any | The path ends with `venue-ID/epoch-NNNN`, which leaves later ones out. If that epoch had several histories, add `/attempt-N` |

@@ -56,3 +56,32 @@ Unknown tokens queue by address, 256 at a time, so they can delay the first requ
   waits for the block of the link's last outcome.
 - `approveBuilderFee`, which is answered unchecked, let its connection skip the queue.
 - A cancel of a mistaken id was answered with `success`, since the engine took it for an order on its way.
+
+## Corner cases
+
+- A modify gives a new `oid`. It ends its old order at once, even if the new one is rejected. Until the new one runs, at a
+  seal, it is shown as open, and a cancel ends it but calls it gone. Another holder's shows only once it has run.
+- A trigger order that has fired and rests is a plain `Limit` among the open orders. Its status and history say `triggered`.
+- A modify by `cloid` that loses a race with another changes nothing.
+- `historicalOrders` searches the last 2,048 blocks with a change for older orders, and leaves out mass quotes.
+- An approved agent replaces that of the same name, and the address 0 removes it.
+- A coin's name that an earlier market has gains the market's number. Names and units never change at a link's URL.
+- In the venue's other interfaces, a link's order shows a deadline 50 to 100 days off, which tells equal orders of two
+  requests apart. One that misses its `expiresAfter` is `Late` there.
+- `userFills` has the newest 2,000 fills. `userFillsByTime` has the first 2,000, and all others of the last one's time.
+- An answer that could lack rows of discarded history gets 410, the snapshot of `userFills` says `incomplete`, and a
+  day's figures are null. A link's orders outlast their blocks, unless the index is made again.
+- `l2Book` and `bbo` send the newest book when it changes: each at most every 10 ms, and a gateway's 2,000 times a second.
+
+| field | here |
+|---|---|
+| `tid`, `hash` | Each names one trade in every answer and channel. A `tid` rises within a block only |
+| `users` | Two addresses of 0, since traders are private |
+| `startPosition`, `dir` | Null, and `Buy` or `Sell`, if over 256,000 of the account's fills follow, or blocks since were lost |
+| A fill's `cloid` | For a link's order, unless the block that placed it was lost |
+| A liquidation's fill | The penalty is in its `fee`. Its `markPx` is the fill's price, and its `oid` names no order |
+| `cumFunding` | Summed from the ledger. It says `incomplete` if blocks were lost, or it would take over 256,000 rows. It is absent while the index cannot be read |
+| `liquidationPx` | Holds while the account's other marks stand still |
+| `marginTables` | Tiers go by size, so their bounds follow the mark. A tier's rate has no deduction |
+| `oraclePx`, `impactPxs` | The mark; the best bid and ask |
+| `limitPx` | 0 for another key's market order |

@@ -30,3 +30,11 @@ runs one venue that sweeps beside one that cancels each order by name, and compa
 The outcome counts the orders. That is one number for a sender or an account, but for a narrower scope it reads each stake.
 Two large sweeps of different scopes that share orders could not both be counted without reading them, so the second
 removes its own at once.
+
+## Corner cases
+
+- The public book counts a dead order until its record, or until another order reaches its place, so it is never crossed.
+- An order that two sweeps cover has the cause of the first.
+- If thousands of dead-man switches or grants fall due together, their orders all end in that block, but holders take turns
+  over several blocks to get their records. Meanwhile only the public book and the pages of past orders still show them.
+- A block removes up to 4,096 expired orders.

@@ -85,3 +85,10 @@ The reference model found one bug here: once a table had been eased, a maker's f
 3. Liquidation offers a tiered position whole. It could stop at a lower tier.
 4. An account's view does not say which agents are supervisors.
 5. `affordable_limit` here and `allowed_limit` for stops both search for a limit, and could be one.
+
+## Closing an isolated position
+
+- It pays for its own funding and closing fills. A closing fill returns the closed lots' part of its equity to cross
+  margin, as far as that leaves its tier's initial margin.
+- A closing order that cannot rest trades only down to the price that its margin pays for.
+- `tidewater account` adds its equity to both of the account's margins.

@@ -76,3 +76,11 @@ Once an owner could open accounts by itself, it could be long in one and short i
 of 20% either way turned 2,040 into 3,015 or more, and the traders with the best entry prices paid. Now the owner's opposite positions are
 deleveraged first, before the book and the cover. Drawing on the other accounts' balances would also stop a hedge in a related market, but
 accounts would then no longer have margin of their own. Two owners can still do it together, since the venue cannot tell that they are one.
+
+## The exact test of a fill
+
+- **A fill** is *safe* if it leaves the initial margin of the positions alone. A closing fill is also safe if equity is
+  not negative and it loses no more than the closed lots' share of equity. At pending prices it must then lose nothing,
+  or no more than that share, or leave maintenance margin. A resting order is removed when its fill would be unsafe.
+- Closing part of a position releases the same part of its cost, rounded towards zero.
+- A withdrawal never takes more than the venue holds. Funding rates are whole billionths, and a block books 1,024 payments.

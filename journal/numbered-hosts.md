@@ -29,3 +29,8 @@ A file without the comment is read by the old rule, in `released.rs`, and the ne
 deletes a gateway's `private` line, in a venue that is all on loopback, the old rule applies to that gateway. Programs of 0.1.0 can no longer read a new file.
 
 **Tests.** `crates/formats/config/tests/numbers.rs` and `released.rs`.
+
+## A running node
+
+It follows no cluster file that moves a gateway or follower to another `number`. While it cannot use a new file it logs an error
+and keeps the old one, and an alert fires. Of two processes with one certificate, the younger exits.

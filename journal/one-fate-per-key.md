@@ -32,3 +32,15 @@ logic of a key, a query and a subscription is then one straight async function e
   machine. The time to resume now lives in the subscription, in both SDKs, each with a test.
 - The reader queued an unsubscribe for a lagging subscriber without waking the writer. The test passed,
   but took 15 s, which was the time to the next ping.
+
+## Corner cases
+
+- A replace or an amendment is sent once the order that it names has its fate, so a chain of them moves one step for
+  each round trip. One that waits longer than `retry_for` is refused. A cancel also cancels any earlier order of the
+  chain that may still rest. If that keeps failing for `patience`, its fate is `Unknown`.
+- After a throttle, the sender holds back only that class, so a cancel never waits behind orders. Nor does a mass quote,
+  which pulls the old quotes in any case.
+- Keys rise, unless a restore takes the venue's clock back by over 5 s. They follow that clock if the local one is over 500 ms
+  out. `now` (Python: `now_ms`) always follows it, so make deadlines from that.
+- In a feed, Rust leaves out the `Ran` record of an unknown action, and Python only its `action`.
+- In Python a malformed reply fails only its own call: with `QueryFailed` and the code `unreadable`, or with `FateUnknown`.

@@ -226,7 +226,7 @@ No workload, and nothing in `crates/check`, changed.
 
 ## Left as it is
 
-- **A few messages can be late on `global`, and three cut workers can stall it.** [testing.md](../docs/testing.md#known-failures) has the seeds.
+- **A few messages can be late on `global`, and three cut workers can stall it.** It is [a known issue](../docs/known-issues.md#in-faults).
 - **Long answers about anchors can still pile up on a link of about 20 Mbit/s** while the venue is stopped, since each stale copy prompts a new request. The link
   then closes and opens again. Each connection makes progress, down to about 4 Mbit/s. This is arithmetic, and was not tried.
 - **A lender can take over ten seconds to offer a snapshot from a very slow disk**, and a full disk's error names its file twice.

@@ -34,3 +34,18 @@ A gateway with no sender keeps its watermark. Withdrawing it would be one more r
 
 How much of the last figure is due to these rules is not known. In those runs, the allowance for silence also applied to a
 gateway that trailed only the other workers. It no longer does, since a long turn in a burst looks like a stall.
+
+## The rule
+
+Every seal waits for every gateway's watermark, so each worker bounds what one gateway can cost
+the rest. A gateway *trails* once its watermark is `4 ms + 2 × interval` (8 ms by default) behind that of its worker's
+median gateway. It gets more time if it has failed over to another region, or while the machines are full.
+
+| a gateway that trails | is waited for |
+|---|---|
+| and speaks, as in a burst | For about 100 ms in each block |
+| and is silent | Out of one allowance for the worker: 1% of the time, with 200 ms saved up |
+| for over 4% of every 250 ms in 1.5 s | Not at all, until it has kept up for as long |
+
+The last kind is *slow*. Its own clients' messages may be late, and its pongs send them elsewhere. `tidewater status`
+names it, as do `tidewater_slow_gateway` at its worker and `tidewater_gateway_slow` at itself.

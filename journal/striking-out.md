@@ -10,7 +10,17 @@ three others. So one crash, or one patched kernel, stopped the venue until six r
 | Four regions, as 2-2-2-1 | Needs no code, and leaves five. Not every operator has four sites |
 | Strike the lost three out in an anchor | Chosen. No new message, disk or machine, and two bytes in an anchor |
 
-The price is in [the manual](../docs/ordering.md#with-four-left). No safe design keeps {0, 1, 2, 3} trading: 3 may have an old
+This is the price, with replicas 0 to 2 struck:
+
+| in reach | restarted | without the strike | with it |
+|---|---|---|---|
+| 3 to 6 | One | Waits | Trades |
+| 3 to 6 | Two | Waits | Waits |
+| 0, 4, 5, 6 | None | Trades | Trades |
+| 0, 4, 5, 6 | 0 | Waits | Trades |
+| 0 to 2, and one or two others | None | Trades | **Waits** for a third of the four |
+
+No safe design keeps {0, 1, 2, 3} trading: 3 may have an old
 disk, and {3, 4, 5, 6} have gone on.
 
 ## The rules, and the fork without each

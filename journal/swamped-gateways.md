@@ -61,3 +61,8 @@ WebSocket clients went from 1,969 to 425, but the binary ones from 319 to 541.
 
 Those that moved gained nothing: a handshake costs about 0.25 ms, spread over key exchange, signing and system calls. About 0.4% of
 their keys were missed either way.
+
+## The thresholds
+
+When its connections wait over 50 ms, a gateway slows new handshakes. When they wait over 500 ms, it closes a quarter of
+them each second with `busy:`: those with no login, then holders' extra ones, then the newest.

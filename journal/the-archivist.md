@@ -75,3 +75,14 @@ simulator took that path 19 times: 12 reached the present, and 7 went back to a 
 
 I expected a follower to starve on blocks that each take longer than its patience, and wrote a test for it. It passed on
 the old code, since the wait backs off, so nothing was changed there.
+
+## The thresholds
+
+- Trading comes first. It waits for the archive only once 256 MiB are queued or 1 GiB of input is unwritten. Records,
+  fates and the index are made at any load, at low priority. A node that falls 512 MiB behind with them leaves some out,
+  and gets those back once it keeps up.
+- A gap never gives a wrong answer. The gateway asks other replicas, and otherwise says `unavailable`, or `too_old` if
+  three peers lack it too.
+- A transfer from a peer finishes on any link of over 3 kbit/s, even one that keeps dropping.
+- A block that runs again after a restart must have the hash that the node archived or served. If not, the node exits
+  with 78 and the cause, and serves nothing of it. The last 0.1 s before a crash may escape that check.

@@ -112,3 +112,21 @@ Agents are now noted at any debt, since a small one can become deep without anot
 
 **A take that was cut before any fill lost that on a retry**, because nobody asked for the details of an order that did nothing. Asking always would read a
 block for every missed immediate-or-cancel order, which is most of a burst's takes. So the APIs ask when the reply is a duplicate's.
+
+## The thresholds
+
+The engine keeps a **debt** for each holder, and adds to it the cost of each message that runs. The capacity pays the
+debts off, evenly by weight. The level is its rate for a weight of 1. A copy runs if any of these
+holds:
+
+- **Its holder has share left.** It owes less than one message and 100 ms of the level, or for takes a block if
+  longer. A debt beyond twice that is forgiven, except for a large message's price.
+- **Its holder keeps to the floor**, which is the guarantee split by weight among the class's recent senders. It may be
+  150 ms ahead, refused copies included.
+- **The venue kept it waiting** for over 50 ms. It may then use, once, what its holder would have been paid meanwhile.
+- **Its key is starved** by the holder's other keys. An owner's part is half, so a runaway agent cannot block its own
+  revocation.
+- **The venue has room.** Offers are at most 20,000, and 200 ms, ahead of the capacity.
+- **It is too old to refuse:** 125 ms or two round trips for a cancel or an exit, and 1.5 s for the rest.
+
+Before that, workers together pass 1.05 times a flooder's share, or up to 1.4 times under a low ceiling.

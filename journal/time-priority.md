@@ -37,3 +37,9 @@ tick they follow their commits, whose workers are shuffled.
 `sdk/python/benches/ties.py` races 400 pairs for each of five pairs of gateways, shards or regions, in the queue and as takes. On a machine with more
 runnable threads than cores, and a build with debug assertions, ties split from 48 to 53%. A head start of 3 ms won 91.5 to 100%, and under 95% in three of the ten.
 On an idle machine (1697e85) ties split from 46 to 52%, and the head start won 95.8 to 100%.
+
+## The bounds of a stamp
+
+- Within one step, gateways draw lots, anew each time. One gateway's messages go in the order of their commits.
+- A stamp counts as no later than its commit, and no earlier than the time up to which the last seal was complete. A
+  retried take has the earliest stamp that is committed before it runs.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each entry says who found the bug, how it showed, its cause, its fix and its test. The
-[README](../../README.md#known-issues) lists those that are still open.
+[manual](../../docs/known-issues.md) lists those that are still open.
 
 - [Admission](admission/README.md)
 - [The SDKs and the command line](clients/README.md)
