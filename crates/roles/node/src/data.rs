@@ -59,7 +59,7 @@ impl Data {
             names.contains(owner) || !contents(path)?.iter().any(|name| path.join(name).is_file()),
             "{} was put here by hand, since it has no mark of its owner. Starting on it could use heights again, \
              and let a discarded history win. Unpack the backup somewhere else and run `tidewater restore FOLDER`, \
-             as docs/operations.md says",
+             as docs/recovery.md says",
             path.display()
         );
         Ok(())

@@ -1,4 +1,4 @@
-//! Fair admission beside first-come admission. It prints the figures of `docs/admission.md`.
+//! Fair admission beside first-come admission. It prints the figures of both.
 
 use std::ops::Range;
 
