@@ -51,7 +51,8 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
     let dir = venue.dir.path().to_owned();
     fs::write(dir.join("load.toml"), LOAD).unwrap();
     succeed(&dir, "bench load.toml --step setup --cluster .");
-    let start_us = (clock::now_us() / 1_000_000 + 6) * 1_000_000;
+    // The slowest machine must have room to log in.
+    let start_us = (clock::now_us() / 1_000_000 + 60) * 1_000_000;
     let steps = ["conduct", "generate"].map(|step| {
         let start = start_us / 1_000_000;
         let words = format!("bench load.toml --step {step} --cluster . --history history --start {start}");
