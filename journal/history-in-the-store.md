@@ -92,7 +92,6 @@ All but the last were found by tests of an archive with gaps, or of a damaged st
 
 1. Pieces are still named by number alone, so `fork.rs`, `epochs/`, `repair/{attempt,chain}.rs` and the six prefixes remain. Spans confine
    them to the open span, to a venue with no store, and to `verify`, `export` and a whole `backup`. Those three should read manifests first.
-   They would then also notice a store that lacks its start, which now passes for one whose first blocks were discarded.
 2. With no store there are no spans, so a new disk still fetches and indexes everything.
 3. Nothing scrubs old spans. Damage is found when it is read, and damaged records are not made again by replay.
 4. Blocks that turn up after their span was made are served, but not indexed.

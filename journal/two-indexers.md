@@ -37,5 +37,8 @@ behind syncs every MiB in place of every 128 KiB. That slow syncs were the cause
 
 One run, with 1.45% stolen, held 800,000 a second for all 40 s. Its cancel p99 was 137 ms, and it broke only `late`, by 0.16% at
 the clients. Of 25 reads of the newest trade, 22 were at most 1.02 s old. Three failed after about 5 s, when both indexers were 20 to 50
-blocks behind. A page of the newest rows is `unavailable` until its index has reached the newest block, so a steady lag may fail every
-try. Answering up to the block that the reader has seen is the next thing to try.
+blocks behind. A page of the newest rows was `busy` until its index had reached the newest block, so a steady lag failed every try.
+
+A read now owes only the blocks that were sealed when it came. If the index is within 64 of those, it files some, lets other readers
+have their turns, and goes on. And a resting replica passes a read to the indexer that is least behind, where it used to answer
+`busy` itself unless one was within 32 blocks.

@@ -365,7 +365,7 @@ impl Archivist {
         if let Some(indexers) = &mut self.indexers {
             let is_indexing = self.conditions.is_serving && !is_resting;
             for (question, fate) in indexers.poll(self.reader.indexed, is_indexing, now_us, &mut self.out) {
-                self.reader.ask(fate, question, &mut self.out);
+                self.reader.ask(fate, question, self.newest.height, &mut self.out);
             }
         }
         if self.conditions.is_serving && !self.is_surging(now_us) {

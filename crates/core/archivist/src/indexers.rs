@@ -114,8 +114,9 @@ impl Indexers {
 
     /// Who answers in this replica's place, if any does.
     pub fn stand_in(&self) -> Option<ReplicaId> {
-        let is_current = |peer: &ReplicaId| self.lags.get(peer).is_some_and(|&(lag, _)| lag == 0);
-        self.nearest.iter().copied().find(is_current).filter(|_| self.lag() > 0 || self.may_rest())
+        let lags = self.nearest.iter().filter_map(|&peer| Some((peer, self.lags.get(&peer)?.0)));
+        let (peer, lag) = lags.min_by_key(|&(_, lag)| lag)?;
+        (lag < self.lag() || self.may_rest()).then_some(peer)
     }
 
     /// It comes back if this replica is to answer it.

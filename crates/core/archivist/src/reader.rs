@@ -121,12 +121,12 @@ impl ArchiveReader {
     }
 
     /// The question must be one that its asker may ask.
-    pub fn ask(&mut self, fate: Option<Fate>, question: Question, out: &mut Outbox) {
+    pub fn ask(&mut self, fate: Option<Fate>, question: Question, newest: Height, out: &mut Outbox) {
         let client = Client::Holder(question.asker.party());
         if self.waiting.len() >= MOST_IN_ALL || self.waiting.is_full(client) {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
-        self.waiting.extend(client, [ReadJob::Query(question, fate)]);
+        self.waiting.extend(client, [ReadJob::Query(question, fate, newest.number())]);
     }
 
     /// The asker must be one who may read all. Gathering an audit in place would hold up trading for seconds.
@@ -182,6 +182,7 @@ impl ArchiveReader {
                 (Some((fetches, reading)), _) if client == Client::Index && fetches.count(client) == 0 => {
                     fetches.push(client, None, reading, now_us + FETCH_US)
                 }
+                (_, job) if matches!(done, Done::Early) => self.waiting.extend(client, job),
                 _ => {}
             }
             finished.push(done);
@@ -215,6 +216,7 @@ impl ArchiveReader {
                     }
                 }
                 Done::Loaded(item) => loaded.push(item),
+                Done::Early => {}
                 Done::Indexed { last, whole_from, local_from, needs_from, written, has_more } => {
                     self.indexed_from = Some([whole_from, local_from]);
                     self.index_written = self.index_written.and(Some(written));
@@ -240,7 +242,7 @@ impl ArchiveReader {
             let next =
                 || self.waiting.next(1).and_then(|(client, mut jobs)| Some((client, jobs.pop()?, None)));
             let Some((client, job, reading)) = retry.or_else(next) else { break };
-            if let ReadJob::Query(Question { until_us, .. }, _) | ReadJob::LookUp(.., until_us) = job
+            if let ReadJob::Query(Question { until_us, .. }, ..) | ReadJob::LookUp(.., until_us) = job
                 && now_us >= until_us
             {
                 continue;
@@ -251,7 +253,7 @@ impl ArchiveReader {
                 stored.reading = reading;
             }
             self.running.push_back(Pending::start(&mut *self.queue, move || {
-                let (done, job) = job.run(&view, &mut index.lock().expect("no job has panicked"), &loans);
+                let (done, job) = job.run(&mut view, &mut index.lock().expect("no job has panicked"), &loans);
                 Ran { client, done, job, reading: view.stored.map(|it| it.reading) }
             }));
         }

@@ -108,7 +108,9 @@ impl Archivist {
                     Some(indexers) => indexers.pass_on((question, fate), &mut self.out),
                     None => Some((question, fate)),
                 };
-                own.into_iter().for_each(|(question, fate)| self.reader.ask(fate, question, &mut self.out));
+                own.into_iter().for_each(|(question, fate)| {
+                    self.reader.ask(fate, question, self.newest.height, &mut self.out)
+                });
             }
             Errand::Audit(question, audit) => self.reader.audit(audit, question, &mut self.out),
             Errand::LookUp(gateway, asker, keys) => self.reader.look_up(now_us, gateway, asker, &keys),

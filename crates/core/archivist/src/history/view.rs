@@ -39,6 +39,11 @@ pub struct View {
 }
 
 impl View {
+    /// Takes an earlier block for the newest, if that can be read.
+    pub fn end_at(&mut self, height: Height) {
+        self.newest = self.block(height).map_or(self.newest, |block| block.header);
+    }
+
     pub fn block(&self, height: Height) -> Result<Block, QueryError> {
         let unwritten = self.unwritten(height, |run| &run.blocks).or_else(|| find(&self.unindexed, height));
         unwritten.map_or_else(|| self.read(Kind::Records, height.number(), |it| it.block(height)), Ok)

@@ -18,10 +18,12 @@ use crate::transfer::Loans;
 use crate::{Question, certificates, header_at};
 
 const INDEX_STEP_BYTES: usize = 4 << 20;
+/// A question waits for an index that is no further behind. At 800,000 messages a second that is about a second's work.
+const AWAITED_BLOCKS: u64 = 64;
 
 pub enum ReadJob {
-    /// With what the engine knows of the key that it names.
-    Query(Question, Option<Fate>),
+    /// With what the engine knows of the key that it names, and the number of the newest block when it came.
+    Query(Question, Option<Fate>, u64),
     Audit(Question, Box<FrozenAudit>),
     /// With the time at which the gateway will have given up.
     LookUp(NodeId, Vec<(SenderId, Key)>, Micros),
@@ -51,6 +53,8 @@ pub enum Done {
         lacking: Vec<(SenderId, Key)>,
     },
     Loaded(Loaded),
+    /// The index has come nearer to the question's block, and others get their turns before it goes on.
+    Early,
     Indexed {
         last: u64,
         whole_from: u64,
@@ -70,7 +74,7 @@ fn unless_stored<T>(view: &View, read: Result<T, QueryError>) -> Result<T, Query
 
 impl ReadJob {
     /// It comes back if it may yet succeed.
-    pub fn run(self, view: &View, index: &mut Index, loans: &Mutex<Loans>) -> (Done, Option<Self>) {
+    pub fn run(self, view: &mut View, index: &mut Index, loans: &Mutex<Loans>) -> (Done, Option<Self>) {
         let send = |to, message: Message| {
             let bytes = borsh::object_length(&message).unwrap_or(0);
             Done::Send(to, message, bytes)
@@ -79,8 +83,19 @@ impl ReadJob {
             |error: Option<&QueryError>| matches!(error, Some(QueryError::Unavailable | QueryError::Busy));
         let mut has_failed = false;
         let done = match self {
-            Self::Query(ref question @ Question { gateway, asker, ref query, .. }, fate) => {
-                let answer = unless_stored(view, answer(view, index, asker.sender, query.clone(), fate));
+            Self::Query(ref question @ Question { gateway, asker, ref query, .. }, fate, asked_at) => {
+                let filed = index.last();
+                let mut found = answer(view, index, asker.sender, query.clone(), fate);
+                let is_catching_up = (filed + 1..view.newest().height.number()).contains(&index.last());
+                if is_catching_up && matches!(found, Err(QueryError::Busy)) {
+                    if asked_at <= index.last() {
+                        view.end_at(Height(index.last()));
+                        found = answer(view, index, asker.sender, query.clone(), fate);
+                    } else if asked_at <= index.last() + AWAITED_BLOCKS {
+                        return (Done::Early, Some(self));
+                    }
+                }
+                let answer = unless_stored(view, found);
                 has_failed = may_pass(answer.as_ref().err());
                 send(gateway, question.reply(answer.unwrap_or_else(Answer::Error)))
             }

@@ -3,10 +3,11 @@
 use tidewater_archivist::Backlog;
 use tidewater_store::FakeDisk;
 use tidewater_types::AccountId;
+use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
 use tidewater_types::query::{Answer, Query};
 
-use crate::venue::{ALICE, frequent};
+use crate::venue::{ALICE, frequent, holder};
 use crate::world::{World, executor};
 
 /// Cancels in each block.
@@ -72,4 +73,26 @@ fn fills_are_read_though_a_slow_disk_has_made_a_node_give_its_records_up() {
     world.node(executor(0)).disk_stalled = false;
     assert!(world.metric(executor(0), "archive_deferred_blocks_total") > 100.0);
     assert_each_gives_the_newest_fill(&mut world);
+}
+
+#[test]
+fn a_read_waits_for_an_index_that_is_some_large_blocks_behind() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(100, HEAVY);
+    world.node(executor(0)).disk_stalled = true;
+    world.trade_ms(400, 20_000);
+    let (span, asked_at) = (Span { newest_first: true, ..Span::default() }, world.next.height);
+    let query = Query::Past(PastQuery::Fills { account: AccountId(0), span });
+    let (asker, generation) = (holder(ALICE), Default::default());
+    world.ask(executor(0), ToExecutor::Query { id: 7, asker, generation, connection: 0, query });
+    world.trade_ms(400, 20_000);
+    world.node(executor(0)).disk_stalled = false;
+    world.wait_ms(1);
+    match &world.take_inbox()[..] {
+        [ToGateway::Answer { answer: Answer::Past(PastAnswer::Fills(page)), .. }] => {
+            // A wait for the blocks that came after the question might never end.
+            assert!((asked_at..world.next.height).contains(&page.rows[0].cursor.height))
+        }
+        other => panic!("{other:?}"),
+    }
 }
