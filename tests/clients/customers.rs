@@ -121,6 +121,33 @@ async fn customers_are_enrolled_and_credited_once() {
     ok("operator reverse wire-1");
     assert_says(ok("operator payment wire-1"), "reversed  in block");
     assert_says(ok(&format!("account --as operator --account {account}")), " 10.5\n");
+
+    // Named keys: one that only halts, and two that pay.
+    for (name, terms) in [("guard", "halts"), ("ann", "money --daily-limit 100"), ("ben", "money,customers")]
+    {
+        ok(&format!("keygen {name}"));
+        ok(&format!("operator set-key {name} --roles {terms}"));
+    }
+    let deposit = |amount, name, code| {
+        let line = format!("operator deposit {account} {amount} --reference wire-{amount} --as {name}");
+        run(venue.path(), &line, code)
+    };
+    ok("operator halt BTC-PERP --as guard");
+    assert_says(deposit(60, "guard", 1), "no authority");
+    assert_says(run(venue.path(), "cancel-all --as guard", 1), "only the operator's actions");
+    deposit(60, "ann", 0);
+    assert_says(deposit(50, "ann", 1), "until a second key approves it");
+    let proposal = ok("operator proposals --as ben");
+    assert_says(&proposal, "by ann");
+    assert_says(run(venue.path(), &format!("operator approve {proposal:.64} --as ann"), 1), "second key");
+    ok(&format!("operator approve {proposal:.64} --as ben"));
+    assert_says(run(venue.path(), &format!("operator drop-proposal {proposal:.64}"), 1), "no proposal");
+    assert_says(ok(&format!("account --as guard --account {account}")), " 120.5\n");
+    ok("operator replace-key ann");
+    ok("operator remove-key ben");
+    assert_says(ok("operator keys --as ann"), "(removed)");
+    assert_says(deposit(2, "ben", 2), "not registered");
+    eventually("the log names each key", async || ok("operator log").contains("by ben")).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -6,6 +6,7 @@ mod customers;
 mod enrol;
 mod keys;
 mod log;
+mod named_keys;
 mod oracles;
 mod order_trail;
 pub mod past;
@@ -55,6 +56,8 @@ pub enum Command {
     Customers(customers::Command),
     #[command(flatten)]
     Oracles(oracles::Command),
+    #[command(flatten)]
+    NamedKeys(named_keys::Command),
     /// Put money in the insurance fund
     FundInsurance {
         amount: String,
@@ -210,6 +213,7 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::Deposit { account, amount, reference } => {
             Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })
         }
+        Command::NamedKeys(command) => return named_keys::run(command, &session, key).await,
         Command::Oracles(command) => return oracles::run(command, &session, key).await,
         Command::Customers(command) => return customers::run(command, &session, key).await,
         Command::FundInsurance { amount, reference } => {

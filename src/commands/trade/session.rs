@@ -94,7 +94,7 @@ impl Venue {
     pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
         let signer = self.signer.as_deref().unwrap_or(default_signer);
         let (cluster, options) =
-            self.options(if default_signer == "oracle" { default_signer } else { signer })?;
+            self.options(if ROLES.contains(&default_signer) { default_signer } else { signer })?;
         let path = self.dir.key_file(signer);
         let (key, client) = (keys::read(&path)?, Client::connect(options).await?);
         let (key, sender) = key_files::log_in(&client, key, &path, self.replaces_a_key).await?;

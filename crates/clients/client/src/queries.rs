@@ -7,6 +7,7 @@ use tidewater_types::detail::Detail;
 use tidewater_types::fees::FeeRates;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::margin::MarginView;
+use tidewater_types::operators::{OperatorKeyView, Proposal};
 use tidewater_types::query::{
     AccountSummary, AccountView, Answer, BookView, FullMarket, MarketView, OpenOrder, Query, QueryError,
 };
@@ -181,6 +182,16 @@ impl Sender {
     /// A question about customers, payments or the operator's own actions. Operator only.
     pub async fn admin(&self, query: AdminQuery) -> Result<AdminAnswer, Error> {
         ask!(self, Query::Admin(query), Answer::Admin(answer) => answer)
+    }
+
+    /// The named operator keys, with those that were removed. Operator only.
+    pub async fn operator_keys(&self) -> Result<Vec<OperatorKeyView>, Error> {
+        ask!(self, Query::Admin(AdminQuery::OperatorKeys), Answer::Admin(AdminAnswer::OperatorKeys(all)) => all)
+    }
+
+    /// The payments that await a second key. To approve one, execute its operation. Operator only.
+    pub async fn proposals(&self) -> Result<Vec<Proposal>, Error> {
+        ask!(self, Query::Admin(AdminQuery::Proposals), Answer::Admin(AdminAnswer::Proposals(all)) => all)
     }
 
     pub async fn policy(&self) -> Result<Policy, Error> {

@@ -3,7 +3,7 @@
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::{MAX_CANCELS, MAX_SLOTS};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis};
+use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis, operators};
 
 use crate::limits::MAX_GRANT_MARKETS;
 
@@ -15,8 +15,9 @@ pub fn check(entry: &Entry, identity: Identity, clock: UnixMillis) -> Result<(),
     let fault = match &entry.action {
         _ if entry.sender == SenderId::READER => "the reader can send no message".to_owned(),
         // These two bypass admission, so from anyone else they would be a way round the fair share.
-        Action::Operate(_) if entry.sender != SenderId::OPERATOR => {
-            "only the operator may do this".to_owned()
+        Action::Operate(_) if !entry.sender.operates() => "only the operator may do this".to_owned(),
+        action if operators::NUMBERS.contains(&entry.sender.0) && !matches!(action, Action::Operate(_)) => {
+            "a named operator key sends only the operator's actions".to_owned()
         }
         Action::Prices(_) if !identity.may_be_oracle() => "only the oracle may send prices".to_owned(),
         action if action.order().is_some_and(|order| order.size.0 == 0) => {

@@ -10,7 +10,7 @@ use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::market::FundingRate;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::stops::{Fired, Trigger};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -117,7 +117,7 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 if let Effect::Opened { account } = effect {
                     emit(account, Event::Opened);
                 }
-                if entry.sender == SenderId::OPERATOR {
+                if entry.sender.operates() {
                     emit(Party::HIDDEN.account, Event::Operated);
                 }
                 if let Some((account, event)) = account.zip(of_message(&entry, effect, labelled.take())) {

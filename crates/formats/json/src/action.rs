@@ -448,7 +448,7 @@ impl Action {
         })
     }
 
-    fn describe_operation(operation: &Operation, catalog: &Catalog) -> Result<Self> {
+    pub(crate) fn describe_operation(operation: &Operation, catalog: &Catalog) -> Result<Self> {
         Ok(match *operation {
             Operation::Onboard { public_key, weight } => {
                 Self::Onboard { public_key: Hex(public_key.0), weight }

@@ -3,10 +3,10 @@
 use serde::{Deserialize, Serialize};
 use tidewater_types::later::Delimited;
 use tidewater_types::units::Catalog;
-use tidewater_types::{AccountId, HolderId, PublicKey, SenderId, admin};
+use tidewater_types::{AccountId, Digest, HolderId, PublicKey, SenderId, admin, operators};
 use utoipa::ToSchema;
 
-use crate::{Decimal, Fate, Hex, Invalid, Key, Result};
+use crate::{Decimal, Fate, Hex, Invalid, Key, Label, OperatorKey, Proposal, Result, Role, each};
 
 /// A `reference` is the operator's own name for a payment, of 1 to 128 bytes. Each can be used once, for ever.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,6 +40,13 @@ pub enum Admin {
     AddOracle { public_key: Hex },
     /// Any but the last. `oracle` is its sender's number.
     RemoveOracle { oracle: u32 },
+    /// Adds a named operator key, or changes the terms of the one that has this name and public key. `daily_limit` is
+    /// what it may move in a UTC day with no second key.
+    SetOperatorKey { name: Label, public_key: Hex, roles: Vec<Role>, daily_limit: Decimal },
+    /// Ends a named key for good.
+    RemoveOperatorKey { sender: u32 },
+    /// Turns a proposal down, or takes it back.
+    DropProposal { id: Hex },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -66,6 +73,9 @@ pub enum AdminQuery {
     /// The last block in which a replaced key of the operator's may still have acted, under an earlier release.
     OldKeysUntil,
     Oracles,
+    OperatorKeys,
+    /// The payments that await a second key.
+    Proposals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -101,6 +111,12 @@ pub enum AdminAnswer {
     },
     Oracles {
         oracles: Vec<Oracle>,
+    },
+    OperatorKeys {
+        keys: Vec<OperatorKey>,
+    },
+    Proposals {
+        proposals: Vec<Proposal>,
     },
 }
 
@@ -163,6 +179,16 @@ impl Admin {
             Self::Restrict { holder, per_second } => A::Restrict { holder: HolderId(holder), per_second },
             Self::AddOracle { public_key } => A::AddOracle(Delimited(PublicKey(public_key.0))),
             Self::RemoveOracle { oracle } => A::RemoveOracle(Delimited(SenderId(oracle))),
+            Self::SetOperatorKey { name, public_key, ref roles, ref daily_limit } => {
+                A::SetOperatorKey(Delimited(operators::OperatorKey {
+                    name: name.0,
+                    public_key: PublicKey(public_key.0),
+                    roles: roles.iter().map(|&role| role.into()).collect(),
+                    daily_limit: daily_limit.money()?,
+                }))
+            }
+            Self::RemoveOperatorKey { sender } => A::RemoveOperatorKey(Delimited(SenderId(sender))),
+            Self::DropProposal { id } => A::DropProposal(Delimited(Digest(id.0))),
             Self::Disconnect { holder } => A::Disconnect { holder: HolderId(holder) },
         })
     }
@@ -195,6 +221,14 @@ impl From<admin::Admin> for Admin {
             A::Restrict { holder, per_second } => Self::Restrict { holder: holder.0, per_second },
             A::AddOracle(Delimited(public_key)) => Self::AddOracle { public_key: Hex(public_key.0) },
             A::RemoveOracle(Delimited(oracle)) => Self::RemoveOracle { oracle: oracle.0 },
+            A::SetOperatorKey(Delimited(key)) => Self::SetOperatorKey {
+                name: Label(key.name),
+                public_key: Hex(key.public_key.0),
+                roles: key.roles.into_iter().map(Into::into).collect(),
+                daily_limit: key.daily_limit.into(),
+            },
+            A::RemoveOperatorKey(Delimited(sender)) => Self::RemoveOperatorKey { sender: sender.0 },
+            A::DropProposal(Delimited(id)) => Self::DropProposal { id: Hex(id.0) },
             A::Disconnect { holder } => Self::Disconnect { holder: holder.0 },
         }
     }
@@ -209,6 +243,8 @@ impl From<AdminQuery> for admin::AdminQuery {
             AdminQuery::Payment { reference } => Self::Payment { reference },
             AdminQuery::Activity { since_ms } => Self::Activity { since: since_ms },
             AdminQuery::Oracles => Self::Oracles,
+            AdminQuery::OperatorKeys => Self::OperatorKeys,
+            AdminQuery::Proposals => Self::Proposals,
             AdminQuery::OldKeysUntil => Self::OldKeysUntil,
         }
     }
@@ -224,6 +260,8 @@ impl From<admin::AdminQuery> for AdminQuery {
             Q::Payment { reference } => Self::Payment { reference },
             Q::Activity { since } => Self::Activity { since_ms: since },
             Q::Oracles => Self::Oracles,
+            Q::OperatorKeys => Self::OperatorKeys,
+            Q::Proposals => Self::Proposals,
             Q::OldKeysUntil => Self::OldKeysUntil,
         }
     }
@@ -251,6 +289,10 @@ impl AdminAnswer {
                 reversed: payment.reversed.map(|height| height.0),
             },
             A::OldKeysUntil(height) => Self::OldKeysUntil { height: height.0 },
+            A::OperatorKeys(keys) => Self::OperatorKeys { keys: keys.iter().map(Into::into).collect() },
+            A::Proposals(all) => {
+                Self::Proposals { proposals: each(all, |it| Proposal::describe(it, catalog))? }
+            }
             A::Oracles(oracles) => {
                 let describe = |it: &admin::OracleView| Oracle {
                     sender: it.sender.0,

@@ -76,6 +76,9 @@ twins! {
     /// A traffic type with a guaranteed part of capacity.
     Class = wire::Class { Exit, Cancel, Make, Take }
 
+    /// What a named operator key may do.
+    Role = wire::operators::Role { Halts, Markets, Customers, Money }
+
     /// Why the engine rejected a message.
     Rejection = wire::Rejection {
         NotAuthorised,
@@ -99,6 +102,7 @@ twins! {
         Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
         TriggerReached, TooManyStops, NotLinkable,
         BadLeverage, BadTiers, MarginModeLocked, NotIsolated,
+        AwaitsApproval, UnknownProposal,
         #[serde(skip_deserializing)]
         Unknown,
     }

@@ -3,8 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::later::Delimited;
+use crate::operators::{OperatorKey, OperatorKeyView, Proposal};
 use crate::venue::Identity;
-use crate::{AccountId, Fate, Height, HolderId, Key, Money, PublicKey, SenderId, UnixMillis};
+use crate::{AccountId, Digest, Fate, Height, HolderId, Key, Money, PublicKey, SenderId, UnixMillis};
 
 /// The longest that a payment's reference may be. It may not be empty.
 pub const MAX_REFERENCE_BYTES: usize = 128;
@@ -38,6 +39,12 @@ pub enum Admin {
     AddOracle(Delimited<PublicKey>),
     /// Any but the last.
     RemoveOracle(Delimited<SenderId>),
+    /// Adds a named key, or changes the roles and the limit of the one that has this name and public key.
+    SetOperatorKey(Delimited<OperatorKey>),
+    /// For good.
+    RemoveOperatorKey(Delimited<SenderId>),
+    /// By its id.
+    DropProposal(Delimited<Digest>),
 }
 
 /// For the operator and the reader.
@@ -65,6 +72,8 @@ pub enum AdminQuery {
     /// there is none.
     OldKeysUntil,
     Oracles,
+    OperatorKeys,
+    Proposals,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,6 +85,8 @@ pub enum AdminAnswer {
     Activity(Vec<Activity>),
     OldKeysUntil(Height),
     Oracles(Vec<OracleView>),
+    OperatorKeys(Vec<OperatorKeyView>),
+    Proposals(Vec<Proposal>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -76,12 +76,19 @@ impl SenderId {
     /// Whether it is one of the venue's own roles, for which only a private gateway speaks.
     #[inline]
     pub fn is_privileged(self) -> bool {
-        matches!(self, Self::OPERATOR | Self::ORACLE | Self::READER)
+        self == Self::ORACLE || self.reads_all()
+    }
+
+    /// Whether it is the operator, or has the number of a [named key](crate::operators).
+    #[inline]
+    pub fn operates(self) -> bool {
+        self == Self::OPERATOR || crate::operators::NUMBERS.contains(&self.0)
     }
 
     /// Whether it may read every account and every block.
+    #[inline]
     pub fn reads_all(self) -> bool {
-        matches!(self, Self::OPERATOR | Self::READER)
+        self == Self::READER || self.operates()
     }
 }
 

@@ -27,6 +27,7 @@ pub mod link;
 pub mod login;
 pub mod machine;
 pub mod margin;
+pub mod operators;
 pub mod orders;
 pub mod outcome;
 pub mod packed;

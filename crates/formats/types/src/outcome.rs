@@ -160,6 +160,10 @@ pub enum Rejection {
     MarginModeLocked,
     #[error("the account has no isolated position in that market")]
     NotIsolated,
+    #[error("that is over this key's daily limit, so no money moves until a second key approves it")]
+    AwaitsApproval,
+    #[error("no proposal has that id: it was made, was dropped or has expired")]
+    UnknownProposal,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

@@ -219,6 +219,10 @@ impl<'a> Story<'a> {
             self.operate("another oracle", vec![operation])?;
             self.world.clients.register(1);
         }
+        for key in crate::clients::operators::keys(scenario) {
+            self.operate("a named operator key", vec![key.clone().into()])?;
+            self.world.clients.log_in(vec![key.public_key]);
+        }
         self.wait_for("the senders to log in", |world, _| world.clients.is_idle())?;
         let now_us = self.world.now_us();
         Traders::grants()
@@ -409,6 +413,7 @@ impl<'a> Story<'a> {
         coverage.add("isolated positions closed", witness.isolated_closed);
         let last_block = witness.newest;
         coverage.add("stops fired", witness.stops_fired);
+        coverage.add("payments approved", witness.approvals.count);
         let check = || {
             let (headers, blocks) = witness.finish()?;
             tidewater_check::check(&History {

@@ -14,10 +14,11 @@ use tidewater_types::delta::Differ;
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
 use tidewater_types::query::past::Cursor;
 use tidewater_types::vertex::{Gossip, Vertex};
-use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::{Epoch, GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId};
 
 use self::time::Time;
 use crate::MS;
+use crate::clients::operators::Approvals;
 use crate::node::EPOCH_MS;
 use crate::outcome::Coverage;
 use crate::proofs::Proofs;
@@ -49,6 +50,7 @@ pub struct Witness {
     /// Where each fill in those blocks is.
     pub fills: Vec<Cursor>,
     pub stops_fired: u64,
+    pub approvals: Approvals,
     /// Isolated positions that have been closed, also by force.
     pub isolated_closed: u64,
     /// Most replicas' clocks have been ahead, so the venue's may be.
@@ -81,6 +83,7 @@ impl Witness {
             newest: BlockHeader::default(),
             fills: Vec::new(),
             stops_fired: 0,
+            approvals: Approvals::default(),
             isolated_closed: 0,
             clock_may_lead: false,
             time: Time::default(),
@@ -149,6 +152,10 @@ impl Witness {
                         .records()
                         .filter(|it| matches!(it, Ok(Record::IsolatedMargin(it)) if it.0.margin.0 == 0));
                     self.isolated_closed += closed.count() as u64;
+                    // A later epoch may have undone blocks that were read here.
+                    if height.epoch() == Epoch(0) && self.failure.is_none() {
+                        self.failure = self.approvals.read(&block).err();
+                    }
                 }
                 height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())
             }

@@ -28,6 +28,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "limps",
         "one-way cuts",
         "outages of the store",
+        "payments approved",
         "power cuts",
         "random refusals",
         "reads of the store",

@@ -86,6 +86,14 @@ class Reader:
         """Those of the account's owner, if it has its own."""
         return (await self._ask("fees", account=account)).fees
 
+    async def operator_keys(self) -> list[views.OperatorKey]:
+        """The named operator keys, with those that were removed. Operator only."""
+        return _present((await self._ask("admin", about="operator_keys")).keys)
+
+    async def proposals(self) -> list[views.Proposal]:
+        """The payments that await a second key. Operator only."""
+        return _present((await self._ask("admin", about="proposals")).proposals)
+
     async def margin(self, account: int) -> views.Margin:
         """An account's margin, and each position's leverage and liquidation price."""
         return _present((await self._ask("margin", account=account)).margin)

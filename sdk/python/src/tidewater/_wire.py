@@ -60,6 +60,8 @@ class AnswerBody(Plain):
     candles: list[market.Candle] | None = None
     accounts: list[views.AccountSummary] | None = None
     details: outcomes.Details | None = None
+    keys: list[views.OperatorKey] | None = None
+    proposals: list[views.Proposal] | None = None
 
 
 class Hello(Tagged):

@@ -14,6 +14,7 @@ TimeInForce: TypeAlias = Literal[
 ]
 SelfTrade: TypeAlias = Literal["cancel_resting", "cancel_incoming", "cancel_both"]
 TrafficClass: TypeAlias = Literal["exit", "cancel", "make", "take"]
+Role: TypeAlias = Literal["halts", "markets", "customers", "money"]
 
 
 class _Tiny(Decimal):
@@ -471,6 +472,9 @@ class Admin(Tagged):
         "fund_insurance",
         "add_oracle",
         "remove_oracle",
+        "set_operator_key",
+        "remove_operator_key",
+        "drop_proposal",
     ]
     sender: int | UnsetType = UNSET
     holder: int | UnsetType = UNSET
@@ -485,10 +489,15 @@ class Admin(Tagged):
     to_insurance: bool | UnsetType = UNSET
     per_second: int | UnsetType | None = UNSET
     oracle: int | UnsetType = UNSET
+    name: str | UnsetType = UNSET
+    roles: list[Role] | UnsetType = UNSET
+    daily_limit: Decimal | UnsetType = UNSET
+    id: str | UnsetType = UNSET
 
     def __post_init__(self) -> None:
         self.deposit = UNSET if self.deposit is UNSET else _plain(self.deposit)
         self.amount = UNSET if self.amount is UNSET else _plain(self.amount)
+        self.daily_limit = UNSET if self.daily_limit is UNSET else _plain(self.daily_limit)
 
 
 Action: TypeAlias = (

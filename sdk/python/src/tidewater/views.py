@@ -3,7 +3,7 @@
 from decimal import Decimal
 
 from ._tagged import Plain
-from .actions import MarketSpec, Order, PerClass, Side, Tier
+from .actions import Action, MarketSpec, Order, PerClass, Role, Side, Tier
 from .actions import OrderName as OrderName
 
 
@@ -224,3 +224,23 @@ class MarketRisk(Plain):
     max_open_interest: Decimal
     cover: Decimal
     delisted: bool
+
+
+class OperatorKey(Plain):
+    sender: int
+    name: str
+    public_key: str
+    roles: list[Role]
+    daily_limit: Decimal
+    """What it may move in a UTC day with no second key."""
+    used_today: Decimal
+    removed: bool
+
+
+class Proposal(Plain):
+    """A payment that runs once another key executes the same `action`."""
+
+    id: str
+    by: int
+    expires_ms: int
+    action: Action

@@ -13,8 +13,8 @@ use tidewater_types::block::Record;
 use tidewater_types::query::past::{Cursor, MOST_ROWS, PastQuery, Span};
 use tidewater_types::{Action, Effect, Entry, Outcome, SenderId, UnixMillis};
 
-use super::past;
 use super::signers::Signers;
+use super::{named_keys, past};
 use crate::commands::table::{print_while_read, remark};
 use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
@@ -71,6 +71,7 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
     let (since, until) = (since.map_or(0, millis), until.map_or(UnixMillis::MAX, millis));
     let (activities, mut incomplete, signers) = activities(session, since, until).await?;
     let catalog = session.catalog().await?;
+    let mut named = Vec::new();
     let blocks = past::blocks(session, activities.iter().map(|it| it.height));
     let mut blocks = Box::pin(blocks.zip(stream::iter(&activities)));
     while let Some((block, activity)) = blocks.next().await {
@@ -80,18 +81,28 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
         };
         let mut in_force = activity.public_key;
         for record in block.records() {
-            let Record::Ran { entry: Entry { sender: SenderId::OPERATOR, key, action }, effect, .. } =
-                record?
-            else {
+            let Record::Ran { entry: Entry { sender, key, action }, effect, .. } = record? else {
                 continue;
             };
-            let by = signers.of(activity.height, in_force, &action, effect).map(|key| hex::encode(key.0));
+            let by = match sender {
+                SenderId::OPERATOR => {
+                    signers.of(activity.height, in_force, &action, effect).map(|key| hex::encode(key.0))
+                }
+                _ if sender.operates() => {
+                    // A venue that is yet to finish its upgrade has none, and cannot be asked.
+                    if named.is_empty() {
+                        named = session.sender.operator_keys().await?;
+                    }
+                    Some(named_keys::name_of(&named, sender))
+                }
+                _ => continue,
+            };
             let (time, newest) = (utc(activity.time), hex::encode(in_force.0));
             let what = json!(json::Action::describe(&action, &catalog).ok());
             let outcome = json::Outcome::describe(Outcome { height: activity.height, effect }, &catalog)?;
             let line = if session.venue.json {
                 let key = json::Key(key);
-                json!({ "time": time, "by": by, "in_force": newest, "key": key, "action": what, "outcome": outcome })
+                json!({ "time": time, "sender": sender, "by": by, "in_force": newest, "key": key, "action": what, "outcome": outcome })
                     .to_string()
             } else {
                 format!(
@@ -99,7 +110,7 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
                     outcome.height,
                     by.map_or_else(
                         || format!("an unknown key, with {newest:.16} in force"),
-                        |by| format!("{by:.16}")
+                        |by| if sender == SenderId::OPERATOR { format!("{by:.16}") } else { by }
                     ),
                     explain(&outcome.effect)
                 )

@@ -97,8 +97,11 @@ impl Access {
     }
 
     pub fn identity(&self, sender: SenderId) -> Option<Identity> {
-        let holder =
-            if sender == SenderId::READER { HolderId(sender.0) } else { self.senders.holder(sender)? };
+        let holder = match self.senders.holder(sender) {
+            None if sender == SenderId::READER => HolderId(sender.0),
+            None if self.is_named_operator(sender) => HolderId(SenderId::OPERATOR.0),
+            holder => holder?,
+        };
         Some(Identity { sender, holder })
     }
 
@@ -140,10 +143,14 @@ impl Access {
         let next_from =
             if sender == SenderId::OPERATOR { Key::new(now + OPERATOR_HANDOVER_MS, 0) } else { key };
         self.public_key(sender).into_iter().for_each(|old| self.registry.log_out(LoggedOut::Key(old)));
+        self.give_key(sender, public_key, next_from);
+        self.drop_proposals_of(sender);
+        Ok(())
+    }
+
+    pub(super) fn give_key(&mut self, sender: SenderId, public_key: PublicKey, next_from: Key) {
         self.registry.put(Fact::Login { public_key, sender });
         self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
-
-        Ok(())
     }
 
     /// For the key's minter and the operator. The key's grants stay listed, and give it nothing.
@@ -160,12 +167,16 @@ impl Access {
         if !is_minted || accounts.owns_any(agent) || (sender.0 != holder.0 && sender != SenderId::OPERATOR) {
             return Err(Rejection::NotAuthorised);
         }
-        if !self.registry.is_retired(agent) {
+        self.end_key(agent, public_key);
+        Ok(())
+    }
+
+    pub(super) fn end_key(&mut self, sender: SenderId, public_key: PublicKey) {
+        if !self.registry.is_retired(sender) {
             let credential = Credential { public_key, retired: true, next_from: Key::default() };
-            self.registry.put(Fact::Credential(agent, credential));
+            self.registry.put(Fact::Credential(sender, credential));
             self.registry.log_out(LoggedOut::Key(public_key));
             self.grants.versions.outdate_all();
         }
-        Ok(())
     }
 }

@@ -5,6 +5,7 @@ mod fees;
 mod grants;
 mod links;
 mod logins;
+mod operators;
 mod protection;
 mod registry;
 mod senders;
@@ -22,6 +23,7 @@ use self::due::TimerTurns;
 pub use self::grants::GrantTerms;
 use self::grants::Grants;
 use self::links::Links;
+use self::operators::Operator;
 use self::protection::Protectors;
 use self::registry::{Fact, Registry, Subject};
 use self::senders::Senders;
@@ -34,6 +36,7 @@ pub struct Access {
     senders: Senders,
     links: Links,
     protectors: Protectors,
+    operators: Table<Operator>,
 
     // State, by holder.
     fees: Table<HolderFees>,
@@ -55,6 +58,7 @@ impl Access {
         visit("senders", &mut self.senders.table);
         visit("links", &mut self.links.table);
         visit("protectors", &mut self.protectors.table);
+        visit("operators", &mut self.operators);
         visit("grants", &mut self.grants.table);
         visit("holder_fees", &mut self.fees);
         visit("registry", &mut self.registry.table);

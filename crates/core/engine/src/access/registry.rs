@@ -7,7 +7,9 @@ use std::hash::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::admin::{Activity, LoggedOut, Logout, Payment};
 use tidewater_types::login::Generation;
-use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::{
+    AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis, operators,
+};
 
 use crate::store::{Bits, Keyed, Row, Table};
 
@@ -89,7 +91,7 @@ pub struct Registry {
     frozen: BTreeSet<AccountId>,
     retired: BTreeSet<SenderId>,
     generations: BTreeMap<SenderId, Generation>,
-    /// The senders that have a credential, and may send.
+    /// Those in the table of senders that have a credential. A named operator key's messages always say their generation.
     rekeyed: Bits,
     pub restrictions: BTreeMap<HolderId, u32>,
     activity: BTreeMap<(UnixMillis, Height), PublicKey>,
@@ -110,7 +112,7 @@ impl Registry {
     /// Takes the place of any fact about the same subject.
     pub fn put(&mut self, fact: Fact) {
         if let Fact::Credential(sender, _) = fact
-            && sender != SenderId::READER
+            && sender.0 < operators::NUMBERS.start
         {
             self.rekeyed.insert(sender.0);
         }

@@ -29,6 +29,9 @@ pub(super) fn phase(admin: &Admin) -> Option<Phase> {
         | Admin::Restrict { .. }
         | Admin::AddOracle(_)
         | Admin::RemoveOracle(_)
+        | Admin::SetOperatorKey(_)
+        | Admin::RemoveOperatorKey(_)
+        | Admin::DropProposal(_)
         | Admin::Disconnect { .. } => None,
     }
 }
@@ -90,6 +93,16 @@ impl Engine {
                 return Ok(Effect::Registered { sender });
             }
             Admin::RemoveOracle(Delimited(oracle)) => self.markets.remove_oracle(oracle)?,
+            Admin::SetOperatorKey(Delimited(ref terms)) => {
+                return self.access.set_operator_key(key, terms).map(|sender| Effect::Registered { sender });
+            }
+            Admin::RemoveOperatorKey(Delimited(sender)) => self.access.remove_operator_key(sender)?,
+            Admin::DropProposal(Delimited(id)) => {
+                self.access
+                    .drop_proposal(id, self.clock.now())
+                    .then_some(())
+                    .ok_or(Rejection::UnknownProposal)?;
+            }
             Admin::Disconnect { holder } => {
                 self.check_customer(holder)?;
                 self.access.disconnect(holder);
@@ -121,7 +134,7 @@ impl Engine {
         if is_customer { Ok(()) } else { Err(Rejection::UnknownSender) }
     }
 
-    fn check_unpaid(&self, reference: &str) -> Result<(), Rejection> {
+    pub(super) fn check_unpaid(&self, reference: &str) -> Result<(), Rejection> {
         in_range((1..=MAX_REFERENCE_BYTES).contains(&reference.len()))?;
         if self.access.registry().payment(hash_of(reference)).is_some() {
             Err(Rejection::ReferenceUsed)
@@ -135,13 +148,15 @@ impl Engine {
         self.access.record_payment(hash_of(reference), payment);
     }
 
-    /// It works on a frozen account and while trading is stopped, which is when it is most needed.
-    fn reverse(&mut self, reference: Digest) -> Result<(), Rejection> {
+    pub(super) fn reversible(&self, reference: Digest) -> Result<(AccountId, Payment), Rejection> {
         let payment = self.access.registry().payment(reference).ok_or(Rejection::UnknownReference)?;
         let account = payment.account.ok_or(Rejection::UnknownReference)?;
-        if payment.reversed.is_some() {
-            return Err(Rejection::ReferenceUsed);
-        }
+        if payment.reversed.is_some() { Err(Rejection::ReferenceUsed) } else { Ok((account, payment)) }
+    }
+
+    /// It works on a frozen account and while trading is stopped, which is when it is most needed.
+    fn reverse(&mut self, reference: Digest) -> Result<(), Rejection> {
+        let (account, payment) = self.reversible(reference)?;
         self.check_free(account, payment.amount)?;
         self.ledger().pay_out(account, payment.amount, Cause::Reversal);
         self.access.record_payment(reference, Payment { reversed: Some(self.block.height()), ..payment });

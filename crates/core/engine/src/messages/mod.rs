@@ -19,6 +19,7 @@ mod orders;
 mod outcome;
 mod prefetch;
 mod queues;
+mod roles;
 
 use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
@@ -73,7 +74,7 @@ impl Engine {
         else {
             return tell(self.skip(routed));
         };
-        if entry.sender == SenderId::OPERATOR {
+        if entry.sender.operates() {
             self.access.note_activity(self.block.height(), self.clock.now());
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
@@ -132,10 +133,11 @@ impl Engine {
 
     #[inline(always)]
     pub(crate) fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
-        let verdict = match self.access.senders().check(entry.sender) {
-            Ok(()) => self.execute(entry, claim),
-            Err(rejection) => (None, Err(rejection)),
-        };
+        let verdict =
+            match self.access.senders().check(entry.sender).or_else(|_| self.check_named_operator(entry)) {
+                Ok(()) => self.execute(entry, claim),
+                Err(rejection) => (None, Err(rejection)),
+            };
         self.judge(entry, claim, verdict)
     }
 
@@ -226,8 +228,8 @@ impl Engine {
             Action::Prices(ref prices) if self.markets.is_oracle(sender) => {
                 (None, self.take_prices(entry, claim.gateway, prices))
             }
-            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
-            Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
+            Action::Operate(ref operation) => self.operate_as(sender, key, operation),
+            Action::Prices(_) => (None, Err(Rejection::NotAuthorised)),
         }
     }
 }

@@ -46,6 +46,12 @@ impl Engine {
                 AdminAnswer::Payment(self.access.registry().payment(hash_of(reference))?)
             }
             AdminQuery::Oracles => AdminAnswer::Oracles(self.oracles()),
+            AdminQuery::OperatorKeys => {
+                AdminAnswer::OperatorKeys(self.access.operator_keys(self.clock.now()))
+            }
+            AdminQuery::Proposals => {
+                AdminAnswer::Proposals(self.access.proposals(self.clock.now()).cloned().collect())
+            }
             AdminQuery::OldKeysUntil => AdminAnswer::OldKeysUntil(self.access.old_keys_until()?),
             AdminQuery::Activity { since } => {
                 // A page ends between two milliseconds, so that the next can start from a time.

@@ -235,7 +235,7 @@ fn the_engine_agrees_with_the_reference_model() {
         RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
         RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
         Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
-        BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin \
+        BadLeverage BadTiers MarginModeLocked NotIsolated IsolatedMargin AwaitsApproval UnknownProposal \
         Labelled Band Lacking PriceRefused Transfer Refused Pulled Cut Overloaded \
         FiredFilled FiredOpen FiredWaiting FiredLapsed FiredRejected RemovedPair RemovedEntry RemovedExpired TriggerReached NotLinkable";
     for kind in wanted.split_whitespace() {

@@ -31,6 +31,7 @@ pub struct Traffic {
     huge: bool,
     /// Accounts have leverage, fees and supervisors of their own, and markets have tiers.
     has_own_terms: bool,
+    has_named_operators: bool,
     marks: Vec<u32>,
     /// The first, and up to three that follow the traders.
     oracles: Vec<SenderId>,
@@ -58,6 +59,7 @@ impl Traffic {
             now: START,
             huge,
             has_own_terms: !seed.is_multiple_of(3),
+            has_named_operators: seed % 5 == 4,
             marks,
             oracles: [1]
                 .into_iter()
@@ -93,7 +95,8 @@ impl Traffic {
 
     pub fn tick(&mut self) -> u64 {
         let step = self.rng.random_range(0..200);
-        let step = self.mostly(step, &[3_000, 3_000, 9_990, 12_000, 31_000, 3_600_000]);
+        let longest = if self.has_named_operators { 13 * 3_600_000 } else { 3_600_000 };
+        let step = self.mostly(step, &[3_000, 3_000, 9_990, 12_000, 31_000, longest]);
         self.now += step;
         self.mostly(self.now, &[0])
     }
@@ -355,6 +358,37 @@ impl Traffic {
         }
     }
 
+    /// Few payments, so that they meet their proposals.
+    fn named_operators_message(&mut self) -> (SenderId, Action) {
+        use operators::Role::*;
+        let named = SenderId(operators::NUMBERS.start + self.pick(&[0, 0, 1, 1, 2, 3]));
+        let payment =
+            Operation::Deposit { account: AccountId(0), amount: self::Money(self.pick(&[300, 2000])) };
+        let (sender, operation) = match self.rng.random_range(0..40) {
+            0..8 => {
+                let number = self.rng.random_range(0..4);
+                let terms = operators::OperatorKey {
+                    name: (number % 3).to_string().parse().unwrap(),
+                    public_key: public_key(self.mostly(18 + number, &[0, 2])),
+                    roles: (0..4).map(|_| self.pick(&[Halts, Markets, Customers, Money, Money])).collect(),
+                    daily_limit: self::Money(self.pick(&[-1, 0, 900, 900, 900, 10_000, i128::MAX])),
+                };
+                (self.mostly(SenderId::OPERATOR, &[named]), terms.into())
+            }
+            8 if self.one_in(2) => (
+                SenderId::OPERATOR,
+                Operation::Admin(admin::Admin::RemoveOperatorKey(later::Delimited(named))),
+            ),
+            9..11 => {
+                let id = later::Delimited(operators::Proposal::id_of(&payment));
+                (named, Operation::Admin(admin::Admin::DropProposal(id)))
+            }
+            11..28 => (self.mostly(named, &[SenderId::OPERATOR]), payment),
+            _ => (named, self.operation()),
+        };
+        (sender, Action::Operate(operation.into()))
+    }
+
     fn label(&mut self) -> Label {
         self.pick(&["a", "b", "é"]).parse().unwrap()
     }
@@ -501,6 +535,7 @@ impl Traffic {
             _ if self.has_own_terms && self.one_in(if self.made.len() < 40 { 2 } else { 14 }) => {
                 self.own_terms(trader, account)
             }
+            _ if self.has_named_operators && self.one_in(12) => self.named_operators_message(),
             _ if !self.made.is_empty() && self.one_in(6) => self.stop(trader, account),
             _ if self.one_in(150) => (trader, Action::PreventSelfTrades(later::Delimited(self.one_in(2)))),
             45..52 => {

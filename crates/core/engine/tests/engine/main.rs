@@ -14,6 +14,7 @@ mod generate;
 mod labels;
 mod links;
 mod money;
+mod operators;
 mod pages;
 mod reference;
 mod reopening;

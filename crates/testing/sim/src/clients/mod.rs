@@ -4,6 +4,7 @@
 mod audience;
 mod failover;
 mod leverage;
+pub mod operators;
 mod traders;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -87,7 +88,7 @@ pub struct Clients {
     subscribers: Vec<Subscriber>,
     failovers: Vec<Failover>,
     pings: u32,
-    registered: u32,
+    registered: Vec<PublicKey>,
     retries: BTreeSet<(Micros, Ticket)>,
     retry_us: Micros,
     /// The newest epoch, and the venue's clock in it less the world's.
@@ -118,7 +119,7 @@ impl Clients {
             subscribers: Subscriber::all(scenario),
             failovers: Failover::all(scenario),
             pings: 0,
-            registered: SenderId::ORACLE.0 + 1,
+            registered: (0..=SenderId::ORACLE.0).map(public_key).collect(),
             retries: BTreeSet::new(),
             retry_us: scenario.beat_us(),
             clock_ms: (Epoch(0), EPOCH_MS),
@@ -132,18 +133,21 @@ impl Clients {
 
     /// Logs in this many more senders, now and on every later connection.
     pub fn register(&mut self, senders: u32) {
-        for (gateway, place) in
-            self.gateways().flat_map(|gateway| (0..senders).map(move |place| (gateway, place)))
-        {
-            self.call(gateway, Call::LogIn(public_key(self.registered + place)));
+        let first = self.registered.len() as u32;
+        self.log_in(Vec::from_iter((first..first + senders).map(public_key)));
+    }
+
+    pub fn log_in(&mut self, keys: Vec<PublicKey>) {
+        for gateway in self.gateways() {
+            keys.iter().for_each(|&key| self.call(gateway, Call::LogIn(key)));
         }
-        self.registered += senders;
+        self.registered.extend(keys);
     }
 
     /// Whether every sender is logged in everywhere, and every request has had its final reply.
     pub fn is_idle(&self) -> bool {
         let idle = |desk: &Desk| desk.open.is_empty() && desk.queries.is_empty();
-        self.desks.iter().all(|desk| desk.senders.len() == self.registered as usize && idle(desk))
+        self.desks.iter().all(|desk| desk.senders.len() == self.registered.len() && idle(desk))
     }
 
     pub fn have_seen(&self, height: Height) -> bool {
@@ -155,7 +159,7 @@ impl Clients {
         self.desk(gateway).connection = Some(ConnectionId(self.serial.into()));
         self.call(gateway, Call::Open);
         self.call(gateway, Call::Request(Request::Extend));
-        (0..self.registered).for_each(|place| self.call(gateway, Call::LogIn(public_key(place))));
+        self.registered.clone().into_iter().for_each(|key| self.call(gateway, Call::LogIn(key)));
     }
 
     pub fn disconnected(&mut self, at_us: Micros, gateway: GatewayId) {

@@ -12,7 +12,7 @@ use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::{Clients, leverage, public_key};
+use super::{Clients, leverage, operators, public_key};
 use crate::Random;
 use crate::scenario::{Profile, Scenario, pick};
 
@@ -50,6 +50,7 @@ pub struct Traders {
     flooded: Option<u32>,
     price: u32,
     has_more_oracles: bool,
+    has_named_operators: bool,
     /// Orders that may still rest.
     orders: Vec<(SenderId, Key)>,
     next_us: Micros,
@@ -69,6 +70,7 @@ impl Traders {
             flooded: profile.is_overloaded_storm(scenario.seed).then_some(0),
             price: FIRST_PRICE,
             has_more_oracles: Self::more_oracles(scenario).next().is_some(),
+            has_named_operators: operators::keys(scenario).next().is_some(),
             orders: Vec::new(),
             next_us: now_us,
             next_flood_us: now_us,
@@ -232,6 +234,9 @@ impl Traders {
     }
 
     fn action(&mut self, key: Key) -> (SenderId, Action) {
+        if self.has_named_operators && self.random.random_ratio(1, 12) {
+            return operators::action(&mut self.random);
+        }
         let account = self.random.random_range(0..ACCOUNTS);
         let (owner, agent) = (SenderId(OWNERS.start + account), SenderId(AGENTS.start + account));
         let trader = pick(&mut self.random, &[owner, agent]);

@@ -251,10 +251,7 @@ impl Exchange {
                 ensure(self.oracles.contains_key(&sender), NotAuthorised)?;
                 return self.take_prices(&prices, block::OrderRef { sender, key });
             }
-            Action::Operate(operation) => {
-                ensure(sender.0 == 0, NotAuthorised)?;
-                return self.operate(*operation, key, concerned);
-            }
+            Action::Operate(operation) => return self.operate_as(entry, *operation, concerned),
             _ => unreachable!(),
         }
         Ok(Effect::Done)
@@ -262,6 +259,7 @@ impl Exchange {
 
     fn register(&mut self, public_key: PublicKey, holder: u32) -> Result<Effect, Rejection> {
         ensure(self.senders.iter().all(|&(known, _)| known != public_key), AlreadyExists)?;
+        ensure(!self.operators.has(public_key), AlreadyExists)?;
         self.senders.push((public_key, HolderId(holder)));
         Ok(Effect::Registered { sender: SenderId(self.senders.len() as u32 - 1) })
     }
@@ -279,7 +277,7 @@ impl Exchange {
         self.policy.weights.dedup();
     }
 
-    fn operate(
+    pub fn operate(
         &mut self,
         operation: Operation,
         key: Key,

@@ -10,6 +10,7 @@ mod arrival;
 mod labels;
 mod leverage;
 mod markets;
+mod operators;
 mod oracles;
 mod orders;
 mod pledges;
@@ -56,6 +57,7 @@ struct Exchange {
     senders: Vec<(PublicKey, HolderId)>,
     /// With whether each counts yet.
     oracles: BTreeMap<SenderId, bool>,
+    operators: operators::Operators,
     policy: Policy,
     markets: Vec<Market>,
     accounts: Vec<Account>,
@@ -314,7 +316,11 @@ impl Reference {
     fn run(&mut self, routed @ Routed { entry, .. }: &Routed) {
         let name = name(entry);
         let mut account = None;
-        let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
+        let known = match entry.action {
+            Action::Operate(_) if self.exchange.operators.key(entry.sender).is_some() => Ok(()),
+            _ => self.exchange.check_sender(entry.sender),
+        };
+        let result = known.and_then(|()| match entry.action {
             Action::PlaceStop(ref stop) => {
                 account = Some(stop.0.order.account);
                 self.place_stop(entry, &stop.0)

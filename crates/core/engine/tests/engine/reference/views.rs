@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::*;
 use tidewater_types::risk::MarketRisk;
@@ -27,6 +28,15 @@ impl Reference {
             (Query::Markets, Answer::Markets(self.audit().markets)),
             (Query::Audit, if asker.0 == 0 { Answer::Audit(self.audit()) } else { forbidden.clone() }),
         ];
+        for (query, answer) in [
+            (AdminQuery::OperatorKeys, AdminAnswer::OperatorKeys(exchange.operator_keys())),
+            (AdminQuery::Proposals, AdminAnswer::Proposals(exchange.proposals())),
+        ] {
+            answers.push((
+                Query::Admin(query),
+                if asker.0 == 0 { Answer::Admin(answer) } else { forbidden.clone() },
+            ));
+        }
         for market in exchange.market_ids() {
             answers.push((Query::Book { market, depth: u16::MAX }, Answer::Book(self.book(market))));
             answers.push((Query::Market(MarketQuery::Depth { market }), Answer::Market(self.depth(market))));

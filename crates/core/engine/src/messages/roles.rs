@@ -1,0 +1,109 @@
+//! What a [named operator key](tidewater_types::operators) may do, and when it needs a second.
+
+use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
+use tidewater_types::operators::{Proposal, Role};
+use tidewater_types::risk::Control;
+use tidewater_types::{Action, Entry, Key, Money, Rejection, SenderId};
+
+use super::admin::hash_of;
+use super::outcome::Verdict;
+use crate::Engine;
+
+/// `None` if it is for the operator's own key alone. Whoever chooses keys or oracles can do everything, and a leap of the
+/// clock would renew every limit.
+fn roles_for(operation: &Operation) -> Option<&'static [Role]> {
+    use {Admin as A, Control as C, Operation as O};
+    Some(match operation {
+        O::Halt { .. } | O::Resume { .. } | O::ReduceOnly(_) => &[Role::Halts],
+        O::Control(C::StopTrading | C::StartTrading | C::Reopen { .. }) => &[Role::Halts],
+        O::ListMarket(_) | O::SetTiers(_) | O::SetCapacity { .. } | O::SetBudgets(_) => &[Role::Markets],
+        O::Control(C::SetTerms { .. } | C::Delist { .. }) => &[Role::Markets],
+        O::Onboard { .. } | O::SetWeight { .. } | O::SetFees(_) => &[Role::Customers],
+        O::Admin(A::Freeze { .. } | A::Restrict { .. } | A::Disconnect { .. }) => &[Role::Customers],
+        O::OpenAccount { deposit, .. }
+        | O::Admin(A::OpenAccount { deposit, .. } | A::Enrol { deposit, .. }) => {
+            if deposit.0 == 0 {
+                &[Role::Customers]
+            } else {
+                &[Role::Customers, Role::Money]
+            }
+        }
+        O::Deposit { .. } | O::FundInsurance { .. } | O::Admin(A::DropProposal(_)) => &[Role::Money],
+        O::Admin(A::Credit { .. } | A::Reverse { .. } | A::PayFees { .. } | A::FundInsurance { .. }) => {
+            &[Role::Money]
+        }
+        O::Control(C::SetClock) | O::Admin(A::ReplaceKey { .. } | A::AddOracle(_) | A::RemoveOracle(_)) => {
+            return None;
+        }
+        O::Admin(A::SetOperatorKey(_) | A::RemoveOperatorKey(_)) => return None,
+    })
+}
+
+impl Engine {
+    /// For a sender that is not in the table of senders. Only a named key's operation may run.
+    #[cold]
+    pub(super) fn check_named_operator(&self, entry: &Entry) -> Result<(), Rejection> {
+        let is_known =
+            matches!(entry.action, Action::Operate(_)) && self.access.is_named_operator(entry.sender);
+        if is_known { Ok(()) } else { Err(Rejection::UnknownSender) }
+    }
+
+    #[inline(never)]
+    pub(super) fn operate_as(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Verdict {
+        let now = self.clock.now();
+        let used = match self.clear(sender, operation) {
+            Ok(used) => used,
+            Err(rejection) => return (None, Err(rejection)),
+        };
+        let verdict = self.operate(key, operation);
+        if verdict.1.is_ok() {
+            // Whoever has made the payment, it must not be approved again.
+            if self.access.proposals(now).next().is_some() {
+                self.access.drop_proposal(Proposal::id_of(operation), now);
+            }
+            used.into_iter().for_each(|amount| self.access.use_limit(sender, amount, now));
+        }
+        verdict
+    }
+
+    /// Returns how much of its daily limit the sender uses, if the operation succeeds.
+    fn clear(&mut self, sender: SenderId, operation: &Operation) -> Result<Option<Money>, Rejection> {
+        if sender == SenderId::OPERATOR {
+            return Ok(None);
+        }
+        if !roles_for(operation).is_some_and(|roles| self.access.has_roles(sender, roles)) {
+            return Err(Rejection::NotAuthorised);
+        }
+        let amount = self.amount_moved_by(operation)?;
+        (amount.0 > 0)
+            .then(|| self.access.clear_payment(sender, (operation, amount), self.clock.now()))
+            .transpose()
+    }
+
+    /// It fails for a payment that has been made or names nothing, so that nobody is asked to approve one.
+    fn amount_moved_by(&self, operation: &Operation) -> Result<Money, Rejection> {
+        use {Admin as A, Operation as O};
+        match *operation {
+            O::OpenAccount { owner, deposit } => self.access.senders().check(owner).map(|()| deposit),
+            O::Deposit { account, amount } => self.accounts.owner(account).map(|_| amount),
+            O::FundInsurance { amount } => Ok(amount),
+            O::Admin(A::Enrol { ref public_key, deposit, ref reference, .. }) => {
+                self.access.check_unused(public_key).and(self.check_unpaid(reference)).map(|()| deposit)
+            }
+            O::Admin(A::OpenAccount { owner, deposit, ref reference }) => {
+                self.check_unpaid(reference).and(self.access.senders().check(owner)).map(|()| deposit)
+            }
+            O::Admin(A::Credit { account, amount, ref reference }) => {
+                self.check_unpaid(reference).and(self.accounts.owner(account)).map(|_| amount)
+            }
+            O::Admin(
+                A::PayFees { amount, ref reference, .. } | A::FundInsurance { amount, ref reference },
+            ) => self.check_unpaid(reference).map(|()| amount),
+            O::Admin(A::Reverse { ref reference }) => {
+                self.reversible(hash_of(reference)).map(|it| it.1.amount)
+            }
+            _ => Ok(Money(0)),
+        }
+    }
+}

@@ -1,0 +1,145 @@
+//! Named operator keys. Nothing is ever forgotten: what a key has used is added up from all that it has paid.
+
+use tidewater_types::Rejection::*;
+use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
+use tidewater_types::later::Delimited;
+use tidewater_types::operators::{OperatorKey, OperatorKeyView, Proposal, Role};
+use tidewater_types::risk::Control;
+use tidewater_types::*;
+
+use super::{Exchange, ensure};
+
+const FIRST: u32 = 4_000_000_000;
+const DAY: u64 = 24 * 3_600_000;
+
+#[derive(Clone, Default)]
+pub struct Operators {
+    /// With the message that set each.
+    keys: Vec<(OperatorKey, Key)>,
+    removed: Vec<SenderId>,
+    paid_alone: Vec<(SenderId, u64, i128)>,
+    proposals: Vec<Proposal>,
+}
+
+impl Operators {
+    pub fn key(&self, sender: SenderId) -> Option<&OperatorKey> {
+        Some(&self.keys.get(sender.0.checked_sub(FIRST)? as usize)?.0)
+    }
+
+    pub fn has(&self, public_key: PublicKey) -> bool {
+        self.keys.iter().any(|it| it.0.public_key == public_key)
+    }
+}
+
+impl Exchange {
+    pub fn operator_keys(&self) -> Vec<OperatorKeyView> {
+        let view = |(sender, (key, _)): (SenderId, &(OperatorKey, Key))| OperatorKeyView {
+            sender,
+            key: key.clone(),
+            used_today: Money(self.used_today(sender)),
+            removed: self.operators.removed.contains(&sender),
+        };
+        (FIRST..).map(SenderId).zip(&self.operators.keys).map(view).collect()
+    }
+
+    pub fn proposals(&self) -> Vec<Proposal> {
+        let mut open = self.operators.proposals.clone();
+        open.retain(|it| it.expires >= self.now);
+        open.sort_by_key(|it| it.by);
+        open
+    }
+
+    fn used_today(&self, sender: SenderId) -> i128 {
+        let todays =
+            self.operators.paid_alone.iter().filter(|it| it.0 == sender && it.1 / DAY == self.now / DAY);
+        todays.map(|it| it.2).sum()
+    }
+
+    pub fn operate_as(
+        &mut self,
+        &Entry { sender, key, .. }: &Entry,
+        operation: Operation,
+        concerned: &mut Option<AccountId>,
+    ) -> Result<Effect, Rejection> {
+        let alone = if sender.0 == 0 { 0 } else { self.paid_alone(sender, &operation)? };
+        let effect = match operation.clone() {
+            Operation::Admin(Admin::SetOperatorKey(Delimited(terms))) => self.set_operator_key(terms, key)?,
+            Operation::Admin(Admin::RemoveOperatorKey(Delimited(sender))) => {
+                self.operators.key(sender).ok_or(UnknownSender)?;
+                self.operators.removed.push(sender);
+                self.operators.proposals.retain(|it| it.by != sender);
+                Effect::Done
+            }
+            Operation::Admin(Admin::DropProposal(Delimited(id))) => {
+                ensure(self.proposals().iter().any(|it| it.id == id), UnknownProposal)?;
+                self.operators.proposals.retain(|it| it.id != id);
+                Effect::Done
+            }
+            other => self.operate(other, key, concerned)?,
+        };
+        self.operators.proposals.retain(|it| it.operation != operation);
+        self.operators.paid_alone.extend((alone > 0).then_some((sender, self.now, alone)));
+        Ok(effect)
+    }
+
+    fn paid_alone(&mut self, sender: SenderId, operation: &Operation) -> Result<i128, Rejection> {
+        use Operation::*;
+        let terms = self.operators.key(sender).ok_or(NotAuthorised)?;
+        let has = |role| terms.roles.contains(&role) && !self.operators.removed.contains(&sender);
+        let (is_allowed, Money(amount)) = match *operation {
+            Halt { .. } | Resume { .. } | ReduceOnly(_) => (has(Role::Halts), Money(0)),
+            Control(self::Control::SetTerms { .. } | self::Control::Delist { .. }) => {
+                (has(Role::Markets), Money(0))
+            }
+            Control(control) => (has(Role::Halts) && control != self::Control::SetClock, Money(0)),
+            ListMarket(_) | SetTiers(_) | SetCapacity { .. } | SetBudgets(_) => {
+                (has(Role::Markets), Money(0))
+            }
+            Onboard { .. } | SetWeight { .. } | SetFees(_) => (has(Role::Customers), Money(0)),
+            OpenAccount { deposit, .. } => {
+                (has(Role::Customers) && (deposit.0 == 0 || has(Role::Money)), deposit)
+            }
+            Deposit { amount, .. } | FundInsurance { amount } => (has(Role::Money), amount),
+            Admin(ref admin) => (has(Role::Money) && matches!(admin, self::Admin::DropProposal(_)), Money(0)),
+        };
+        ensure(is_allowed, NotAuthorised)?;
+        match *operation {
+            OpenAccount { owner, .. } => self.check_sender(owner)?,
+            Deposit { account, .. } => _ = self.owner(account)?,
+            _ => {}
+        }
+        let proposer = self.proposals().into_iter().find(|it| it.operation == *operation).map(|it| it.by);
+        if amount <= 0 || proposer.is_some_and(|by| by != sender) {
+            return Ok(0);
+        }
+        if self.used_today(sender).checked_add(amount).is_some_and(|all| all <= terms.daily_limit.0) {
+            return Ok(amount);
+        }
+        if proposer.is_none() {
+            let (id, expires) = (Proposal::id_of(operation), self.now.saturating_add(DAY));
+            self.operators.proposals.push(Proposal { id, by: sender, expires, operation: operation.clone() });
+        }
+        Err(AwaitsApproval)
+    }
+
+    fn set_operator_key(&mut self, mut terms: OperatorKey, key: Key) -> Result<Effect, Rejection> {
+        ensure(terms.daily_limit.0 >= 0, OutOfRange)?;
+        terms.roles.sort();
+        terms.roles.dedup();
+        let namesake = self.operator_keys().into_iter().find(|it| it.key.name == terms.name && !it.removed);
+        let operators = &mut self.operators;
+        let Some(OperatorKeyView { sender, key: old, .. }) = namesake else {
+            let is_a_senders = self.senders.iter().any(|it| it.0 == terms.public_key);
+            ensure(!is_a_senders && !operators.has(terms.public_key), AlreadyExists)?;
+            operators.keys.push((terms, key));
+            return Ok(Effect::Registered { sender: SenderId(FIRST + operators.keys.len() as u32 - 1) });
+        };
+        let row = &mut operators.keys[(sender.0 - FIRST) as usize];
+        ensure(old.public_key == terms.public_key, AlreadyExists)?;
+        ensure(row.1 <= key, Superseded)?;
+        operators.proposals.retain(|it| it.by != sender || terms.roles.contains(&Role::Money));
+        *row = (terms, key);
+        Ok(Effect::Registered { sender })
+    }
+}
