@@ -3,9 +3,9 @@
 use tidewater_types::margin::Tier;
 use tidewater_types::{Money, Price};
 
-use crate::assert_says;
 use crate::cli::run;
 use crate::support::{ALICE, Venue};
+use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
@@ -31,8 +31,15 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     ok("operator reduce-only M");
     assert_says(priced("tickers"), "reduce-only");
     assert_says(ok("markets"), "20,5:4,50:2");
-    priced("place sell 1 M 105");
+    priced("place sell 1 M 105 --expires-in 3600");
     ok("grant bob --supervisor");
+    for (line, word) in [
+        ("account", "(supervisor)"),
+        ("orders --json", "expires_ms"),
+        ("history orders --json", "expires_ms\":1"),
+    ] {
+        eventually(line, async || ok(line).contains(word)).await;
+    }
     assert_says(ok("cancel-all --account 0 --as bob --json"), r#""orders":1"#);
     assert_says(rejected("withdraw 1 --as bob"), "no authority");
 

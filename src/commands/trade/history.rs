@@ -117,7 +117,8 @@ pub fn remark_if(incomplete: bool) {
 }
 
 pub fn utc(time_ms: u64) -> String {
-    Timestamp::from_millisecond(time_ms as i64).map_or(time_ms.to_string(), |time| format!("{time:.3}"))
+    Timestamp::from_millisecond(time_ms.try_into().unwrap_or(i64::MAX))
+        .map_or(time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
 pub fn parse_time(text: &str) -> Result<u64, jiff::Error> {
@@ -153,11 +154,12 @@ pub fn show_orders(Page { rows, more, incomplete }: Page<OrderRow>) -> io::Resul
             OrderState::Rejected { reason } => format!("rejected: {}", word(reason)),
             status => tag(status),
         };
+        let expires = placed.order.as_ref().and_then(|it| it.expires_ms).map(utc).unwrap_or_default();
         let [market, side, price, size] = placed.order.map_or_else(Default::default, super::stops::columns);
         let (cursor, key) = (placed.cursor.0.to_string(), placed.name.key.0.to_string());
-        [cursor, utc(placed.time_ms), key, market, side, price, size, placed.filled.0, status]
+        [cursor, utc(placed.time_ms), key, market, side, price, size, placed.filled.0, status, expires]
     };
-    let head = ["cursor", "time", "key", "market", "side", "price", "size", "filled", "status"];
+    let head = ["cursor", "time", "key", "market", "side", "price", "size", "filled", "status", "expires"];
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
 }
 

@@ -32,7 +32,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::Margin { margin } => super::margin::show(margin),
         Answer::Account { account } => show_account(account),
         Answer::OpenOrders { orders, .. } => table(
-            ["key", "sender", "market", "side", "price", "remaining", "reduce only", "label"],
+            ["key", "sender", "market", "side", "price", "remaining", "reduce only", "label", "expires"],
             orders.into_iter().map(|open| {
                 let (key, sender) = (open.order.key.0.to_string(), open.order.sender.to_string());
                 [
@@ -44,6 +44,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
                     open.remaining.0,
                     open.reduce_only.to_string(),
                     open.label.map(|label| label.0.to_string()).unwrap_or_default(),
+                    open.expires_ms.map(super::history::utc).unwrap_or_default(),
                 ]
             }),
         ),
@@ -229,7 +230,11 @@ fn show_account(account: Account) -> io::Result<()> {
     if !account.grants.is_empty() {
         print("")?;
         let rows = account.grants.into_iter().map(|grant| {
-            let markets = if grant.markets.is_empty() { "all".into() } else { grant.markets.join(",") };
+            let markets = match grant.markets[..] {
+                _ if grant.supervisor => "(supervisor)".into(),
+                [] => "all".into(),
+                _ => grant.markets.join(","),
+            };
             [grant.agent.to_string(), markets, grant.expires_ms.map_or("never".into(), |ms| ms.to_string())]
         });
         table(["agent", "markets", "expires (Unix ms)"], rows)?;

@@ -49,13 +49,25 @@ pub fn columns(order: json::Order) -> [String; 4] {
 pub fn show_stops(stops: Vec<WaitingStop>) -> io::Result<()> {
     let row = |WaitingStop { name, order, awaits_entry, .. }| {
         let (reduce_only, label) = (order.reduce_only.to_string(), order.label.map(|it| it.0.to_string()));
+        let expires = order.expires_ms.map(super::history::utc).unwrap_or_default();
         let ([market, side, price, size], awaits) =
             (columns(order), if awaits_entry { "entry" } else { "mark" });
         let (key, sender) = (name.key.0.to_string(), name.sender.to_string());
-        [key, sender, market, side, price, size, reduce_only, awaits.into(), label.unwrap_or_default()]
+        [
+            key,
+            sender,
+            market,
+            side,
+            price,
+            size,
+            reduce_only,
+            awaits.into(),
+            label.unwrap_or_default(),
+            expires,
+        ]
     };
     table(
-        ["key", "sender", "market", "side", "price", "size", "reduce only", "awaits", "label"],
+        ["key", "sender", "market", "side", "price", "size", "reduce only", "awaits", "label", "expires"],
         stops.into_iter().map(row),
     )
 }

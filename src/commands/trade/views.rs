@@ -199,8 +199,8 @@ async fn block(session: Session, height: Option<u64>) -> anyhow::Result<()> {
 }
 
 async fn orders(session: Session, account: AccountId) -> anyhow::Result<()> {
-    let orders = session.sender.labelled_orders(account).await?;
-    present(&session, query::Answer::LabelledOrders { height: Height(0), orders, more: false }).await
+    let orders = session.sender.full_open_orders(account).await?;
+    present(&session, query::Answer::FullOpenOrders { height: Height(0), orders, more: false }).await
 }
 
 async fn accounts(session: Session) -> anyhow::Result<()> {

@@ -9,7 +9,8 @@ use tidewater_types::label::LabelledOrder;
 use tidewater_types::margin::MarginView;
 use tidewater_types::operators::{OperatorKeyView, Proposal};
 use tidewater_types::query::{
-    AccountSummary, AccountView, Answer, BookView, FullMarket, MarketView, OpenOrder, Query, QueryError,
+    AccountSummary, AccountView, Answer, BookView, FullAccount, FullMarket, FullOpenOrder, MarketView,
+    OpenOrder, Query, QueryError,
 };
 use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::stops::WaitingStop;
@@ -80,6 +81,11 @@ impl Sender {
         ask!(self, Query::Account { account }, Answer::Account(view) => view)
     }
 
+    /// With which of its agents are supervisors.
+    pub async fn full_account(&self, account: AccountId) -> Result<FullAccount, Error> {
+        ask!(self, Query::FullAccount { account }, Answer::FullAccount(it) => *it)
+    }
+
     /// Those of the account's owner, if it has its own.
     pub async fn fees(&self, account: AccountId) -> Result<Option<FeeRates>, Error> {
         ask!(self, Query::Fees { account }, Answer::Fees(fees) => fees)
@@ -97,11 +103,16 @@ impl Sender {
 
     /// Likewise, with each order's label and what it has filled.
     pub async fn labelled_orders(&self, account: AccountId) -> Result<Vec<LabelledOrder>, Error> {
-        let mut all: Vec<LabelledOrder> = Vec::new();
+        Ok(self.full_open_orders(account).await?.into_iter().map(|it| it.order).collect())
+    }
+
+    /// Likewise, with each order's expiry too.
+    pub async fn full_open_orders(&self, account: AccountId) -> Result<Vec<FullOpenOrder>, Error> {
+        let mut all: Vec<FullOpenOrder> = Vec::new();
         loop {
-            let query = Query::LabelledOrders { account, after: all.last().map(|it| it.open.order) };
+            let query = Query::FullOpenOrders { account, after: all.last().map(|it| it.order.open.order) };
             let (page, more) =
-                ask!(self, query, Answer::LabelledOrders { orders, more, .. } => (orders, more))?;
+                ask!(self, query, Answer::FullOpenOrders { orders, more, .. } => (orders, more))?;
             all.extend(page);
             if !more {
                 return Ok(all);

@@ -10,7 +10,7 @@ use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::market::FundingRate;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::stops::{Fired, Trigger};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, Size, UnixMillis};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -44,6 +44,9 @@ pub struct Placed {
     /// Of a stop. The index stores it apart, so that other orders keep their layout.
     #[borsh(skip)]
     pub trigger: Option<Trigger>,
+    /// Likewise.
+    #[borsh(skip)]
+    pub expires: Option<UnixMillis>,
 }
 
 impl Placed {
@@ -104,7 +107,14 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 let order = PastOrder { name, order, filled: Size(0), status };
                 emit(
                     order.order.account,
-                    Event::Placed(Placed { order, resting, label: None, after: None, trigger: None }),
+                    Event::Placed(Placed {
+                        order,
+                        resting,
+                        label: None,
+                        after: None,
+                        trigger: None,
+                        expires: None,
+                    }),
                 );
             }
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
@@ -163,5 +173,9 @@ fn of_message(
     };
     let order = PastOrder { name: OrderRef { sender, key }, order, filled, status };
     let (after, trigger) = (action.predecessor(), action.stop().map(|stop| stop.trigger));
-    Some(Event::Placed(Placed { order, resting, label, after, trigger }))
+    let expires = match action {
+        Action::PlaceUntil(it) => Some(it.0.expires),
+        _ => action.stop().and_then(|stop| stop.expires),
+    };
+    Some(Event::Placed(Placed { order, resting, label, after, trigger, expires }))
 }

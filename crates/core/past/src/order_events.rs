@@ -7,10 +7,10 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashSet;
-use tidewater_types::AccountId;
 use tidewater_types::block::{Block, OrderRef};
 use tidewater_types::query::past::{PastFill, Row};
 use tidewater_types::stops::{Fired, Trigger};
+use tidewater_types::{AccountId, UnixMillis};
 
 use crate::activity::{Activity, Doing};
 use crate::lists::{List, Lists, spot};
@@ -22,6 +22,7 @@ pub enum OrderEvent {
     /// It rested or waited, and has filled, fired, been cut or ended.
     Changed(OrderRef),
     Stop(Placed, Trigger),
+    Expiring(Placed, Option<Trigger>, UnixMillis),
 }
 
 impl OrderEvent {
@@ -29,6 +30,7 @@ impl OrderEvent {
         match self {
             Self::Placed(placed) => Some(placed),
             Self::Stop(placed, trigger) => Some(Placed { trigger: Some(trigger), ..placed }),
+            Self::Expiring(placed, trigger, at) => Some(Placed { trigger, expires: Some(at), ..placed }),
             Self::Changed(_) => None,
         }
     }
@@ -36,6 +38,9 @@ impl OrderEvent {
     #[inline]
     fn of(event: Event) -> Option<Self> {
         match event {
+            Event::Placed(placed) if let Some(at) = placed.expires => {
+                Some(Self::Expiring(placed, placed.trigger, at))
+            }
             Event::Placed(placed) if let Some(trigger) = placed.trigger => Some(Self::Stop(placed, trigger)),
             Event::Placed(placed) => Some(Self::Placed(placed)),
             Event::Fill(PastFill { order: Some(name), is_maker: true, .. })

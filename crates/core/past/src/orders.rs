@@ -69,7 +69,11 @@ impl Index {
         let mut changes = Changes::new(&self.lists, account, (first, 0));
         let full = |row: Row<Placed>| {
             let Row { cursor, time, item: state } = changes.state(row)?;
-            io::Result::Ok(Row { cursor, time, item: FullOrder { state, trigger: row.item.trigger } })
+            io::Result::Ok(Row {
+                cursor,
+                time,
+                item: FullOrder { state, trigger: row.item.trigger, expires: row.item.expires },
+            })
         };
         let mut rows: Vec<_> = rows.into_iter().map(full).collect::<Result<_, _>>()?;
         sweeps::end_dead(&self.lists, account, first..=self.last(), &mut rows)?;

@@ -5,7 +5,7 @@ use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::{self, AccountView, BookView, FullMarket, MarketView, PositionView};
 use tidewater_types::units::Catalog;
-use tidewater_types::{Height, Price, venue};
+use tidewater_types::{Height, Price, SenderId, venue};
 use utoipa::ToSchema;
 
 use crate::{
@@ -190,6 +190,9 @@ pub struct Grant {
     /// Empty for all markets.
     pub markets: Vec<String>,
     pub expires_ms: Option<u64>,
+    /// The agent cannot trade, but may cancel any order and revoke other agents. Left out if false.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub supervisor: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -202,6 +205,8 @@ pub struct OpenOrder {
     pub reduce_only: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub label: Option<Label>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub expires_ms: Option<u64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -270,7 +275,10 @@ impl Answer {
                 more: *more,
             },
             A::Book(book) => Self::Book { book: Book::describe(book, catalog)? },
-            A::Account(account) => Self::Account { account: Account::describe(account, catalog)? },
+            A::Account(account) => Self::Account { account: Account::describe(account, &[], catalog)? },
+            A::FullAccount(it) => {
+                Self::Account { account: Account::describe(&it.view, &it.supervisors, catalog)? }
+            }
             A::OpenOrders { orders, more } => Self::OpenOrders {
                 orders: each(orders, |open| OpenOrder::describe(open, catalog))?,
                 more: *more,
@@ -288,12 +296,15 @@ impl Answer {
                 Self::FillHistory { fill_history: Page::describe(page, catalog, FillRow::describe)? }
             }
             A::LabelledOrders { orders, more, .. } | A::WorkingOrders { orders, more, .. } => {
-                let describe = |it: &LabelledOrder| {
-                    OpenOrder::describe(&it.open, catalog)
-                        .map(|open| OpenOrder { label: it.label.map(Label), ..open })
-                };
-                Self::OpenOrders { orders: each(orders, describe)?, more: *more }
+                Self::OpenOrders {
+                    orders: each(orders, |it| OpenOrder::describe_full(it, None, catalog))?,
+                    more: *more,
+                }
             }
+            A::FullOpenOrders { orders, more, .. } => Self::OpenOrders {
+                orders: each(orders, |it| OpenOrder::describe_full(&it.order, it.expires, catalog))?,
+                more: *more,
+            },
             A::Accounts { accounts, more } => {
                 let summary = |it: &query::AccountSummary| AccountSummary {
                     id: it.id.0,
@@ -306,15 +317,15 @@ impl Answer {
             &A::Usage(usage) => Self::Usage { usage: usage.into() },
             A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },
             A::Past(PastAnswer::Orders(page)) => {
-                let page = page.clone().map(|order| (order, None, None));
+                let page = page.clone().map(|order| (order, None, None, None));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
             A::Past(PastAnswer::LabelledOrders(page)) => {
-                let page = page.clone().map(|(order, label)| (order, label, None));
+                let page = page.clone().map(|(order, label)| (order, label, None, None));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
             A::Past(PastAnswer::FullOrders(page)) => {
-                let page = page.clone().map(|it| (it.order, it.label, it.trigger));
+                let page = page.clone().map(|it| (it.order, it.label, it.trigger, it.expires));
                 Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
             }
             A::Fees(fees) => Self::Fees { fees: fees.map(Into::into) },
@@ -410,10 +421,15 @@ impl Book {
 }
 
 impl Account {
-    pub fn describe(view: &AccountView, catalog: &Catalog) -> Result<Self> {
+    pub fn describe(view: &AccountView, supervisors: &[SenderId], catalog: &Catalog) -> Result<Self> {
         let grant = |grant: &query::GrantView| -> Result<_> {
             let markets = each(&grant.markets, |&market| catalog.symbol(market))?;
-            Ok(Grant { agent: grant.agent.0, markets, expires_ms: grant.expires })
+            Ok(Grant {
+                agent: grant.agent.0,
+                markets,
+                expires_ms: grant.expires,
+                supervisor: supervisors.contains(&grant.agent),
+            })
         };
         Ok(Self {
             id: view.id.0,
@@ -451,7 +467,12 @@ impl OpenOrder {
             remaining: Decimal(spec.format_lots(open.remaining.0)),
             reduce_only: open.reduce_only,
             label: None,
+            expires_ms: None,
         })
+    }
+
+    fn describe_full(it: &LabelledOrder, expires_ms: Option<u64>, catalog: &Catalog) -> Result<Self> {
+        Ok(Self { label: it.label.map(Label), expires_ms, ..Self::describe(&it.open, catalog)? })
     }
 }
 

@@ -199,13 +199,12 @@ impl FillRow {
     }
 }
 
+/// The last is its expiry.
+type WithTerms = (PastOrder, Option<Label>, Option<Trigger>, Option<u64>);
+
 impl OrderRow {
     pub(crate) fn describe(
-        &Row { cursor, time, item: (item, label, trigger) }: &Row<(
-            PastOrder,
-            Option<Label>,
-            Option<Trigger>,
-        )>,
+        &Row { cursor, time, item: (item, label, trigger, expires_ms) }: &Row<WithTerms>,
         catalog: &Catalog,
     ) -> Result<Self> {
         let status = match item.status {
@@ -222,7 +221,7 @@ impl OrderRow {
             (Err(_), OrderStatus::Rejected(_)) => (None, "0".into()),
             (spec, _) => {
                 let order = Order::describe_with(&item.order, trigger, label, catalog)?;
-                (Some(order), spec?.format_lots(item.filled.0))
+                (Some(Order { expires_ms, ..order }), spec?.format_lots(item.filled.0))
             }
         };
         Ok(Self {

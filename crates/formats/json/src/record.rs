@@ -149,6 +149,8 @@ pub enum Record {
         order: Order,
         effect: Effect,
         waits_again: bool,
+        /// What its grant's largest order kept out of `order`.
+        withheld: Decimal,
     },
 }
 
@@ -363,6 +365,7 @@ impl Record {
                 order: Order::describe_with(&it.order, Some(it.trigger), it.label, catalog)?,
                 effect: Effect::describe(it.effect, catalog)?,
                 waits_again: it.waits_again,
+                withheld: Decimal(catalog.spec(it.order.market)?.format_lots(it.withheld.0)),
             },
             R::Capacity { per_s } => Self::Capacity { per_s },
             R::IsolatedMargin(it) => Self::IsolatedMargin {

@@ -302,11 +302,11 @@ impl Query {
             Self::Book { ref market, depth } => {
                 Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
             }
-            Self::Account { account } => Q::Account { account: AccountId(account) },
+            Self::Account { account } => Q::FullAccount { account: AccountId(account) },
             Self::Fees { account } => Q::Fees { account: AccountId(account) },
             Self::Margin { account } => Q::Margin { account: AccountId(account) },
             Self::OpenOrders { account, after } => {
-                Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
+                Q::FullOpenOrders { account: AccountId(account), after: after.map(Into::into) }
             }
             Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
             Self::Stops { account, after } => {
@@ -372,11 +372,12 @@ impl Query {
             Q::Fate { key } => Self::Fate { key: Key(key) },
             Q::Markets | Q::FullMarkets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
-            Q::Account { account } => Self::Account { account: account.0 },
+            Q::Account { account } | Q::FullAccount { account } => Self::Account { account: account.0 },
             Q::Fees { account } => Self::Fees { account: account.0 },
             Q::Margin { account } => Self::Margin { account: account.0 },
             Q::OpenOrders { account, after }
             | Q::LabelledOrders { account, after }
+            | Q::FullOpenOrders { account, after }
             | Q::WorkingOrders { account, after } => {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }

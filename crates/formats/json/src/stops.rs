@@ -81,7 +81,10 @@ impl WaitingStop {
     pub(crate) fn describe(stop: &stops::WaitingStop, catalog: &Catalog) -> Result<Self> {
         Ok(Self {
             name: stop.name.into(),
-            order: Order::describe_with(&stop.order, Some(stop.trigger), stop.label, catalog)?,
+            order: Order {
+                expires_ms: stop.expires,
+                ..Order::describe_with(&stop.order, Some(stop.trigger), stop.label, catalog)?
+            },
             awaits_entry: stop.awaits_entry,
             filled: Decimal(catalog.spec(stop.order.market)?.format_lots(stop.filled.0)),
         })

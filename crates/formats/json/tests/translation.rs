@@ -156,7 +156,10 @@ proptest! {
                         prop_assert!(resolve(&json!(described)).is_err_and(|why| why.contains("names a quote")));
                         return Ok(());
                     }
-                    Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } => Query::LabelledOrders { account, after },
+                    Query::OpenOrders { account, after } | Query::WorkingOrders { account, after } | Query::LabelledOrders { account, after } => {
+                        Query::FullOpenOrders { account, after }
+                    }
+                    Query::Account { account } => Query::FullAccount { account },
                     Query::Past(PastQuery::Orders { account, span } | PastQuery::LabelledOrders { account, span }) => {
                         Query::Past(PastQuery::FullOrders { account, which: tidewater_types::query::past::Which::All, span })
                     }

@@ -100,6 +100,15 @@ pub enum Query {
     Fees {
         account: AccountId,
     },
+    /// As `Account`, and says which agents are supervisors.
+    FullAccount {
+        account: AccountId,
+    },
+    /// As `LabelledOrders`, with each order's expiry.
+    FullOpenOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
 }
 
 impl Query {
@@ -175,6 +184,12 @@ pub enum Answer {
         more: bool,
     },
     Fees(Option<crate::fees::FeeRates>),
+    FullAccount(Box<FullAccount>),
+    FullOpenOrders {
+        height: Height,
+        orders: Vec<FullOpenOrder>,
+        more: bool,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -246,6 +261,19 @@ pub struct AccountView {
     pub open_orders: u32,
     pub positions: Vec<PositionView>,
     pub grants: Vec<GrantView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullAccount {
+    pub view: AccountView,
+    /// In order.
+    pub supervisors: Vec<SenderId>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct FullOpenOrder {
+    pub order: LabelledOrder,
+    pub expires: Option<UnixMillis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

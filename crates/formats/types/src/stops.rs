@@ -116,6 +116,7 @@ pub struct WaitingStop {
     pub awaits_entry: bool,
     /// By earlier firings.
     pub filled: Size,
+    pub expires: Option<UnixMillis>,
 }
 
 /// A stop fired. Its fills come before this.
@@ -130,6 +131,8 @@ pub struct Fired {
     pub effect: Effect,
     /// What it has not filled is a waiting stop again.
     pub waits_again: bool,
+    /// What its grant's largest order kept out of `order`.
+    pub withheld: Size,
 }
 
 impl Fired {
@@ -139,7 +142,7 @@ impl Fired {
             Effect::Placed { filled, resting, .. } => (filled, resting),
             _ => Default::default(),
         };
-        let unfilled = Size(self.order.size.0.saturating_sub(filled.0));
+        let unfilled = Size(self.order.size.0.saturating_sub(filled.0).saturating_add(self.withheld.0));
         match self.effect {
             _ if self.waits_again => (filled, unfilled, OrderStatus::WAITING),
             _ if resting.0 > 0 => (filled, resting, OrderStatus::Open),

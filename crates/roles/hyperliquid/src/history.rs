@@ -330,7 +330,7 @@ fn shown_open(order: Standing) -> Shown {
     (order, OrderStatus::Open, order.name.key.created())
 }
 
-pub fn shown(FullOrder { state, trigger }: FullOrder) -> Shown {
+pub fn shown(FullOrder { state, trigger, .. }: FullOrder) -> Shown {
     let (past, is_triggered) = (state.order, trigger.is_some() && state.order.status == OrderStatus::Open);
     let order =
         Standing::of(past.name, &past.order, state.label).with(past.filled, state.unfilled, state.inherited);

@@ -208,7 +208,7 @@ fn plainly(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> Reply 
                 query: Query::Past(PastQuery::OrderStates { account, which, span }),
             }) {
                 Reply::Answer { id, answer: Answer::Past(PastAnswer::OrderStates(page)) } => {
-                    let page = page.map(|state| FullOrder { state, trigger: None });
+                    let page = page.map(|state| FullOrder { state, trigger: None, expires: None });
                     Reply::Answer { id, answer: Answer::Past(PastAnswer::FullOrders(page)) }
                 }
                 other => other,

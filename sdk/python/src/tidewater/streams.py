@@ -149,6 +149,8 @@ class Fired(Tagged):
     effect: Effect
     waits_again: bool
     """What it has not filled is a waiting stop again."""
+    withheld: Decimal
+    """What its grant's largest order kept out of `order`."""
 
 
 class Labelled(Tagged):

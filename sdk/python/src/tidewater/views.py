@@ -50,6 +50,8 @@ class Authority(Plain):
     agent: int
     markets: list[str]
     expires_ms: int | None
+    supervisor: bool = False
+    """The agent cannot trade, but may cancel any order and revoke other agents."""
 
 
 class Account(Plain):
@@ -116,6 +118,7 @@ class OpenOrder(Plain):
     remaining: Decimal
     reduce_only: bool
     label: str | None = None
+    expires_ms: int | None = None
 
 
 class WaitingStop(Plain):

@@ -15,6 +15,7 @@ async def test_an_isolated_position_gets_margin_and_gives_it_back(client: tw.Cli
     await operator.execute(actions.SetTiers(market, [actions.Tier(D(3), 2)]))
     await operator.execute(actions.SetFees(ann.id, actions.FeeRates(0, 0)))
     await ann.execute(actions.GrantSupervisor(hers, bob.id))
+    assert [grant.supervisor for grant in (await ann.account(hers)).grants] == [True]
     assert await bob.fees(hers) == actions.FeeRates(0, 0)
 
     refused = await effect(ann, tw.SetLeverage(hers, market, 999, isolated=True))

@@ -56,6 +56,10 @@ impl Expiries {
 }
 
 impl Books {
+    pub fn expiry(&self, order: OrderRef) -> Option<UnixMillis> {
+        self.expiries.table.by_id(order).map(|it| it.at)
+    }
+
     /// For an order that has just run, whether it rests, waits or neither.
     #[cold]
     pub fn expire_at(&mut self, order: OrderRef, at: UnixMillis) {

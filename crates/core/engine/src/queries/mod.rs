@@ -10,8 +10,8 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::market::{COUNTED_LEVELS, CountedLevel, Depth, MarketAnswer, MarketQuery};
 use tidewater_types::query::{
-    AccountSummary, AccountView, Answer, Audit, BookView, FullMarket, MOST_WORKING_ORDERS, MarketView,
-    OpenOrder, PositionView, Query, QueryError,
+    AccountSummary, AccountView, Answer, Audit, BookView, FullAccount, FullMarket, FullOpenOrder,
+    MOST_WORKING_ORDERS, MarketView, OpenOrder, PositionView, Query, QueryError,
 };
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Fate, MarketId, Money, Order, SenderId, Side, Size};
@@ -34,6 +34,12 @@ impl Engine {
             Query::Account { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
+            Query::FullAccount { account } => self.check_reader(asker, account).map(|()| {
+                let supervisors = self.access.grants().supervisors(account).collect();
+                Answer::FullAccount(
+                    FullAccount { view: self.account_view(asker, account), supervisors }.into(),
+                )
+            }),
             Query::Margin { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Margin(self.margin_view(account)))
             }
@@ -44,6 +50,14 @@ impl Engine {
             Query::LabelledOrders { account, after } => self.check_reader(asker, account).map(|()| {
                 let (orders, more) = self.labelled_orders(account, after);
                 Answer::LabelledOrders { height: self.block.parent().height, orders, more }
+            }),
+            Query::FullOpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
+                let (orders, more) = self.labelled_orders(account, after);
+                let full = |order: LabelledOrder| FullOpenOrder {
+                    order,
+                    expires: self.books.expiry(order.open.order),
+                };
+                Answer::FullOpenOrders { height, orders: orders.into_iter().map(full).collect(), more }
             }),
             Query::WorkingOrders { account, after } => self.check_reader(asker, account).and_then(|()| {
                 let queued = self.queued_replaces(asker, account)?;

@@ -3,6 +3,7 @@
 use tidewater_engine::limits::EXPIRED_PER_BLOCK;
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::orders::{Expiring, Placement};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
@@ -37,4 +38,18 @@ fn no_order_fills_and_no_stop_fires_after_its_time() {
     assert_eq!(open_orders(&venue, ann.1).len(), EXPIRED_PER_BLOCK + 1);
     venue.seal();
     assert_eq!(open_orders(&venue, ann.1).len(), 1);
+}
+
+#[test]
+fn an_open_order_shows_its_expiry() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(10_000 * DOLLAR);
+    venue.seal();
+    let (order, expires) = (post_only(account, Buy, 1, 9_990), venue.now + 100);
+    let placement = Placement { order, after: None, deadline: None };
+    venue.send(owner, Expiring { placement, label: None, expires }.into());
+    venue.send(owner, Action::Place(order));
+    let answer = venue.engine.query(owner, &Query::FullOpenOrders { account, after: None });
+    let Some(Answer::FullOpenOrders { orders, .. }) = answer else { panic!("{answer:?}") };
+    assert_eq!(Vec::from_iter(orders.iter().map(|it| it.expires)), [Some(expires), None]);
 }

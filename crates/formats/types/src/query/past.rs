@@ -173,7 +173,7 @@ pub enum PastQuery {
         tag: Option<u32>,
         span: Span,
     },
-    /// As `OrderStates`, with each stop's trigger.
+    /// As `OrderStates`, with each stop's trigger and each order's expiry.
     FullOrders {
         account: AccountId,
         which: Which,
@@ -345,6 +345,7 @@ pub struct FullOrder {
     pub state: OrderState,
     /// Of a stop, as it was sent.
     pub trigger: Option<crate::stops::Trigger>,
+    pub expires: Option<UnixMillis>,
 }
 
 impl std::ops::Deref for FullOrder {

@@ -127,7 +127,7 @@ fn sizes(reduce_only: bool) -> [Size; 2] {
     let after = Some(Predecessor::Amend(Key([1; 16])));
     let state =
         OrderState { order, label: None, unfilled: Size(6), changed: START, after, inherited: Size(4) };
-    [Standing::of_open(open).size, shown(FullOrder { state, trigger: None }).0.size]
+    [Standing::of_open(open).size, shown(FullOrder { state, trigger: None, expires: None }).0.size]
 }
 
 #[test]

@@ -31,7 +31,8 @@ fn waiting(sender: SenderId) -> (Script, Entry) {
 fn fire(script: &mut Script, at_us: Micros, entry: &Entry) {
     let (Stop { order, trigger, label, .. }, effect) =
         (stop(), Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(0) });
-    let fired = Fired { name: name(entry), order, trigger, label, effect, waits_again: false };
+    let fired =
+        Fired { name: name(entry), order, trigger, label, effect, waits_again: false, withheld: Size(0) };
     script.record(next(at_us), Record::Fired(Delimited(fired.into())));
 }
 
@@ -70,6 +71,33 @@ fn a_cancelled_stop_neither_waits_nor_fires() {
     let (mut script, _) = waiting(MAKER);
     script.run(2 * T, MAKER, CANCEL_ALL, SWEPT);
     script.breaks(CancelMissed);
+}
+
+#[test]
+fn a_stop_that_its_grant_cut_waits_again_with_all_that_did_not_fill() {
+    for whole_position in [false, true] {
+        let cancelled = |size| {
+            let (mut script, mut stop, market) = (Script::new(), stop(), MarketId(0));
+            (stop.order.size, stop.trigger.whole_position) =
+                (Size(if whole_position { 0 } else { 10 }), whole_position);
+            let entry = script.run(T, AGENT, stop.into(), Effect::Done);
+            let fired = Fired {
+                name: name(&entry),
+                order: Order { size: Size(4), ..stop.order },
+                trigger: stop.trigger,
+                label: None,
+                effect: Effect::Placed { market, filled: Size(3), resting: Size(0) },
+                waits_again: true,
+                withheld: Size(6),
+            };
+            script.record(next(2 * T), Record::Fired(Delimited(fired.into())));
+            let effect = Effect::Cancelled { market: Some(market), size: Size(size) };
+            script.run(3 * T, AGENT, Action::Cancel { order: entry.key }, effect);
+            script
+        };
+        cancelled(7).holds();
+        cancelled(1).breaks(CancelMissed);
+    }
 }
 
 #[test]

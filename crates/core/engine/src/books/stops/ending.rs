@@ -124,6 +124,7 @@ impl Books {
                 label: self.labels.of(name),
                 awaits_entry: stage == Stage::AwaitsEntry,
                 filled,
+                expires: self.expiry(name),
             }
         });
         (shown.by_ref().take(PAGE).collect(), shown.next().is_some())

@@ -184,6 +184,7 @@ impl Trading<'_> {
                 label,
                 effect,
                 waits_again,
+                withheld: Size(size.0 - order.size.0),
             }))));
         }
         self.books.conclude_label(name);

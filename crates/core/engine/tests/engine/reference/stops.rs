@@ -463,6 +463,7 @@ impl Reference {
                 label: self.labels.get(&name).copied(),
                 effect,
                 waits_again,
+                withheld: Size(lots - order.size.0),
             };
             exchange.records.push(Record::Fired(Delimited(fired.into())));
         }
@@ -503,7 +504,15 @@ impl Reference {
                 });
             }
             let (label, awaits_entry) = (self.labels.get(&name).copied(), stop.stage == Stage::AwaitsEntry);
-            WaitingStop { name, order, trigger, label, awaits_entry, filled: Size(stop.filled) }
+            WaitingStop {
+                name,
+                order,
+                trigger,
+                label,
+                awaits_entry,
+                filled: Size(stop.filled),
+                expires: self.expiry_of(name),
+            }
         };
         self.exchange
             .stops_by(|it| (it.order.account == account).then_some(it.name))

@@ -45,6 +45,17 @@ impl Reference {
             let if_allowed =
                 |answer| if exchange.may_read(asker, account) { answer } else { forbidden.clone() };
             answers.push((Query::Account { account }, if_allowed(Answer::Account(self.account(account)))));
+            let view = self.account(account);
+            let supervisors = view
+                .grants
+                .iter()
+                .map(|it| it.agent)
+                .filter(|&it| exchange.supervises(account, it))
+                .collect();
+            answers.push((
+                Query::FullAccount { account },
+                if_allowed(Answer::FullAccount(FullAccount { view, supervisors }.into())),
+            ));
             let margin = Answer::Margin(exchange.margin_view(account, Height(self.height)));
             answers.push((Query::Margin { account }, if_allowed(margin)));
             let (height, stops) = (Height(self.height), self.stops_of(account));
@@ -63,6 +74,10 @@ impl Reference {
             }
         }
         answers
+    }
+
+    pub fn expiry_of(&self, name: block::OrderRef) -> Option<u64> {
+        self.exchange.expiries.iter().find(|it| it.1 == name).map(|it| it.0)
     }
 
     fn risk(&self, id: MarketId) -> MarketRisk {

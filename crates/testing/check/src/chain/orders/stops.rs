@@ -36,7 +36,7 @@ impl Orders<'_> {
 
     pub(super) fn stop_fired(
         &mut self,
-        &Fired { name, order, trigger, effect, waits_again, .. }: &Fired,
+        &Fired { name, order, trigger, effect, waits_again, withheld, .. }: &Fired,
     ) -> io::Result<()> {
         self.check_authority(name, order.account);
         let Some(stop) = self.remove(name)?.filter(|it| it.is_stop) else {
@@ -51,7 +51,7 @@ impl Orders<'_> {
             (Size(0), Size(0))
         };
         if waits_again {
-            let left = order.size.0.saturating_sub(filled.0);
+            let left = order.size.0.saturating_add(withheld.0).saturating_sub(filled.0);
             let size = if trigger.whole_position && filled.0 > 0 { left } else { stop.size.min(left) };
             self.resting.insert(name, Resting { size, ..stop });
         } else if resting.0 > 0 {
