@@ -6,7 +6,7 @@ mod market_maker;
 
 use clap::Parser;
 use serde_json::json;
-use tidewater_client::Sender;
+use tidewater_client::{Client, Options, Sender};
 use tidewater_cluster::Target;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::{Action, Effect, GatewayId, Money, NodeId, ReplicaId, Side, Size, TimeInForce};
@@ -66,6 +66,22 @@ async fn the_market_maker_quotes_on_and_counts_every_fill() {
     stop.send(()).unwrap();
     assert_eq!(maker.await.unwrap().unwrap(), lots);
     assert_maker_holds(&venue, lots).await;
+
+    // Cancel on disconnect, for a client that lives on while its only gateway dies.
+    let mut options = Options::from_cluster(venue.cluster.file()).unwrap();
+    options.gateways = vec![options.gateways.remove(3)];
+    let alone = Client::connect(options).await.unwrap().login(venue.key("alice")).await.unwrap();
+    _ = alone.cancel_on_disconnect(std::time::Duration::from_secs(2)).await;
+    eventually("a quote under the switch", async || {
+        let fate = alone.execute(order(ALICE, Side::Buy, MARK - 10, TimeInForce::PostOnly)).await;
+        fate.is_ok_and(|outcome| matches!(outcome.effect, Effect::Placed { .. }))
+    })
+    .await;
+    venue.cluster.kill(Target::Gateway(ReplicaId(3))).unwrap();
+    // Her reads reflect her own outcomes, and so all before them.
+    let elsewhere = venue.login("alice", 2).await;
+    elsewhere.execute(Action::Protect(None)).await.unwrap();
+    eventually("the quote to go", async || elsewhere.account(ALICE).await.unwrap().open_orders == 0).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -95,6 +95,9 @@ pub enum Command {
         /// Disarm the switch
         #[arg(long, conflicts_with = "seconds")]
         off: bool,
+        /// Cancel on disconnect: keep sending it until this program ends, or can no longer reach the venue
+        #[arg(long, conflicts_with_all = ["off", "key"])]
+        renew: bool,
         #[command(flatten)]
         sending: Sending,
     },
@@ -372,6 +375,13 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
         }
         Command::CancelAll { account, market, agent: Some(agent), .. } => {
             Action::CancelAll { account, market, agent: Some(session.sender_number(&agent).await?) }
+        }
+        Command::DeadMan { seconds: Some(seconds), renew: true, .. } => {
+            session.sender.cancel_on_disconnect(std::time::Duration::from_secs(seconds.into())).await?;
+            crate::commands::table::remark(format_args!(
+                "Your orders last until {seconds} s after this program ends."
+            ));
+            return std::future::pending().await;
         }
         Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
         Command::Grant { agent, on, supervisor: true, .. } => {

@@ -9,6 +9,7 @@ mod chains;
 mod client;
 mod clock;
 mod connection;
+mod disconnect;
 mod error;
 mod fate;
 mod keeper;

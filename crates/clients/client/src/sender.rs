@@ -15,6 +15,7 @@ use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::chains::{cancel_of, cancelled, is_gone};
+use crate::disconnect::{Switch, may_rest};
 use crate::fate::{Explained, Tracker, may_pass};
 use crate::link::lock;
 use crate::{Client, Failure};
@@ -24,11 +25,12 @@ pub struct Sender {
     client: Client,
     identity: Identity,
     pauses: Arc<Mutex<[Option<Pause>; Class::ALL.len()]>>,
+    pub(crate) switch: Arc<Switch>,
 }
 
 impl Sender {
     pub(crate) fn new(client: Client, identity: Identity) -> Self {
-        Self { client, identity, pauses: Arc::default() }
+        Self { client, identity, pauses: Arc::default(), switch: Arc::default() }
     }
 
     pub fn id(&self) -> SenderId {
@@ -77,7 +79,7 @@ impl Sender {
         fates
     }
 
-    /// Sends a message under a fresh key. It waits only for room in the window.
+    /// Sends a message under a fresh key. It waits only for room in the window, and as [`Self::cancel_on_disconnect`] says.
     pub async fn submit(&self, action: Action) -> Pending {
         self.start(None, false, action).await
     }
@@ -94,10 +96,17 @@ impl Sender {
     }
 
     async fn start(&self, key: Option<Key>, is_resent: bool, action: Action) -> Pending {
+        let needs_cover = !is_resent && may_rest(&action);
         let window = action.class().map_or(Class::ALL.len(), |class| class as usize);
         let room = self.client.shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
-        let key = key.unwrap_or_else(|| self.client.fresh_key());
+        let any_key = || key.unwrap_or_else(|| self.client.fresh_key());
+        let Some(key) = (if needs_cover { self.covered_key(key).await } else { Some(any_key()) }) else {
+            return Pending {
+                key: any_key(),
+                task: tokio::spawn(async { Err(Failure::Refused(Refusal::Unavailable)) }),
+            };
+        };
         let shared = self.client.shared.clone();
         let is_stop = action.stop().is_some();
         let (is_order, old) =

@@ -414,6 +414,7 @@ impl<'a> Story<'a> {
         let last_block = witness.newest;
         coverage.add("stops fired", witness.stops_fired);
         coverage.add("payments approved", witness.approvals.count);
+        coverage.add("dead-man switches fired", witness.switch.times_fired);
         let check = || {
             let (headers, blocks) = witness.finish()?;
             tidewater_check::check(&History {

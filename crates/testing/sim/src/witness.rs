@@ -19,6 +19,7 @@ use tidewater_types::{Epoch, GatewayId, Height, Incarnation, Micros, NodeId, QUO
 use self::time::Time;
 use crate::MS;
 use crate::clients::operators::Approvals;
+use crate::clients::switches::Switch;
 use crate::node::EPOCH_MS;
 use crate::outcome::Coverage;
 use crate::proofs::Proofs;
@@ -51,6 +52,7 @@ pub struct Witness {
     pub fills: Vec<Cursor>,
     pub stops_fired: u64,
     pub approvals: Approvals,
+    pub switch: Switch,
     /// Isolated positions that have been closed, also by force.
     pub isolated_closed: u64,
     /// Most replicas' clocks have been ahead, so the venue's may be.
@@ -84,6 +86,7 @@ impl Witness {
             fills: Vec::new(),
             stops_fired: 0,
             approvals: Approvals::default(),
+            switch: Switch::default(),
             isolated_closed: 0,
             clock_may_lead: false,
             time: Time::default(),
@@ -154,7 +157,7 @@ impl Witness {
                     self.isolated_closed += closed.count() as u64;
                     // A later epoch may have undone blocks that were read here.
                     if height.epoch() == Epoch(0) && self.failure.is_none() {
-                        self.failure = self.approvals.read(&block).err();
+                        self.failure = self.approvals.read(&block).and(self.switch.read(&block)).err();
                     }
                 }
                 height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())

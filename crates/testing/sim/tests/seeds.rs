@@ -18,6 +18,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "batches repaired",
         "changes of leader",
         "cold starts",
+        "dead-man switches fired",
         "disks damaged",
         "disks rolled back",
         "disks wiped",

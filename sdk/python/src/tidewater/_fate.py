@@ -80,11 +80,12 @@ class Tracker:
         action: Action,
         used_key: UUID | None = None,
         window: asyncio.Semaphore | None = None,
+        fresh_key: UUID | None = None,
     ) -> None:
         """Sends the first copy at once if it can, so that messages leave in the order of their keys.
 
         The caller has taken room in `window`, which is given back with the fate."""
-        self.key = used_key or link.clock.fresh_key()
+        self.key = used_key or fresh_key or link.clock.fresh_key()
         self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
         # Encoded once, so that no later change to `action` can make a retry differ.

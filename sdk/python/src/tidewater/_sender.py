@@ -6,12 +6,15 @@ from collections.abc import Generator, Iterable
 from typing import Any
 from uuid import UUID
 
+from ._disconnect import Switch, may_rest
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, traffic_class
-from .errors import Failure
-from .outcomes import Outcome
+from .actions import Action, DeadMan, traffic_class
+from .errors import Failure, Refused, Unreachable
+from .outcomes import Outcome, Problem
+
+_NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
 
 
 class Pending:
@@ -45,6 +48,7 @@ class Sender(Reader):
         self.holder = holder
         self._shared = shared
         self._pauses: Pauses = {}
+        self._switch: Switch | None = None
 
     async def execute(self, action: Action) -> Outcome:
         """Sends a message and waits for its outcome, or raises its `Failure`."""
@@ -63,7 +67,8 @@ class Sender(Reader):
         return fates + [await pending.fate() for pending in in_flight]
 
     async def submit(self, action: Action, *, key: UUID | None = None) -> Pending:
-        """Sends a message under a fresh key. It waits only for room in the window.
+        """Sends a message under a fresh key. It waits only for room in the window, or
+        for `cancel_on_disconnect`.
 
         Pass `key` to send again what may have been sent before, as after a crash of this program. If it
         ran then, its fate is that first outcome."""
@@ -73,8 +78,58 @@ class Sender(Reader):
         await window.acquire()
         try:
             # The key is made after the wait, which would otherwise use up its lifetime.
-            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key, window)
+            fresh = None
+            if self._switch and key is None and may_rest(action) and not (fresh := await self._covered_key()):
+                window.release()
+                return self._refuse(_NOT_COVERED)
+            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key, window, fresh)
         except BaseException:
             window.release()
             raise
         return Pending(tracker.key, tracker.with_earlier_orders())
+
+    async def cancel_on_disconnect(self, timeout_s: float) -> None:
+        """Has the venue cancel this sender's orders once it has not heard from this client for so long:
+        because the program, its network or all of its gateways have failed, or the client was closed.
+
+        It uses the sender's dead-man switch, so set that nowhere else. While the switch is not known to be
+        set, an order that may rest waits, and is refused after the client's patience. If this raises
+        `Unreachable`, it is in force all the same."""
+        if not 0.1 <= timeout_s <= 86_400:
+            raise ValueError("the timeout must be from 0.1 s to a day")
+
+        async def send(action: Action) -> Outcome | Failure:
+            return await (await self.submit(action)).fate()
+
+        self._set_switch(Switch(self._link.clock, timeout_s, send))
+        if not await self._covered_key():
+            raise Unreachable(_NOT_COVERED.message)
+
+    async def keep_on_disconnect(self) -> Outcome:
+        """Undoes `cancel_on_disconnect`, by disarming the switch."""
+        self._set_switch(None)
+        return await self.execute(DeadMan(None))
+
+    def _set_switch(self, switch: Switch | None) -> None:
+        if self._switch:
+            self._switch.end()
+        self._switch = switch
+        if switch:
+            self._shared.tasks.add(switch.renewer)
+            switch.renewer.add_done_callback(self._shared.tasks.discard)
+
+    async def _covered_key(self) -> UUID | None:
+        try:
+            async with asyncio.timeout(self._link.options.patience_s):
+                while switch := self._switch:
+                    key = await switch.covered_key()
+                    if switch is self._switch:
+                        return key
+        except TimeoutError:
+            return None
+        return self._link.clock.fresh_key()
+
+    def _refuse(self, problem: Problem) -> Pending:
+        key, fate = self._link.clock.fresh_key(), asyncio.get_running_loop().create_future()
+        fate.set_result(Refused(key, problem))
+        return Pending(key, fate)

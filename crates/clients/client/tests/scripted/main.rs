@@ -2,6 +2,7 @@
 
 mod balancer;
 mod chains;
+mod disconnect;
 mod feeds;
 mod gateway;
 mod later;

@@ -5,6 +5,7 @@ mod audience;
 mod failover;
 mod leverage;
 pub mod operators;
+pub mod switches;
 mod traders;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -12,7 +12,7 @@ use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::{Clients, leverage, operators, public_key};
+use super::{Clients, leverage, operators, public_key, switches};
 use crate::Random;
 use crate::scenario::{Profile, Scenario, pick};
 
@@ -51,6 +51,7 @@ pub struct Traders {
     price: u32,
     has_more_oracles: bool,
     has_named_operators: bool,
+    cancels_on_disconnect: bool,
     /// Orders that may still rest.
     orders: Vec<(SenderId, Key)>,
     next_us: Micros,
@@ -71,6 +72,7 @@ impl Traders {
             price: FIRST_PRICE,
             has_more_oracles: Self::more_oracles(scenario).next().is_some(),
             has_named_operators: operators::keys(scenario).next().is_some(),
+            cancels_on_disconnect: profile == Profile::Storm && scenario.seed % 3 == 1,
             orders: Vec::new(),
             next_us: now_us,
             next_flood_us: now_us,
@@ -236,6 +238,9 @@ impl Traders {
     fn action(&mut self, key: Key) -> (SenderId, Action) {
         if self.has_named_operators && self.random.random_ratio(1, 12) {
             return operators::action(&mut self.random);
+        }
+        if self.cancels_on_disconnect && self.random.random_ratio(1, 10) {
+            return switches::renewal(key);
         }
         let account = self.random.random_range(0..ACCOUNTS);
         let (owner, agent) = (SenderId(OWNERS.start + account), SenderId(AGENTS.start + account));

@@ -1,0 +1,101 @@
+//! Cancel on disconnect: a dead-man switch that the client keeps moving for as long as it reaches the venue.
+//!
+//! The switch is replicated, so it fires whatever has died. It stops only orders whose keys are older than its time, and
+//! fires once. Hence an order that may rest is sent only under a key that the venue's confirmed switch covers.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::{Action, Class, Effect, Key, Outcome, Refusal, TimeInForce, UnixMillis};
+use tokio::sync::{Mutex, watch};
+use tokio::task::JoinSet;
+use tokio::time::{self, MissedTickBehavior};
+
+use crate::{Failure, Sender};
+
+const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
+const MOST_TIMEOUT: Duration = Duration::from_secs(86_400);
+const RENEWALS_PER_TIMEOUT: u32 = 4;
+
+/// What the clones of a sender share.
+pub(crate) struct Switch {
+    /// Keys from before this may be sent. With no switch, all may.
+    covers: Arc<watch::Sender<UnixMillis>>,
+    /// At most one, which ends when this is dropped.
+    renewer: Mutex<JoinSet<()>>,
+}
+
+impl Default for Switch {
+    fn default() -> Self {
+        Self { covers: Arc::new(watch::Sender::new(UnixMillis::MAX)), renewer: Mutex::default() }
+    }
+}
+
+/// Whether it may leave something that a switch removes.
+pub(crate) fn may_rest(action: &Action) -> bool {
+    match action.order() {
+        Some(order) => matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly),
+        None => action.stop().map_or(action.class() == Some(Class::Make), |stop| !stop.order.reduce_only),
+    }
+}
+
+impl Sender {
+    /// Has the venue cancel this sender's orders once it has not heard from this client for `timeout`: because the
+    /// program, its network or all of its gateways have failed, or the last clone of this sender was dropped.
+    ///
+    /// It uses the sender's dead-man switch, so set that nowhere else. While the switch is not known to be set, an order that
+    /// may rest waits, and is refused after the client's patience. If this fails as unavailable, it is in force all the same.
+    pub async fn cancel_on_disconnect(&self, timeout: Duration) -> Result<(), Refusal> {
+        if !(LEAST_TIMEOUT..=MOST_TIMEOUT).contains(&timeout) {
+            return Err(Refusal::Invalid("the timeout must be from 100 ms to a day".into()));
+        }
+        let mut renewer = self.switch.renewer.lock().await;
+        renewer.shutdown().await;
+        self.switch.covers.send_replace(0);
+        // Not a clone, which would keep itself alive.
+        let twin = Self::new(self.client().clone(), self.identity());
+        renewer.spawn(twin.renew(timeout, self.switch.covers.clone()));
+        drop(renewer);
+        self.covered_key(None).await.map(drop).ok_or(Refusal::Unavailable)
+    }
+
+    /// Undoes [`Self::cancel_on_disconnect`], by disarming the switch.
+    pub async fn keep_on_disconnect(&self) -> Result<Outcome, Failure> {
+        let mut renewer = self.switch.renewer.lock().await;
+        renewer.shutdown().await;
+        self.switch.covers.send_replace(UnixMillis::MAX);
+        self.execute(Action::DeadMan { at: None }).await
+    }
+
+    async fn renew(self, timeout: Duration, covers: Arc<watch::Sender<UnixMillis>>) {
+        let mut turns = time::interval(timeout / RENEWALS_PER_TIMEOUT);
+        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            turns.tick().await;
+            // Keys may run a little ahead of the venue's clock.
+            let key = self.client().fresh_key();
+            let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
+            let pending = self.submit_under(key, Action::DeadMan { at: Some(at) }).await;
+            if pending.await.is_ok_and(|outcome| outcome.effect == Effect::Done) {
+                covers.send_replace(at);
+            }
+        }
+    }
+
+    /// The `given` key or a fresh one, once the switch covers it. `None` if the client's patience runs out first.
+    pub(crate) async fn covered_key(&self, given: Option<Key>) -> Option<Key> {
+        let if_covered = |until: UnixMillis| {
+            Some(given.unwrap_or_else(|| self.client().fresh_key())).filter(|key| key.created() < until)
+        };
+        let mut key = if_covered(*self.switch.covers.borrow());
+        if key.is_none() {
+            let mut renewals = self.switch.covers.subscribe();
+            let renewed = renewals.wait_for(|&until| {
+                key = if_covered(until);
+                key.is_some()
+            });
+            _ = Box::pin(time::timeout(self.client().link.options.patience, renewed)).await;
+        }
+        key
+    }
+}

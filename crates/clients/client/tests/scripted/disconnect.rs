@@ -1,0 +1,74 @@
+//! Cancel on disconnect.
+
+use std::time::Duration;
+
+use tidewater_client::{Failure, Sender};
+use tidewater_types::orders::Ladder;
+use tidewater_types::*;
+
+use crate::gateway::{Peer, Venue};
+use crate::{CANCEL, DONE, RAN};
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+fn quote() -> Action {
+    let (bids, asks) = (vec![(Price(1), Size(1))], Vec::new());
+    Action::Quote(
+        Ladder { account: AccountId(0), market: MarketId(0), bids, asks, cancels_only: false }.into(),
+    )
+}
+
+fn time_of(renewal: &Entry) -> UnixMillis {
+    let Action::DeadMan { at: Some(at) } = renewal.action else { panic!("{renewal:?}") };
+    at
+}
+
+async fn arm(sender: &Sender, peer: &mut Peer) -> UnixMillis {
+    let (armed, renewal) = tokio::join!(sender.cancel_on_disconnect(HOUR), peer.judge(RAN));
+    assert_eq!(armed, Ok(()));
+    time_of(&renewal)
+}
+
+#[tokio::test]
+async fn an_order_that_the_switch_would_miss_waits_and_a_cancel_does_not() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let at = arm(&sender, &mut peer).await;
+    let mut late = Box::pin(sender.submit_under(Key::new(at, 0), quote()));
+    assert!(futures_util::poll!(&mut late).is_pending());
+    for (key, action) in [(Key::new(at - 1, 0), quote()), (Key::new(at, 1), CANCEL)] {
+        assert!(futures_util::poll!(Box::pin(sender.submit_under(key, action))).is_ready());
+    }
+}
+
+#[tokio::test]
+async fn the_switch_is_renewed_until_it_is_disarmed() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    assert!(matches!(sender.cancel_on_disconnect(Duration::ZERO).await, Err(Refusal::Invalid(_))));
+    assert!(
+        futures_util::poll!(Box::pin(sender.cancel_on_disconnect(Duration::from_millis(100)))).is_pending()
+    );
+    let first = time_of(&peer.judge(RAN).await);
+    while time_of(&peer.judge(RAN).await) < first + 100 {}
+    let answer = async { while peer.judge(RAN).await.action != (Action::DeadMan { at: None }) {} };
+    assert_eq!(tokio::join!(sender.keep_on_disconnect(), answer).0, Ok(DONE));
+    assert!(
+        futures_util::poll!(Box::pin(sender.submit_under(Key::new(first + 60_000, 0), quote()))).is_ready()
+    );
+}
+
+#[tokio::test]
+async fn an_order_is_refused_if_the_switch_cannot_be_set() {
+    let mut venue = Venue::of(1, 0).await;
+    venue.options.patience = Duration::from_secs(3);
+    let (sender, _peer) = venue.login().await;
+    let (armed, placed) = tokio::join!(biased; sender.cancel_on_disconnect(HOUR), sender.execute(quote()));
+    assert_eq!((armed, placed), (Err(Refusal::Unavailable), Err(Failure::Refused(Refusal::Unavailable))));
+}
+
+#[tokio::test]
+async fn renewals_do_not_keep_a_dropped_client_alive() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    arm(&sender, &mut peer).await;
+    drop(sender);
+    peer.left().await;
+}

@@ -1,0 +1,47 @@
+"""Cancel on disconnect."""
+
+import asyncio
+from decimal import Decimal as D
+from pathlib import Path
+from uuid import UUID
+
+import pytest
+from gateway import HEIGHT, two_gateways
+
+import tidewater as tw
+from tidewater._time import created_ms
+
+DONE = {"type": "outcome", "outcome": {"height": HEIGHT + 1, "effect": {"type": "done"}}}
+QUOTE = tw.Place(tw.Order(0, "BTC-PERP", "buy", D(1), D(1), "post_only"))
+
+
+async def test_an_order_waits_for_the_switch_and_a_cancel_does_not(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        with pytest.raises(ValueError, match="timeout"):
+            await sender.cancel_on_disconnect(0)
+        arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+        renewal = await peer.request("submit")
+        placing = asyncio.create_task(sender.execute(QUOTE))
+        cancelling = asyncio.create_task(sender.execute(tw.Cancel(UUID(int=9))))
+        assert (await peer.judge(DONE))["action"]["type"] == "cancel"
+        await peer.reply("copy", id=renewal["id"], verdict=DONE)
+        order = await peer.judge(DONE)
+        assert created_ms(UUID(order["key"])) < renewal["action"]["at_ms"]
+        await asyncio.gather(arming, placing, cancelling)
+
+
+async def test_the_switch_is_renewed_until_it_is_disarmed(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        arming = asyncio.create_task(sender.cancel_on_disconnect(0.1))
+        first_ms = (await peer.judge(DONE))["action"]["at_ms"]
+        while (await peer.judge(DONE))["action"]["at_ms"] < first_ms + 100:
+            pass
+        disarming = asyncio.create_task(sender.keep_on_disconnect())
+        while (await peer.judge(DONE))["action"]["at_ms"] is not None:
+            pass
+        await asyncio.gather(arming, disarming)
+        await asyncio.sleep(0.15)
+        await sender.submit(QUOTE)
+        assert (await peer.judge(DONE))["action"]["type"] == "place"
