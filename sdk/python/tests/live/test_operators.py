@@ -14,7 +14,9 @@ async def test_a_payment_over_a_keys_limit_waits_for_a_second(client: tw.Client,
     for key in (tw.SigningKey.generate(), tw.SigningKey.generate()):
         public = key.public_key
         await operator.execute(
-            actions.Admin("set_operator_key", name=public[:8], public_key=public, roles=["money"], daily_limit=D(5))
+            actions.Admin(
+                "set_operator_key", name=public[:8], public_key=public, roles=["money"], daily_limit=D(5)
+            )
         )
         payers.append(await client.login(key))
     ann, bob = payers
