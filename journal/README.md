@@ -53,6 +53,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Queue priority by arrival, and how ties are broken | [time-priority](time-priority.md) |
 | Chains of replaces, and mass quotes by slot | [chains-and-slots](chains-and-slots.md) |
 | When stops fire, and what they cost | [stops](stops.md) |
+| Cancel on disconnect | [cancel-on-disconnect](cancel-on-disconnect.md) |
 | Bounding the work of cancel-alls and timers | [bounded-sweeps](bounded-sweeps.md) |
 | Killing swept orders at once, and clearing them later | [lazy-sweeps](lazy-sweeps.md) |
 | Finding accounts to liquidate without a scan | [liquidation](liquidation.md) |
@@ -104,6 +105,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Saying which node a line of the host list is | [numbered-hosts](numbered-hosts.md) |
 | What a working thread may wait for | [never-waiting](never-waiting.md) |
 | Who may speak for the operator | [operator-authority](operator-authority.md) |
+| Roles, and a second key's approval | [named-operator-keys](named-operator-keys.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |
 | Freezing old rules by copy | [frozen-rules](frozen-rules.md) |

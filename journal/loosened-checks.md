@@ -297,7 +297,7 @@ It ran nothing.
 | A cut is not charged to a retry sent after its block was seen | Yes: one cut counted as two | Nearly. The planted test pins the copy that ran. But if that copy ends in doubt with no ack, no copy is judged for the cut. And, as before, a retry that counts as admitted is billed the key's whole cost again (`Offers::read`), which could excuse a wrong throttle near it |
 | Seeds that judge service end the store's outages before old keys are retried (seed 221) | In principle: the keys are past their deadlines, and a read that needs the store may say `unavailable`. **But that is not shown to be what failed seed 221**, which the change's author could not reproduce | Nearly. It removes the fault, where excusing that one reply would do. Outages still cover all trading, and old keys too in the other 43 seeds of 50. The contract's list of excuses does not name the store |
 | The last reads of the past heal the store at once, not within 400 ms | No: they share the new function | Yes |
-| After a fill, a whole-position stop has what the fill left | Yes: it demanded 0, against `firing.rs` and `docs/trading.md` | Yes: a cancel must still match exactly. **Still wrong under a grant's `max_order_value`:** the engine subtracts the fill from the whole size, and the checker from the capped piece, so a right cancel would fail. No simulated grant has that limit, and no planted test has a stop that waits again |
+| After a fill, a whole-position stop has what the fill left | Yes: it demanded 0, against `firing.rs` and `docs/trading.md` | Yes: a cancel must still match exactly. **Still wrong under a grant's `max_order_value`:** the engine subtracts the fill from the whole size, and the checker from the capped piece, so a right cancel would fail. No simulated grant has that limit, and no planted test has a stop that waits again. **Since mended** by `Fired`'s `withheld`, with such a test |
 | `failover = false` for the group at gateway 4 in `tests/bench/keys.rs` | Yes: it demanded one gateway of a group that may rightly use two | Yes. The assertion is unchanged, and the other two groups that it judges were already so. It no longer notices a needless failover, which was not its subject |
 | The planted `RunWhatWasRefused` turns the lean path off | Yes: that path went around the plant | Yes, though the plant proves nothing of the lean path |
 | `is_multiple_of` in `spans.rs`; the command line is unoptimised in tests | No check changed | Yes |

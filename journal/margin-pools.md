@@ -83,8 +83,7 @@ The reference model found one bug here: once a table had been eased, a maker's f
 1. An account that has ever chosen a leverage, or reached a tier, takes the long path for its post-only orders in every market. A maker would want the short one.
 2. A choice runs at a seal, so a post-only order that is sent without awaiting it rests first, and a change of mode is then rejected.
 3. Liquidation offers a tiered position whole. It could stop at a lower tier.
-4. An account's view does not say which agents are supervisors.
-5. `affordable_limit` here and `allowed_limit` for stops both search for a limit, and could be one.
+4. `affordable_limit` here and `allowed_limit` for stops both search for a limit, and could be one.
 
 ## Closing an isolated position
 

@@ -37,16 +37,14 @@ So a block's messages now use up its time for stops, down to 256 a seal. That ha
 - The index of named orders holds one position for each name. A stop named from another market gave it two, and a restored replica
   diverged. Such a stop is now rejected.
 - The lean path, written at the same time, cancelled a good-till-date order and left its expiry. The twins caught it.
+- Where a grant's limit cut a stop, `Fired` had only the piece, so the checker and the past took too little to be waiting. It now has
+  `withheld`.
 - Positions lost their stops in four ways, and a stop whose entry had been rejected closed an older position. The reference model
   shared each mistake. Each is now a test in the engine's `stops.rs`.
 
 ## Left
 
-- There is no cancel on disconnect. Gateways drain and SDKs move between them, so a closed connection does not mean that a client
-  is dead. The dead-man switch does.
 - Stops follow the mark, so after a jump they wait for [the guard](price-guard.md)'s second.
 - A sweep removes stops at once, and not [lazily](lazy-sweeps.md). A holder of weight 100 could make that 80 ms.
 - Others' stops can fill a winner's resting order before it is deleveraged.
-- Open and past orders do not show their expiry.
-- Where a grant's limit cuts a stop into pieces, `Fired` has only the piece. So the checker cannot tell how much waits again.
 - Hyperliquid's open orders show a fired stop-limit as a plain limit order, since the engine drops its trigger.

@@ -10,7 +10,7 @@ use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::market::FundingRate;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::stops::{Fired, Trigger};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size, UnixMillis};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
