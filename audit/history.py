@@ -46,6 +46,8 @@ class Exchange:
 class Block:
     header: Value
     records: list[Value]
+    places: list[int] | None = None
+    """Of each record in the whole block, if only some were kept."""
 
 
 def name_of(entry: Value) -> Name:
@@ -69,6 +71,14 @@ class History:
         for event in events(path):
             self._add(event)
         self.blocks = self._chain()
+        self._unmark_ladders()
+
+    def _unmark_ladders(self) -> None:
+        """A gateway marks a throttled ladder, which is still the same message."""
+        fed = [record for _, reply in self.updates("Account") for record in reply.update.value]
+        for record in [record for _, record in self.records("Ran")] + fed:
+            if record.kind == "Ran" and record.entry.action.kind == "Quote":
+                record.entry.action.value.cancels_only = False
 
     def _add(self, event: Value) -> None:
         if event.kind == "opened":
@@ -105,10 +115,6 @@ class History:
         chain: dict[int, Block] = {}
         while block := seen.get(len(chain) + 1):
             chain[len(chain) + 1] = Block(block.header, decode_run("Record", block.body))
-            for record in chain[len(chain)].records:
-                # A gateway sets this on a throttled ladder, which is still the same message.
-                if record.kind == "Ran" and record.entry.action.kind == "Quote":
-                    record.entry.action.value.cancels_only = False
         return chain
 
     def updates(self, kind: str) -> Iterator[tuple[Exchange, Value]]:

@@ -23,7 +23,7 @@ from audit.load.link import Link
 from audit.load.owners import Owners
 from audit.load.probes import probe_guards
 from audit.rig.faults import Faults
-from audit.rig.layout import REPLICAS
+from audit.rig.layout import REPLICAS, host_list
 from audit.rig.venue import PATIENCE_S, StuckError, Venue
 
 
@@ -46,7 +46,7 @@ LONG = Plan(10_000, 7, 135, 8, 10, 25, 12, 2.5, judges_service=True)
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:
     relayed = Random(seed).sample(range(REPLICAS), plan.relayed_replicas)
-    venue = Venue(binary, folder, plan.pace_us, relayed)
+    venue = Venue(binary, folder, host_list(plan.pace_us), relayed)
     with contextlib.closing(Recorder(record)) as recorder:
         try:
             asyncio.run(_Run(venue, recorder, plan, seed).play())

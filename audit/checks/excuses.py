@@ -52,9 +52,14 @@ def faults_of(history: History) -> list[Fault]:
     starts = [note for note in history.notes if note.kind == "fault"]
     undone = [*history.times("undone"), float("inf")]
     recovered = [*history.times("recovered"), float("inf")]
+    spans = list(zip(starts, undone, recovered, strict=False))
+    # While three are struck out, the restart of a fourth is a fault within the fault.
+    restarts = [note for note in history.notes if note.kind == "three left"]
+    returns = [*history.times("four again"), float("inf")]
+    spans += zip(restarts, returns, returns, strict=False)
     return [
         Fault(it.what, it.nodes, it.at_s, undone_s, sealed[bisect_left(sealed, undone_s)], ready_s)
-        for it, undone_s, ready_s in zip(starts, undone, recovered, strict=False)
+        for it, undone_s, ready_s in spans
     ]
 
 

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Iterator
+from itertools import count
 from typing import Any
 
 from audit.checks.chain import failed_verifications
@@ -62,11 +63,11 @@ def forgotten(history: History) -> Iterator[str]:
 Row = tuple[tuple[int, int], Any]
 
 
-def _rows_due(history: History) -> dict[tuple[str, int | None], list[Row]]:
+def rows_due(history: History) -> dict[tuple[str, int | None], list[Row]]:
     due: dict[tuple[str, int | None], list[Row]] = defaultdict(list)
     for height, block in history.blocks.items():
         fill_place = 0
-        for place, record in enumerate(block.records):
+        for place, record in zip(block.places or count(), block.records, strict=False):
             if record.kind == "Balance":
                 change = record.value
                 place = fill_place if change.cause.kind == "Fill" else place
@@ -81,7 +82,7 @@ def _rows_due(history: History) -> dict[tuple[str, int | None], list[Row]]:
     return due
 
 
-def _row(row: Value) -> Row:
+def row_of(row: Value) -> Row:
     it = row.item
     if "fee" in vars(it):
         it = it.market, it.price, it.size, it.is_maker, it.fee, it.order
@@ -90,7 +91,7 @@ def _row(row: Value) -> Row:
 
 def pages(history: History) -> Iterator[str]:
     """A page holds the next rows of the blocks, and the last page reaches the drain."""
-    due = _rows_due(history)
+    due = rows_due(history)
     drained = min((note.height for note in history.notes if note.kind == "reread"), default=0)
     for kind in ("Ledger", "Fills"):
         for query, page in history.past(kind):
@@ -99,7 +100,7 @@ def pages(history: History) -> Iterator[str]:
             start = (after.height, after.place) if after else (0, 0)
             rows = due[question.kind, vars(question).get("account")]
             left = [row for row in rows if row[0] > start]
-            got = [_row(row) for row in page.rows if row.cursor.height in history.blocks]
+            got = [row_of(row) for row in page.rows if row.cursor.height in history.blocks]
             is_short = not page.more and any(row[0][0] <= drained for row in left[len(got) :])
             if got != left[: len(got)] or is_short or page.incomplete:
                 yield f"{question} at gateway {query.session.gateway} differs from the blocks"

@@ -33,7 +33,8 @@ def order_deadline(history: History) -> Iterator[str]:
             ran = now if may_take(action) else history.blocks[height - 1].header.time
             if ran > own:
                 yield f"{show(name)} ran in block {height}, {ran - own} ms after its own deadline"
-        due = min(at for at in (own, created_ms(name[1]) + DEADLINE_MS) if at is not None)
+        expires = action.value.expires if action.kind == "PlaceStop" else None
+        due = min(at for at in (own, expires, created_ms(name[1]) + DEADLINE_MS) if at is not None)
         if rejection_of(record.effect) == "Late" and now < due:
             yield f"{show(name)} was called late in block {height}, {due - now} ms early"
 

@@ -40,9 +40,9 @@ def _fields(text: str) -> Fields:
     return [("value", parts[0] if len(parts) == 1 else f"({text})")] if parts else []
 
 
-_ALIASES: dict[str, str] = {}
-_STRUCTS: dict[str, Fields] = {}
-_ENUMS: dict[str, dict[int, tuple[str, Fields]]] = {}
+ALIASES: dict[str, str] = {}
+STRUCTS: dict[str, Fields] = {}
+ENUMS: dict[str, dict[int, tuple[str, Fields]]] = {}
 
 
 def _read_layouts() -> None:
@@ -52,21 +52,21 @@ def _read_layouts() -> None:
     for line in filter(str.strip, text.splitlines()):
         word, name, rest = [*line.split(maxsplit=2), ""][:3]
         if word == "type":
-            _ALIASES[name] = rest.removeprefix("= ")
+            ALIASES[name] = rest.removeprefix("= ")
         elif word == "struct":
-            _STRUCTS[name] = _fields(rest)
+            STRUCTS[name] = _fields(rest)
         elif word == "enum":
-            variants = _ENUMS[name] = {}
+            variants = ENUMS[name] = {}
         else:
             variants[int(word)] = (name, _fields(rest))
 
 
-class _Codec:
+class Codec:
     """Reads and writes one type."""
 
     def __init__(self, shape: str) -> None:
-        while shape in _ALIASES:
-            shape = _ALIASES[shape]
+        while shape in ALIASES:
+            shape = ALIASES[shape]
         self.shape = self.form = shape
         if match := re.fullmatch(r"(u|i|bytes)(\d+)", shape):
             self.form = "array" if match[1] == "bytes" else "integer"
@@ -77,7 +77,7 @@ class _Codec:
         elif shape.startswith("("):
             self.form, self.items = "tuple", [it.rpartition(": ")[2] for it in _split(shape[1:-1])]
         elif shape not in ("bool", "bytes", "string"):
-            self.form = "struct" if shape in _STRUCTS else "enum"
+            self.form = "struct" if shape in STRUCTS else "enum"
 
     def read(self, stream: BytesIO) -> Any:
         match self.form:
@@ -86,13 +86,13 @@ class _Codec:
             case "array":
                 return _take(stream, self.length)
             case "enum":
-                kind, fields = _ENUMS[self.shape][_take(stream, 1)[0]]
+                kind, fields = ENUMS[self.shape][_take(stream, 1)[0]]
                 values = {name: read(shape, stream) for name, shape in fields}
                 if "kind" in values:
                     values["its_kind"] = values.pop("kind")
                 return Value(kind=kind, **values)
             case "struct":
-                return Value(**{name: read(shape, stream) for name, shape in _STRUCTS[self.shape]})
+                return Value(**{name: read(shape, stream) for name, shape in STRUCTS[self.shape]})
             case "bool":
                 return (False, True)[_take(stream, 1)[0]]
             case "option":
@@ -113,11 +113,11 @@ class _Codec:
             case "array":
                 return bytes(value)
             case "enum":
-                variants = _ENUMS[self.shape]
+                variants = ENUMS[self.shape]
                 number = next(n for n, (kind, _) in variants.items() if kind == value.kind)
                 return bytes([number]) + _write_fields(variants[number][1], value)
             case "struct":
-                return _write_fields(_STRUCTS[self.shape], value)
+                return _write_fields(STRUCTS[self.shape], value)
             case "bool":
                 return bytes([value])
             case "option":
@@ -132,9 +132,9 @@ class _Codec:
         return encode("u32", len(data)) + data
 
 
-class _Codecs(dict[str, _Codec]):
-    def __missing__(self, shape: str) -> _Codec:
-        return self.setdefault(shape, _Codec(shape))
+class Codecs(dict[str, Codec]):
+    def __missing__(self, shape: str) -> Codec:
+        return self.setdefault(shape, Codec(shape))
 
 
 def _take(stream: BytesIO, length: int) -> bytes:
@@ -149,11 +149,11 @@ def _write_fields(fields: Fields, value: Value) -> bytes:
 
 
 def read(shape: str, stream: BytesIO) -> Any:
-    return _CODECS[shape].read(stream)
+    return CODECS[shape].read(stream)
 
 
 def encode(shape: str, value: Any) -> bytes:
-    return _CODECS[shape].write(value)
+    return CODECS[shape].write(value)
 
 
 def decode_run(shape: str, data: bytes) -> list[Value]:
@@ -169,5 +169,5 @@ def decode(shape: str, data: bytes) -> Value:
     return value
 
 
-_CODECS = _Codecs()
+CODECS = Codecs()
 _read_layouts()

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from audit.client.keys import OPERATOR, new_key
+from audit.client.keys import new_key
 from audit.client.wire import Value, variant
 from audit.load.makers import Makers, placement
 from audit.load.traffic import Message, Play
@@ -39,7 +39,7 @@ class Owners(Makers):
         transfer = _transfer(owner, thin, rich, amount)
         orders = [self._place(owner, thin) for _ in range(2)]
         await self._race([transfer, transfer, withdrawal, *orders])
-        await self._pool.query(OPERATOR, variant("Audit"))
+        await self._audit()
 
     async def _transfer_for_another(self) -> None:
         sender, account = self._trader()

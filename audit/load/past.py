@@ -44,6 +44,14 @@ async def _reread_blocks(pool: Pool, gateway: int, height: int) -> None:
 
 
 async def reread(pool: Pool, cast: Cast, height: int, names: list[Name], random: Random) -> None:
+    await asyncio.gather(*(_reread_blocks(pool, gateway, height) for gateway in pool.gateways))
+    await inquire(pool, cast.owners, height, names, random)
+
+
+async def inquire(
+    pool: Pool, owners: dict[int, int], height: int, names: list[Name], random: Random
+) -> None:
+    """Asks for the certificates of those keys and of some blocks, and for each account's past."""
     questions = [(sender, variant("Certificate", sender=None, key=key)) for sender, key in names]
     for _ in range(BLOCKS_CERTIFIED):
         questions.append((OPERATOR, variant("Certificates", height=random.randint(1, height))))
@@ -52,9 +60,8 @@ async def reread(pool: Pool, cast: Cast, height: int, names: list[Name], random:
         for asker, question in left:
             await _ask(pool, asker, question)
 
-    await asyncio.gather(*(_reread_blocks(pool, gateway, height) for gateway in pool.gateways))
     await asyncio.gather(*map(ask_in_turn, [iter(questions)] * AT_ONCE))
     await _page_through(pool, OPERATOR, "Withdrawals", from_number=1)
-    for account, owner in cast.owners.items():
+    for account, owner in owners.items():
         await _page_through(pool, owner, "Fills", account=account)
         await _page_through(pool, owner, "Ledger", account=account, lines=variant("All"))

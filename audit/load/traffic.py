@@ -193,6 +193,9 @@ class Traffic:
         deposit = variant("Operate", variant("Deposit", account=account, amount=amount))
         withdraw = variant("Withdraw", account=account, amount=amount // 3 + 1)
         await self._race([(OPERATOR, new_key(), deposit), (sender, new_key(), withdraw)] * 2)
+        await self._audit()
+
+    async def _audit(self) -> None:
         await self._pool.query(OPERATOR, variant("Audit"))
 
     async def _dead_man(self) -> None:

@@ -95,12 +95,12 @@ class Faults:
             await self._freeze(nodes)
 
     async def cut_replicas(self) -> None:
-        replicas = await self._replicas(self._random.randint(1, 4), self._venue.relayed)
+        replicas = await self._replicas(self._random.randint(1, 4), self._venue.cuttable)
         await self._isolate(self._with_gateways(replicas))
 
     async def mute(self) -> None:
         """Three replicas keep seeing blocks, but nothing that they send arrives."""
-        nodes = self._with_gateways(await self._replicas(3, self._venue.relayed))
+        nodes = self._with_gateways(await self._replicas(3, self._venue.cuttable))
         async with self._fault("cut (out)", nodes):
             await self._cut(nodes, "out", self._longest_s / 2)
 
@@ -110,18 +110,18 @@ class Faults:
         return self._venue.of(replicas) + [node for node in self._venue.nodes if node.name in near]
 
     async def cut_processes(self) -> None:
-        await self._isolate(self._random.sample(self._venue.of(self._venue.relayed), 2))
+        await self._isolate(self._random.sample(self._venue.of(self._venue.cuttable), 2))
 
     async def cut_workers(self) -> None:
         """One worker of each of two replicas."""
-        replicas = await self._replicas(2, self._venue.relayed)
+        replicas = await self._replicas(2, self._venue.cuttable)
         await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
 
     async def strike_workers(self) -> None:
         """Two or three workers of a shard fail together, in each way. Then one lacks a quorum."""
         for way in ("pause", "kill", "cut"):
             shard = self._random.randrange(SHARDS)
-            replicas = await self._replicas(self._random.randint(2, 3), self._venue.relayed)
+            replicas = await self._replicas(self._random.randint(2, 3), self._venue.cuttable)
             nodes = [self._venue.of([replica])[1 + shard] for replica in replicas]
             if way == "cut":
                 await self._isolate(nodes)
@@ -163,14 +163,14 @@ class Faults:
     async def strand_anchors(self) -> None:
         """A replica is cut off. All die, and it keeps its primary's disk but not its workers'."""
         async with self._fault("strand anchors, then kill", self._venue.nodes):
-            (replica,) = await self._replicas(1, self._venue.relayed)
+            (replica,) = await self._replicas(1, self._venue.cuttable)
             primary, *workers = self._venue.of([replica])
-            self._venue.relay.cut(self._links(workers, "out"))
+            self._venue.cut(self._links(workers, "out"))
             await asyncio.sleep(self._random.random() * 0.05)
-            self._venue.relay.cut(self._links([primary, *workers], "both"))
+            self._venue.cut(self._links([primary, *workers], "both"))
             await asyncio.sleep(0.05)
             await self._venue.kill(self._venue.nodes)
-            self._venue.relay.cut(set())
+            self._venue.cut(set())
             for worker in workers:
                 disks.spoil(worker, "wiped", self._random)
             self._venue.start(self._venue.nodes)
@@ -202,7 +202,7 @@ class Faults:
 
     async def _leave_behind(self) -> list[int]:
         """Cuts three replicas off for a while, and gives the others."""
-        behind = await self._replicas(3, self._venue.relayed)
+        behind = await self._replicas(3, self._venue.cuttable)
         others = [replica for replica in await self._replicas(REPLICAS) if replica not in behind]
         await self._cut(self._venue.of(behind), "reset", 1 + self._duration_s())
         return others
@@ -256,9 +256,9 @@ class Faults:
         return {"out": outward, "in": inward}.get(mode, outward | inward)
 
     async def _cut(self, nodes: list[Node], mode: str, duration_s: float) -> None:
-        self._venue.relay.cut(self._links(nodes, mode), reset=mode == "reset")
+        self._venue.cut(self._links(nodes, mode), reset=mode == "reset")
         await asyncio.sleep(duration_s)
-        self._venue.relay.cut(set())
+        self._venue.cut(set())
 
     @contextlib.asynccontextmanager
     async def _fault(self, what: str, nodes: list[Node]) -> AsyncIterator[None]:

@@ -18,6 +18,7 @@ from audit.rig.relay import Relay
 
 HOST = "127.0.0.1"
 REPLICAS, SHARDS = 7, 2
+LINKS = {"primary", "executor", "address"}
 BLOCKS = range(8_000, 32_000, 100)
 
 Table = dict[str, Any]
@@ -31,6 +32,7 @@ class Node:
     admin_port: int
     clients_port: int | None
     http_port: int | None
+    link_ports: list[int]
 
 
 def _port(address: str) -> int:
@@ -51,7 +53,7 @@ def _free_ports() -> int:
             return block + 1
 
 
-def _host_list(pace_us: int) -> Table:
+def host_list(pace_us: int) -> Table:
     # A gateway beside each replica shows the audit every executor's blocks.
     gateways: list[Table] = [
         {"home": home, "host": HOST, "private": True} for home in range(REPLICAS)
@@ -75,17 +77,17 @@ def _entries(cluster: Table) -> Iterator[tuple[str, int | None, Table]]:
         yield f"primary-{number}", number, replica
         for shard, worker in enumerate(replica["worker"]):
             yield f"worker-{number}-{shard}", number, worker
-    for role in ("gateway", "follower"):
-        for number, entry in enumerate(cluster[role]):
+    for role in ("gateway", "follower", "relay"):
+        for number, entry in enumerate(cluster.get(role, [])):
             yield f"{role}-{number}", None, entry
 
 
 def lay_out(
-    binary: Path, folder: Path, pace_us: int, relay: Relay, relayed: list[int]
+    binary: Path, folder: Path, host_list: Table, relay: Relay, relayed: list[int]
 ) -> list[Node]:
     """Links into and out of the `relayed` replicas go through the relay."""
     hosts = folder / "hosts.toml"
-    hosts.write_text(tomli_w.dumps(_host_list(pace_us)))
+    hosts.write_text(tomli_w.dumps(host_list))
     subprocess.run([binary, "init", hosts, "--dir", folder], check=True, stdout=subprocess.DEVNULL)
     cluster = tomllib.loads((folder / "cluster.toml").read_text())
     nodes = []
@@ -93,11 +95,12 @@ def lay_out(
         seen = copy.deepcopy(cluster)
         for peer, peer_replica, addresses in _entries(seen):
             if peer_replica != replica and {replica, peer_replica} & set(relayed):
-                for field in {"primary", "executor", "address"} & addresses.keys():
+                for field in LINKS & addresses.keys():
                     port = relay.route((name, peer), _port(addresses[field]))
                     addresses[field] = f"{HOST}:{port}"
         home = Path(shutil.copytree(folder / "hosts" / HOST, folder / "nodes" / name))
         (home / "cluster.toml").write_text(tomli_w.dumps(seen))
-        ports = (_port(entry[it]) if it in entry else None for it in ("clients", "http"))
-        nodes.append(Node(name, home, replica, _port(entry["admin"]), *ports))
+        clients, http = (_port(entry[it]) if it in entry else None for it in ("clients", "http"))
+        links = [_port(entry[field]) for field in LINKS & entry.keys()]
+        nodes.append(Node(name, home, replica, _port(entry["admin"]), clients, http, links))
     return nodes

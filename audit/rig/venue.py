@@ -10,13 +10,13 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from audit.client.keys import Signer
-from audit.rig.layout import HOST, Node, lay_out
-from audit.rig.relay import Relay
+from audit.rig.layout import HOST, Node, Table, lay_out
+from audit.rig.relay import Link, Relay
 
 PATIENCE_S = 180
 """Tells a venue that is stuck from one that is slow. No promise is timed by it."""
 
-_DIES_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
+DIES_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
 
 
 class StuckError(Exception):
@@ -24,17 +24,17 @@ class StuckError(Exception):
 
 
 class Venue:
-    def __init__(self, binary: Path, folder: Path, pace_us: int, relayed: list[int]) -> None:
-        self.binary, self.folder, self.relayed = binary, folder, relayed
-        self.relay = Relay()
-        self.nodes = lay_out(binary, folder, pace_us, self.relay, relayed)
+    def __init__(self, binary: Path, folder: Path, hosts: Table, relayed: list[int]) -> None:
+        self.binary, self.folder, self.cuttable = binary, folder, relayed
+        self._relay = Relay()
+        self.nodes = lay_out(binary, folder, hosts, self._relay, relayed)
         self.ports = [node.clients_port for node in self.nodes if node.clients_port]
         self.http_ports = [node.http_port for node in self.nodes if node.http_port]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._clock = folder / "clock.so"
         source = Path(__file__).with_name("clock.c")
         subprocess.run(["cc", "-shared", "-fPIC", source, "-o", self._clock, "-ldl"], check=True)
-        self.relay.start()
+        self._relay.start()
 
     def signer(self, name: str) -> Signer:
         return Signer(bytes.fromhex((self.folder / "secrets" / f"{name}.key").read_text()))
@@ -47,11 +47,17 @@ class Venue:
         for node in nodes:
             with (node.folder / "log").open("a") as log:
                 self._processes[node.name] = subprocess.Popen(
-                    [*_DIES_WITH_US, self.binary, "node", node.name, "--dir", node.folder],
+                    [*DIES_WITH_US, *self._program(node), "node", node.name, "--dir", node.folder],
                     env=os.environ | shift if clock_shift_s else None,
                     stdout=log,
                     stderr=log,
                 )
+
+    def _program(self, node: Node) -> list[str | Path]:
+        return [self.binary]
+
+    def cut(self, links: set[Link], *, reset: bool = False) -> None:
+        self._relay.cut(links, reset=reset)
 
     def signal(self, nodes: Iterable[Node], number: signal.Signals) -> None:
         for node in nodes:
@@ -60,17 +66,15 @@ class Venue:
     async def kill(self, nodes: list[Node]) -> None:
         self._expect_running()
         self.signal(nodes, signal.SIGKILL)
-        for node in nodes:
-            await asyncio.to_thread(self._processes[node.name].wait)
-            del self._processes[node.name]
+        for process in [self._processes.pop(node.name) for node in nodes]:
+            await asyncio.to_thread(process.wait)
 
     async def drain(self, nodes: list[Node]) -> None:
         self._expect_running()
         self.signal(nodes, signal.SIGTERM)
-        for node in nodes:
-            if code := await asyncio.to_thread(self._processes[node.name].wait, PATIENCE_S):
-                raise StuckError(f"{node.name} exited with {code} on SIGTERM")
-            del self._processes[node.name]
+        for name, process in [(node.name, self._processes.pop(node.name)) for node in nodes]:
+            if code := await asyncio.to_thread(process.wait, PATIENCE_S):
+                raise StuckError(f"{name} exited with {code} on SIGTERM")
 
     def stop(self) -> None:
         for process in self._processes.values():
@@ -90,7 +94,7 @@ class Venue:
         give_up_s = time.monotonic() + PATIENCE_S
         while True:
             self._expect_running()
-            pages = await asyncio.gather(*(_get(node, "/ready") for node in nodes))
+            pages = await asyncio.gather(*(page_of(node, "/ready") for node in nodes))
             waiting = {
                 node.name: page.rpartition("\r\n")[2]
                 for node, page in zip(nodes, pages, strict=True)
@@ -108,11 +112,11 @@ class Venue:
             for node in self.nodes
             if node.replica is not None
             and node.name.startswith("primary")
-            and re.search(r"^tidewater_leading\S* 1", await _get(node, "/metrics"), re.MULTILINE)
+            and re.search(r"^tidewater_leading\S* 1", await page_of(node, "/metrics"), re.MULTILINE)
         ]
 
 
-async def _get(node: Node, path: str) -> str:
+async def page_of(node: Node, path: str) -> str:
     try:
         async with asyncio.timeout(10):
             reader, writer = await asyncio.open_connection(HOST, node.admin_port)

@@ -1,0 +1,29 @@
+#!/usr/bin/env bash
+# Runs the audit under load: audit/heavy.sh all|faults|struck|upgrade|peak BINARY [OPTIONS]
+set -euo pipefail
+root=$(realpath "$(dirname "$0")/..")
+python=$root/target/clients/audit/bin/python
+[ -x "$python" ] || { echo "$python is missing: run scripts/install-clients" >&2; exit 2; }
+export PATH=$PATH:$root/target/seaweedfs/bin PYTHONPATH=$root
+for tool in ip nft rustc setpriv unshare weed; do
+    command -v $tool >/dev/null || { echo "$tool is not on the PATH" >&2; exit 2; }
+done
+
+if [ "${1:-}" = all ]; then
+    shift
+    play() { "$0" "$@" 2>&1 | sed -u "s/^/$1: /"; }
+    failed=()
+    declare -A jobs
+    for scene in faults struck upgrade; do
+        play $scene "$@" &
+        jobs[$scene]=$!
+    done
+    for scene in "${!jobs[@]}"; do wait "${jobs[$scene]}" || failed+=("$scene"); done
+    play peak "$@" || failed+=(peak)
+    echo "After $SECONDS s, the scenes that failed: ${failed[*]:-none}"
+    exit $((${#failed[@]} > 0))
+fi
+
+scratch=${AUDIT_SCRATCH:-$root/target/tmp/audit}
+mkdir -p "$scratch"
+exec unshare --net sh -c 'ip link set lo up && exec "$@"' - "$python" -B -m audit.heavy --scratch "$scratch" "$@"

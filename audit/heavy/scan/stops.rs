@@ -1,0 +1,165 @@
+//! A stop fires when the mark reaches it and not before, for no more than its size, and never once it has ended.
+
+use crate::books::Books;
+use crate::findings::Findings;
+use crate::marks::Mark;
+use crate::money::Ledgers;
+use crate::wire::*;
+
+/// How long a market may trade beyond a trigger before the stop's turn must have come. Tries are up to 1.6 s apart.
+const PATIENCE: (Time, Height) = (2000, 100);
+const AFFORDABLE_BPS: u32 = 30;
+
+#[derive(Debug)]
+struct Waiting {
+    stop: Stop,
+    left: Size,
+    has_fired: bool,
+    has_protected: bool,
+    /// It has had no position since its entry first filled, and so may await another fill.
+    may_be_disarmed: bool,
+    due_since: Option<(Time, Height)>,
+}
+
+#[derive(Default)]
+pub struct Stops {
+    waiting: Table<Name, Waiting>,
+    by_sender: Table<SenderId, Vec<Key>>,
+    /// The orders that have had a fill, and so have armed any stop whose entry they are.
+    traded: Table<Name, ()>,
+    /// The markets in which an order has filled in this block, so that stops could fire there.
+    trading: Table<MarketId, ()>,
+}
+
+impl Waiting {
+    fn is_armed(&self, sender: SenderId, traded: &Table<Name, ()>) -> bool {
+        self.stop.trigger.entry.is_none_or(|key| traded.contains_key(&(sender, key)))
+    }
+
+    /// A reduce-only stop's try leaves no record unless it fills. It surely would if this order did.
+    fn closing(&self, affordable_bps: u32, marks: &[Mark]) -> Option<Order> {
+        let (order, mark) = (&self.stop.order, &marks[usize::from(self.stop.order.market)]);
+        let is_market = order.time_in_force == TimeInForce::Market;
+        let bps = if is_market { order.price.min(affordable_bps) } else { affordable_bps };
+        let slippage = mark.least / 10_000 * bps;
+        let price = if order.side == Side::Buy { mark.least + slippage } else { mark.most - slippage };
+        order.reduce_only.then(|| Order { price, ..order.clone() })
+    }
+
+    fn is_due(&self, sender: SenderId, traded: &Table<Name, ()>, marks: &[Mark]) -> bool {
+        let Stop { order, trigger, .. } = &self.stop;
+        !self.has_fired
+            && !self.may_be_disarmed
+            && marks[usize::from(order.market)].reaches(&order.side, trigger).1
+            && self.is_armed(sender, traded)
+    }
+}
+
+impl Stops {
+    pub fn place(&mut self, name: Name, stop: &Stop, marks: &[Mark], found: &mut Findings) {
+        let mark = &marks[usize::from(stop.order.market)];
+        let is_reached = mark.reaches(&stop.order.side, &stop.trigger).1 && stop.trigger.entry.is_none();
+        found.require(!is_reached, "stops", || format!("{stop:?} was accepted at {mark:?}"));
+        found.count("stops placed", true);
+        self.by_sender.entry(name.0).or_default().push(name.1);
+        let left = stop.order.size;
+        self.waiting.insert(
+            name,
+            Waiting {
+                stop: stop.clone(),
+                left,
+                has_fired: false,
+                has_protected: false,
+                may_be_disarmed: false,
+                due_since: None,
+            },
+        );
+    }
+
+    pub fn has(&self, name: Name) -> bool {
+        self.waiting.contains_key(&name)
+    }
+
+    pub fn holds(&mut self, sender: SenderId, account: Option<AccountId>) -> bool {
+        let Some(keys) = self.by_sender.get_mut(&sender) else { return false };
+        keys.retain(|key| self.waiting.contains_key(&(sender, *key)));
+        keys.iter().any(|key| account.is_none_or(|it| it == self.waiting[&(sender, *key)].stop.order.account))
+    }
+
+    pub fn remove(&mut self, name: Name) -> bool {
+        self.waiting.remove(&name).is_some()
+    }
+
+    pub fn reduce(&mut self, name: Name, by: Size) -> bool {
+        self.waiting.get_mut(&name).map(|it| it.left = it.left.saturating_sub(by)).is_some()
+    }
+
+    pub fn trade(&mut self, name: Name, market: MarketId) {
+        self.trading.insert(market, ());
+        self.traded.insert(name, ());
+    }
+
+    pub fn fire(&mut self, fired: &Fired, filled: Size, marks: &[Mark], now: Time, found: &mut Findings) {
+        let name = fired.name.name();
+        let Some(mut waiting) = self.waiting.remove(&name) else {
+            return found.require(false, "cancel_missed", || format!("{} had ended, and fired", show(name)));
+        };
+        let (Stop { order, trigger, expires, .. }, mark) =
+            (&waiting.stop, &marks[usize::from(fired.order.market)]);
+        let terms = |it: &Order| (it.account, it.market, it.side.sign(), it.reduce_only);
+        let is_right = mark.reaches(&order.side, trigger).0
+            && waiting.is_armed(name.0, &self.traded)
+            && terms(order) == terms(&fired.order)
+            && expires.is_none_or(|it| now <= it)
+            && (trigger.whole_position || filled <= waiting.left)
+            && (order.time_in_force == TimeInForce::Market
+                || order.side.sign() * (i64::from(order.price) - i64::from(fired.order.price)) >= 0);
+        found.require(is_right, "stops", || format!("{waiting:?} at {mark:?} gave {fired:?}"));
+        found.count("stops fired", true);
+        found.count("stops that filled", filled > 0);
+        found.count("stops fired at a known mark", mark.least == mark.most);
+        if fired.waits_again {
+            (waiting.left, waiting.has_fired) = (waiting.left.saturating_sub(filled), true);
+            self.waiting.insert(name, waiting);
+        }
+    }
+
+    pub fn before_liquidating(&self, fill: &Fill, marks: &[Mark], found: &mut Findings) {
+        for (name, waiting) in &self.waiting {
+            let Order { account, market, ref side, .. } = waiting.stop.order;
+            let would_fill =
+                |order: Order| side.sign() * (i64::from(order.price) - i64::from(fill.price)) >= 0;
+            let is_passed_over = (account, market, side)
+                == (fill.taker.account, fill.market, &fill.taker_side)
+                && waiting.is_due(name.0, &self.traded, marks)
+                && waiting.closing(0, marks).is_some_and(would_fill);
+            found.require(!is_passed_over, "stop_missed", || format!("{fill:?} came before {waiting:?}"));
+        }
+    }
+
+    pub fn seal(&mut self, books: &Books, marks: &[Mark], money: &Ledgers, now: Time, found: &mut Findings) {
+        let trading = std::mem::take(&mut self.trading);
+        for (name, waiting) in &mut self.waiting {
+            let Order { account, market, reduce_only, ref side, .. } = waiting.stop.order;
+            if !trading.contains_key(&market) {
+                continue;
+            }
+            let protects = reduce_only && money.position(account, market) * side.sign() < 0;
+            let entry_rests =
+                waiting.stop.trigger.entry.is_some_and(|key| books.living.contains_key(&(name.0, key)));
+            found.require(protects || entry_rests || !waiting.has_protected, "stops", || {
+                format!("{} outlived its position: {waiting:?}", show(*name))
+            });
+            let is_armed = waiting.is_armed(name.0, &self.traded);
+            waiting.may_be_disarmed |= is_armed && reduce_only && !protects;
+            waiting.has_protected = is_armed && protects;
+            let is_due = waiting.is_due(name.0, &self.traded, marks)
+                && waiting.closing(AFFORDABLE_BPS, marks).is_none_or(|order| books.meets(&order));
+            waiting.due_since = is_due.then(|| waiting.due_since.unwrap_or((now, found.height)));
+            let is_overdue = |(time, height)| now > time + PATIENCE.0 && found.height > height + PATIENCE.1;
+            found.require(!waiting.due_since.is_some_and(is_overdue), "stop_missed", || {
+                format!("{} has not fired by {now}: {waiting:?}", show(*name))
+            });
+        }
+    }
+}

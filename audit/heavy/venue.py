@@ -1,0 +1,71 @@
+"""A venue across a continent, with relays and a store, whose engines differ in their threads."""
+
+import contextlib
+import os
+from collections import Counter
+from pathlib import Path
+
+from audit.heavy.firewall import Firewall
+from audit.heavy.scenes import Scene
+from audit.heavy.store import Store
+from audit.rig.layout import HOST, REPLICAS, Node, host_list
+from audit.rig.relay import Link
+from audit.rig.venue import Venue, page_of
+
+THREADS = [1, 2, 3, 1, 4, 2, 3]
+"""By replica. The follower has one."""
+RELAY_REGIONS = [0, 0, 0, 1, 2]
+"""Region 0 has three, so that one is fed by other relays."""
+
+
+class Continent(Venue):
+    def __init__(self, binary: Path, folder: Path, scene: Scene) -> None:
+        hosts = host_list(scene.pace_us) | {
+            "shards": scene.shards,
+            "round_trips_ms": [[0, 16, 20], [16, 0, 24], [20, 24, 0]],
+        }
+        self.store = None
+        if scene.has_relays_and_store:
+            self.store = Store(folder / "store", 61_000 + 8 * (os.getpid() % 500))
+            os.environ.update(self.store.environment)
+            hosts["store"] = self.store.settings
+            hosts["relay"] = [
+                {"number": n, "region": it, "host": HOST} for n, it in enumerate(RELAY_REGIONS)
+            ]
+            hosts["history"] = {"snapshot_every_ms": 7000, "span_blocks": 256, "cache_mb": 100}
+        super().__init__(binary, folder, hosts, [])
+        for node in self.nodes:
+            file = node.folder / "cluster.toml"
+            file.write_text("emulate = true\n" + file.read_text())
+        self._firewall = Firewall(self.nodes)
+        self.cuttable = list(range(REPLICAS))
+        self.relays = [node for node in self.nodes if node.name.startswith("relay")]
+        """They are left out of `nodes`, and fail on their own account."""
+        self.nodes = [node for node in self.nodes if node not in self.relays]
+        self.upgraded: dict[str, Path] = {}
+        """The nodes that start as the next release, and the binary that plays it."""
+
+    def _program(self, node: Node) -> list[str | Path]:
+        threads = 1 if node.replica is None else THREADS[node.replica]
+        group = [f"--regid={self._firewall.groups[node.name]}", "--clear-groups"]
+        return [*group, "env", f"TIDEWATER_THREADS={threads}", *self.release_of(node)]
+
+    def release_of(self, node: Node) -> list[str | Path]:
+        later = self.upgraded.get(node.name)
+        return ["TIDEWATER_TEST_AS_NEXT_RELEASE=1", later] if later else [self.binary]
+
+    def cut(self, links: set[Link], *, reset: bool = False) -> None:
+        self._firewall.cut(links, reset)
+
+    async def metrics(self, node: Node) -> Counter[str]:
+        """Each is summed over its labels. `helper_ticks` is the CPU time of helper threads."""
+        sums: Counter[str] = Counter()
+        for line in (await page_of(node, "/metrics")).splitlines():
+            if line.startswith("tidewater_"):
+                name, _, value = line.removeprefix("tidewater_").rpartition(" ")
+                sums[name.partition("{")[0]] += int(float(value))
+        with contextlib.suppress(OSError, KeyError):
+            for stat in Path(f"/proc/{self._processes[node.name].pid}/task").glob("*/stat"):
+                name, _, rest = stat.read_text().rpartition(")")
+                sums["helper_ticks"] += int(rest.split()[11]) * ("(helper-" in name)
+        return sums
