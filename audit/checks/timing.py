@@ -1,7 +1,7 @@
 """When an order may run: by its own deadline, by its arrival, and not just after an outage."""
 
 from collections.abc import Iterator
-from itertools import pairwise
+from itertools import islice, pairwise
 from math import ceil, inf
 from statistics import median_low
 
@@ -134,12 +134,32 @@ def _as_long_again(gap_ms: int) -> int:
     return min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS)
 
 
-def _renewed(faults: list[Fault], now: int) -> tuple[int, int]:
+def _outage_limits_ms(history: History, faults: list[Fault]) -> dict[int, float]:
+    """By height: a longer gap before that block is an outage. It is 1 s, or four round trips.
+
+    No round trip is longer than a block of that time takes to reach a client. Where the audit
+    itself took the quorum away, only the blocks that had come before then count.
+    """
+    seen_ms: dict[int, float] = {}
+    for _, reply in history.updates("Block"):
+        seen_ms[reply.height] = min(reply.at_s * 1000, seen_ms.get(reply.height, inf))
+    times = {height: block.header.time for height, block in history.blocks.items()}
+    stops = [(f.start_s * 1000, f.end_s * 1000) for f in faults if not f.leaves_a_quorum]
+    limits: dict[int, float] = {}
+    for height, now in times.items():
+        until_ms = min((start for start, end in stops if start < now <= end + 1), default=inf)
+        lately = (h for h in range(height, 0, -1) if seen_ms.get(h, 0) < until_ms)
+        delays = [seen_ms.get(h, 0) - times[h] for h in islice(lately, 3)]
+        limits[height] = max(OUTAGE_MS, 4 * max(delays, default=0))
+    return limits
+
+
+def _renewed(faults: list[Fault], now: int, limit_ms: float) -> tuple[int, int]:
     """The least and the most time until which a fault under way keeps the venue reopening."""
     least = most = 0
     for fault in faults:
         lasted_ms = now - int(fault.start_s * 1000)
-        is_known = lasted_ms > OUTAGE_MS + NOTICE_MS and now < fault.undone_s * 1000
+        is_known = lasted_ms > limit_ms + NOTICE_MS and now < fault.undone_s * 1000
         if fault.stops_a_shard and is_known:
             least = now + _as_long_again(lasted_ms - NOTICE_MS)
         is_open = lasted_ms >= 0 and now < fault.recovered_s * 1000 + NOTICE_MS
@@ -151,15 +171,18 @@ def _renewed(faults: list[Fault], now: int) -> tuple[int, int]:
 def reopening(history: History) -> Iterator[str]:
     faults, cold_starts = faults_of(history), history.times("powered")
     until = may_until = 0
+    limits_ms = _outage_limits_ms(history, faults)
     resumed: dict[int, int] = {}
     halted: set[int] = set()
     for before, block in pairwise(history.blocks.values()):
         height, now = block.header.height, block.header.time
         if (gap_ms := now - before.header.time) > OUTAGE_MS:
+            may_until = max(may_until, now + _as_long_again(gap_ms))
+        if gap_ms > limits_ms[height]:
             until = max(until, now + _as_long_again(gap_ms))
         if any(before.header.time < at_s * 1000 <= now for at_s in cold_starts):
             until = max(until, now + LEAST_REOPENING_MS)
-        least, most = _renewed(faults, now)
+        least, most = _renewed(faults, now, limits_ms[height])
         until = max(until, least)
         may_until = max(may_until, until, most)
         for record in block.records:

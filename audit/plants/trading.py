@@ -274,6 +274,13 @@ def a_take_fills_just_after_an_outage(history: History) -> None:
         )
     )
     history.blocks[height - 1].header.time -= timing.OUTAGE_MS + 1
+    _make_the_machine_idle(history)
+
+
+def _make_the_machine_idle(history: History) -> None:
+    """Each block then comes at once, so no slowness excuses an outage."""
+    for _, reply in history.updates("Block"):
+        reply.at_s = reply.update.block.header.time / 1000
 
 
 def _late_fill(history: History) -> float:
@@ -299,6 +306,7 @@ def a_take_fills_while_a_shard_has_three_workers(history: History) -> None:
         variant("undone", at_s=at_s + 1),
         variant("recovered", at_s=at_s + 1),
     ]
+    _make_the_machine_idle(history)
 
 
 @breaks(timing.reopening)

@@ -3,6 +3,7 @@
 | what went wrong | entry |
 |---|---|
 | On a loaded machine the long audit breaks service promises | [audit-on-a-loaded-machine](audit-on-a-loaded-machine.md) |
+| The audit took every gap of over 1 s for an outage | [audit-called-slowness-an-outage](audit-called-slowness-an-outage.md) |
 | The audit passed any transfer of up to a tick a lot between the two sides of a forced fill | [audit-passes-forced-fees](audit-passes-forced-fees.md) |
 | The audit called a take out of turn whose stamp was later than its commit | [audit-trusted-a-stamp-past-its-commit](audit-trusted-a-stamp-past-its-commit.md) |
 | On slow links, seals ignored a sound worker for longer than a fault excuses | [probation-outlasted-the-excuse](probation-outlasted-the-excuse.md) |
