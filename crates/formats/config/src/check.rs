@@ -65,10 +65,11 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     list.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&list.round_trips_ms)?;
     counts(list.replicas.len(), list.gateways.len(), list.followers.len())?;
-    let tables: [(_, Vec<_>); 3] = [
+    let tables: [(_, Vec<_>); 4] = [
         ("replica", list.replicas.iter().map(|it| it.number.map(|id| id.0.into())).collect()),
         ("gateway", list.gateways.iter().map(|it| it.number.map(|id| id.0)).collect()),
         ("follower", list.followers.iter().map(|it| it.number.map(|id| id.0)).collect()),
+        ("relay", list.relays.iter().map(|it| it.number.map(|id| id.0)).collect()),
     ];
     if tables.iter().any(|(_, lines)| lines.iter().any(Option::is_some)) {
         tables.iter().try_for_each(|(table, lines)| numbers(table, lines))?;
@@ -96,7 +97,6 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
         region(follower.region, &list.round_trips_ms, format!("follower[{index}].region"))?;
         host(&follower.host, format!("follower[{index}].host"))?;
     }
-    numbers("relay", &Vec::from_iter(list.relays.iter().map(|it| Some(it.number.0))))?;
     Mistake::unless(list.relays.len() != 1, "relay", "one would have no spare: list none, or at least two")?;
     relay_regions(list.relays.iter().map(|it| it.region).collect(), &list.round_trips_ms)?;
     list.relays.iter().enumerate().try_for_each(|(index, it)| host(&it.host, format!("relay[{index}].host")))

@@ -210,7 +210,7 @@ impl HostList {
         for line @ &RelayHost { number, region, ref host } in &self.relays {
             let (address, admin) = (address(host, false)?, address(host, true)?);
             cluster.relays.push(Relay {
-                number,
+                number: number.expect("the list is numbered"),
                 region,
                 address,
                 admin,

@@ -6,17 +6,18 @@ use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
 
-use tidewater_types::{FollowerId, GatewayId, NodeId, ReplicaId};
+use tidewater_types::{FollowerId, GatewayId, NodeId, RelayId, ReplicaId};
 use toml_edit::{Array, DocumentMut, InlineTable, Item, TableLike, Value};
 
-use crate::{ClusterFile, Error, FollowerHost, GatewayHost, HostList, ReplicaHosts, read_text};
+use crate::{ClusterFile, Error, FollowerHost, GatewayHost, HostList, RelayHost, ReplicaHosts, read_text};
 
-/// The lines of a host list's three tables.
+/// The lines of a host list's tables.
 #[derive(PartialEq)]
 struct Lines {
     replicas: Vec<ReplicaHosts>,
     gateways: Vec<GatewayHost>,
     followers: Vec<FollowerHost>,
+    relays: Vec<RelayHost>,
 }
 
 impl HostList {
@@ -65,6 +66,9 @@ impl HostList {
         let gateways = gateways.chain(before.map_or(0, next_gateway)..=u16::MAX);
         let followers = before.iter().flat_map(|file| file.follower_ids().map(|id| id.0));
         let followers = followers.chain(before.map_or(0, next_follower)..=u16::MAX);
+        let relays = before.iter().flat_map(|file| &file.relays).map(|it| it.number.0);
+        let relays = relays.chain(before.map_or(0, next_relay)..=u16::MAX);
+        self.relays.iter_mut().zip(relays).for_each(|(it, id)| it.number = Some(RelayId(id)));
         self.replicas.iter_mut().zip(ReplicaId::all()).for_each(|(it, id)| it.number = Some(id));
         self.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(FollowerId(id)));
         for (it, id) in self.gateways.iter_mut().zip(gateways) {
@@ -121,7 +125,7 @@ impl HostList {
         Ok(())
     }
 
-    /// The three tables, to paste into a host list.
+    /// The tables, to paste into a host list.
     pub fn lines(&self) -> String {
         Lines::of_list(self).text()
     }
@@ -153,6 +157,10 @@ fn next_follower(file: &ClusterFile) -> u16 {
     next(file, |node| if let NodeId::Follower(id) = node { Some(id.0) } else { None })
 }
 
+fn next_relay(file: &ClusterFile) -> u16 {
+    next(file, |node| if let NodeId::Relay(id) = node { Some(id.0) } else { None })
+}
+
 fn next(file: &ClusterFile, number: fn(NodeId) -> Option<u16>) -> u16 {
     let known = file.nodes().chain(file.generations.keys().map(|name| name.0));
     known.filter_map(number).max().map_or(0, |last| last.saturating_add(1))
@@ -181,8 +189,8 @@ fn complete(table: &mut Item, lines: Vec<InlineTable>) {
 
 impl Lines {
     fn of_list(list: &HostList) -> Self {
-        let HostList { replicas, gateways, followers, .. } = list.clone();
-        Self { replicas, gateways, followers }
+        let HostList { replicas, gateways, followers, relays, .. } = list.clone();
+        Self { replicas, gateways, followers, relays }
     }
 
     fn of_venue(file: &ClusterFile) -> Self {
@@ -207,7 +215,17 @@ impl Lines {
             archive: it.archive,
             archive_from: it.archive_from,
         });
-        Self { replicas: replicas.collect(), gateways: gateways.collect(), followers: followers.collect() }
+        let relays = file.relays.iter().map(|it| RelayHost {
+            number: Some(it.number),
+            region: it.region,
+            host: it.address.host().into(),
+        });
+        Self {
+            replicas: replicas.collect(),
+            gateways: gateways.collect(),
+            followers: followers.collect(),
+            relays: relays.collect(),
+        }
     }
 
     /// Without the workers of a replica that has none elsewhere, which a list may or may not spell out.
@@ -218,12 +236,13 @@ impl Lines {
         self
     }
 
-    fn tables(self) -> [(&'static str, Vec<InlineTable>); 3] {
-        let Self { replicas, gateways, followers } = self.nodes();
+    fn tables(self) -> [(&'static str, Vec<InlineTable>); 4] {
+        let Self { replicas, gateways, followers, relays } = self.nodes();
         [
             ("replica", replicas.iter().map(line).collect()),
             ("gateway", gateways.iter().map(line).collect()),
             ("follower", followers.iter().map(line).collect()),
+            ("relay", relays.iter().map(line).collect()),
         ]
     }
 

@@ -17,10 +17,10 @@ pub struct Relay {
     pub upstreams: Vec<NodeName>,
 }
 
-#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct RelayHost {
-    pub number: RelayId,
+    pub number: Option<RelayId>,
     pub region: u8,
     pub host: String,
 }
@@ -79,7 +79,7 @@ impl HostList {
         regions[1..].sort_by(|&a, &b| distances_ms[a].total_cmp(&distances_ms[b]));
         let relays_of = |region| {
             let there = self.relays.iter().filter(|it| usize::from(it.region) == region);
-            let mut numbers: Vec<_> = there.map(|it| it.number).collect();
+            let mut numbers: Vec<_> = there.filter_map(|it| it.number).collect();
             numbers.sort_unstable();
             numbers
         };
@@ -90,7 +90,7 @@ impl HostList {
     /// of the others is a root of the next region.
     pub(crate) fn relay_upstreams(&self, relay: &RelayHost) -> Vec<NodeName> {
         let around = self.relays_around(relay.region);
-        let place = around[0].partition_point(|&other| other < relay.number);
+        let place = around[0].partition_point(|&other| Some(other) < relay.number);
         let parents: Vec<_> = parents(place).map(|parent| around[0][parent]).collect();
         if parents.is_empty() {
             let mut executors: Vec<_> = self.executors_around(relay.region, 0).map(NodeName).collect();

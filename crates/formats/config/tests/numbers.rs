@@ -141,3 +141,18 @@ fn a_gateway_that_is_made_public_leaves_its_address_to_no_private_one() {
     let (after, _) = init(&dir, &EXAMPLE.replace(private, &both), &[]).unwrap();
     assert!(after.gateways.iter().all(|it| it.http != before.gateways[3].http));
 }
+
+#[test]
+fn relays_are_numbered_as_the_other_lines_are() {
+    let plain = without_numbers(&EXAMPLE.replace("# relay = ", "relay = "));
+    let (dir, before) = venue(&plain);
+    let relays = Vec::from_iter(before.relays.iter().map(|it| (it.number.0, it.address.host())));
+    assert_eq!(relays, [(0, "10.0.0.50"), (1, "10.0.1.50")]);
+
+    let path = dir.path().join("hosts.toml");
+    HostList::load(&path).unwrap().numbered(Some(&before)).unwrap().write_numbers(&path).unwrap();
+    assert_eq!(init(&dir, &fs::read_to_string(&path).unwrap(), &[]).unwrap(), (before, Vec::new()));
+
+    let error = refusal(&dir, &plain.replace("10.0.1.50", "10.0.1.51"));
+    assert!(error.contains(r#"{ number = 1, region = 1, host = "10.0.1.50" },"#), "{error}");
+}

@@ -9,7 +9,7 @@ use tidewater_config::{
     ClusterFile, Folder, FollowerHost, GatewayHost, HostList, RelayHost, ReplicaHosts, Topology, VERSION,
 };
 use tidewater_types::retention::Retention;
-use tidewater_types::{Micros, RelayId, ReplicaId};
+use tidewater_types::{Micros, ReplicaId};
 
 use crate::ports::Ports;
 
@@ -105,7 +105,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
             })
             .collect(),
         relays: (0..options.relays)
-            .map(|it| RelayHost { number: RelayId(it), region: (it / 4 % 3) as u8, host: host() })
+            .map(|it| RelayHost { number: None, region: (it / 4 % 3) as u8, host: host() })
             .collect(),
         followers: regions
             .map(|region| FollowerHost {
