@@ -58,9 +58,7 @@ async fn the_switch_is_renewed_until_it_is_disarmed() {
 
 #[tokio::test]
 async fn an_order_is_refused_if_the_switch_cannot_be_set() {
-    let mut venue = Venue::of(1, 0).await;
-    venue.options.patience = Duration::from_secs(3);
-    let (sender, _peer) = venue.login().await;
+    let (sender, _peer) = Venue::of(1, 0).await.login().await;
     let (armed, placed) = tokio::join!(biased; sender.cancel_on_disconnect(HOUR), sender.execute(quote()));
     assert_eq!((armed, placed), (Err(Refusal::Unavailable), Err(Failure::Refused(Refusal::Unavailable))));
 }

@@ -13,6 +13,7 @@ use crate::reference::Reference;
 use crate::venue::{assert_conserved, audit, genesis, restored};
 
 const BLOCKS: usize = 120;
+const THREADS: u64 = 4;
 
 struct Trial {
     seed: u64,
@@ -227,7 +228,11 @@ fn run(seed: u64) -> BTreeSet<String> {
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
     let seeds = std::env::var("ENGINE_SEEDS").map_or(460, |seeds| seeds.parse().expect("a number of seeds"));
-    let seen: BTreeSet<String> = (0..seeds).flat_map(run).collect();
+    let seen: BTreeSet<String> = std::thread::scope(|scope| {
+        let share = move |first| BTreeSet::from_iter((first..seeds).step_by(THREADS as usize).flat_map(run));
+        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
     let wanted = "Placed Cancelled Swept Registered Opened Listed Done Duplicate Expired Fill Level Funding \
         Liquidated Penalty Insurance Deleveraged NotAuthorised UnknownAccount UnknownMarket UnknownSender \
         OrderGone CancelledFirst WouldTake CannotFill WouldNotReduce Margin PriceBand TooSmall Halted \
