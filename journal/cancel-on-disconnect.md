@@ -22,7 +22,8 @@ under faults.
 
 ## Left
 
-- A closed socket is no faster than silence. Orders go after about three quarters of the timeout, or all of it.
+- A closed socket is no faster than silence. With a timeout of 1 s, an order went 1.02 to 1.06 s after `dead-man --renew` was killed,
+  in three tries on a busy machine.
 - A timeout under two round trips, or under the time of a failover, cancels a live client's orders.
 - A key has one switch, so each process needs a key of its own.
 - A program that uses no SDK must keep the rule itself.

@@ -29,6 +29,9 @@ moved. A proposal's id is the hash of its content, so its author cannot change i
 
 A limit on each payment is passed by splitting it. So the limit is on a UTC day's sum, of payments in either direction.
 
+Through the Python SDK, an approval took a median of 21 ms with 2 keys and 17 ms with 1,000, over 20 each. That was `up` in the dev
+profile, on a busy machine.
+
 ## Left
 
 - The operator's own key has no limit, since it could add two keys and approve with them. It should be kept offline, but
