@@ -24,7 +24,8 @@ use tidewater_types::block::Record;
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
 use tidewater_types::{
-    AccountId, Action, Effect, Fate, Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce,
+    AccountId, Action, Effect, Fate, Height, MarketId, Order, Price, Rejection, SenderId, Side, Size,
+    TimeInForce,
 };
 
 use crate::given::Given;
@@ -89,9 +90,14 @@ async fn trade_on(venue: &Venue) {
         price,
         size,
     });
-    venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
-    venue.control(Control::Reopen { in_ms: 0 }).await;
-    let outcome = venue.execute(BOB, sell).await;
+    // A machine that stalls begins another reopening.
+    let outcome = venue::eventually("the end of the reopening", async || {
+        venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
+        venue.control(Control::Reopen { in_ms: 0 }).await;
+        Some(venue.execute(BOB, sell.clone()).await)
+            .filter(|it| it.effect != Effect::Rejected(Rejection::Reopening))
+    })
+    .await;
     assert_eq!(outcome.effect, Effect::Placed { market, filled: size, resting: Size(0) });
     let block = venue.block(outcome.height).await;
     let makers = block.records().filter_map(|record| match record.unwrap() {
