@@ -85,6 +85,7 @@ fn venue(table: Table) -> Result<Venue> {
         "certify_first",
         "relays",
         "gateways_each",
+        "span_blocks",
     ];
     table.allow_only(&keys)?;
     let capacity = table.get_in("capacity", 1..=u32::MAX)?;
@@ -97,6 +98,7 @@ fn venue(table: Table) -> Result<Venue> {
         capacity_floor: table.get_in("capacity_floor", 1..=capacity.unwrap_or(Policy::default().capacity))?,
         workers: table.get_in("workers", 1..=16)?.unwrap_or(2),
         gateways_each: table.get_in("gateways_each", 1..=16)?.unwrap_or(1),
+        span_blocks: table.get_in("span_blocks", 16..=1 << 20)?,
         relays: table.get("relays")?.unwrap_or(0),
         certify_first: table.get("certify_first")?.unwrap_or(false),
     })

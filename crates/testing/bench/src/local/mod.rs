@@ -14,6 +14,7 @@ use anyhow::{Result, bail};
 use tidewater_check::history::Resources;
 use tidewater_check::{History, Report};
 use tidewater_cluster::{LocalCluster, Options, Usage, status};
+use tidewater_types::retention::Retention;
 use tidewater_types::{Height, Micros, NodeId, REPLICAS, ReplicaId};
 use tidewater_workload::{Placement, Population, Workload};
 
@@ -57,6 +58,7 @@ pub fn run(run: Run) -> Result<Ending> {
         relays: venue.relays,
         gateways_per_replica,
         spare_gateway: true,
+        history: Some(Retention { span_blocks: venue.span_blocks, ..Retention::default() }),
         ..Options::default()
     };
     let cluster = Arc::new(LocalCluster::start(&scratch.cluster, &options)?);
