@@ -20,7 +20,7 @@ use tidewater_types::codec;
 use zstd::bulk;
 
 use crate::table::invalid;
-use crate::transpose::transpose;
+use crate::transpose::{SIDE, transpose};
 
 pub const LEVEL: i32 = 1;
 /// A group with fewer rows would not pay for its columns' tables.
@@ -67,30 +67,38 @@ impl Compressor {
         Ok(Self { zstd, columns: Vec::new(), tries_steps: false })
     }
 
-    pub fn compress(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u8>> {
+    fn compress(&mut self, Rows { bytes, lengths, .. }: &Rows) -> io::Result<Vec<u8>> {
         let mut counts = [0u32; LONGEST_ROW_BYTES + 1];
-        rows.iter().filter(|row| row.len() <= LONGEST_ROW_BYTES).for_each(|row| counts[row.len()] += 1);
+        for &length in lengths.iter().filter(|&&length| length as usize <= LONGEST_ROW_BYTES) {
+            counts[length as usize] += 1;
+        }
         let (mut groups, mut group_of) = (vec![(0u32, 0u32)], [0u8; LONGEST_ROW_BYTES + 1]);
         for (length, &count) in counts.iter().enumerate().skip(1).filter(|(_, count)| **count >= LEAST_ROWS) {
             group_of[length] = groups.len() as u8;
             groups.push((length as u32, count));
         }
-        let mut members: Vec<Vec<&[u8]>> =
+        let mut starts: Vec<Vec<u32>> =
             groups.iter().map(|&(_, count)| Vec::with_capacity(count as usize)).collect();
-        let order: Vec<u8> = rows.iter().map(|row| group_of.get(row.len()).copied().unwrap_or(0)).collect();
-        order.iter().zip(rows).for_each(|(&group, row)| members[usize::from(group)].push(row));
-        let rare_lengths: Vec<u32> = members[0].iter().map(|row| row.len() as u32).collect();
+        let (mut order, mut rare_lengths, mut start) = (vec![0; lengths.len()], Vec::new(), 0);
+        for (group, &length) in order.iter_mut().zip(lengths) {
+            *group = group_of.get(length as usize).copied().unwrap_or(0);
+            starts[usize::from(*group)].push(start);
+            rare_lengths.extend((*group == 0).then_some(length));
+            start += length;
+        }
         groups[0].1 = rare_lengths.len() as u32;
 
-        let mut packed = Packed { shared: codec::encode(&(&groups, rare_lengths)), ..Packed::default() };
-        members[0].iter().for_each(|row| packed.shared.extend_from_slice(row));
+        let mut packed = Packed { shared: codec::encode(&(&groups, &rare_lengths)), ..Packed::default() };
+        for (&start, length) in starts[0].iter().zip(rare_lengths) {
+            packed.shared.extend_from_slice(&bytes[start as usize..][..length as usize]);
+        }
         self.add(&order, &mut packed)?;
         let mut columns = std::mem::take(&mut self.columns);
-        for rows in &members[1..] {
-            let length = rows.len() * rows[0].len();
+        for (starts, &(width, _)) in starts.iter().zip(&groups).skip(1) {
+            let length = starts.len() * width as usize;
             columns.resize(columns.len().max(length), 0);
-            transpose(rows, &mut columns[..length]);
-            columns[..length].chunks(rows.len()).try_for_each(|column| self.add(column, &mut packed))?;
+            transpose(bytes, starts, width as usize, &mut columns[..length]);
+            columns[..length].chunks(starts.len()).try_for_each(|column| self.add(column, &mut packed))?;
         }
         self.columns = columns;
         packed.shared = self.zstd.compress(&packed.shared)?;
@@ -186,12 +194,14 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
     };
     let order = columns(1, groups.iter().map(|&(_, count)| count as usize).sum())?;
     for &(length, count) in groups.iter().skip(1) {
-        let (columns, mut rows) =
+        let (mut columns, mut rows) =
             (columns(length, count as usize)?, vec![0; length as usize * count as usize]);
         if columns.len() != rows.len() || rows.is_empty() {
             return Err(invalid("a column has the wrong length"));
         }
-        transpose(&Vec::from_iter(columns.chunks(count as usize)), &mut rows);
+        let end = u32::try_from(columns.len()).map_err(|_| invalid("its columns are too long"))?;
+        columns.extend([0; SIDE]);
+        transpose(&columns, &Vec::from_iter((0..end).step_by(count as usize)), count as usize, &mut rows);
         members.push(rows);
     }
     let (mut members, mut rare_lengths): (Vec<&[u8]>, _) =
@@ -211,18 +221,35 @@ pub fn decompress(bytes: &[u8]) -> io::Result<Vec<u8>> {
     Ok(rows)
 }
 
-/// Rows that are made, not borrowed.
+/// Rows, laid end to end.
 #[derive(Clone, Default)]
 pub struct Rows {
     pub bytes: Vec<u8>,
-    ends: Vec<usize>,
+    lengths: Vec<u32>,
+    /// Of the last row.
+    end: usize,
 }
 
 impl Rows {
+    pub fn with_room(count: usize, mean_bytes: usize) -> Self {
+        Self { bytes: Vec::with_capacity(count * mean_bytes), lengths: Vec::with_capacity(count), end: 0 }
+    }
+
     /// What has been added to `bytes` since the last row is the next.
     #[inline]
     pub fn end_row(&mut self) {
-        self.ends.push(self.bytes.len());
+        self.lengths.push((self.bytes.len() - std::mem::replace(&mut self.end, self.bytes.len())) as u32);
+    }
+
+    /// Adds `bytes` as rows. `split_off` takes the first off those that are left.
+    #[inline]
+    pub fn push_all(&mut self, bytes: &[u8], split_off: impl Fn(&mut &[u8])) {
+        self.bytes.extend_from_slice(bytes);
+        let mut rest = &self.bytes[std::mem::replace(&mut self.end, self.bytes.len())..];
+        while let length @ 1.. = rest.len() {
+            split_off(&mut rest);
+            self.lengths.push((length - rest.len()) as u32);
+        }
     }
 
     #[inline]
@@ -233,12 +260,12 @@ impl Rows {
 
     /// Leaves it empty.
     pub fn compress(&mut self, compressor: &mut Compressor) -> io::Result<Vec<u8>> {
-        let starts = [0].into_iter().chain(self.ends.iter().copied());
-        let packed = compressor.compress(
-            &starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end]).collect::<Vec<_>>(),
-        );
+        u32::try_from(self.bytes.len()).map_err(|_| io::Error::other("the rows of one part exceed 4 GiB"))?;
+        self.bytes.extend([0; SIDE]);
+        let packed = compressor.compress(self);
         self.bytes.clear();
-        self.ends.clear();
+        self.lengths.clear();
+        self.end = 0;
         packed
     }
 }

@@ -18,7 +18,7 @@ use std::io;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::peer::Notice;
 use tidewater_types::quick::RAN_TAG;
-use tidewater_types::{Fate, Height, Key, Outcome, SenderId, codec};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, cache, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::columns::{self, Compressor, Rows};
@@ -28,6 +28,8 @@ use crate::{Ranges, record_rows};
 
 /// With more, more keys would share their bits.
 const KEYS_PER_PART: usize = 1_024;
+/// So many wait for memory together.
+const KEYS_AT_ONCE: usize = 64;
 
 /// What a piece says of a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,13 +45,31 @@ fn hash(sender: SenderId, key: Key, parts: usize) -> (usize, u16) {
     ((hash % parts as u64) as usize, (hash >> 48) as u16)
 }
 
-/// A key in its bucket: its pointer's bits and height, if it may have one, and its place among all the keys.
-#[derive(Clone, Copy)]
-struct Placed {
-    may_point: bool,
-    bits: u16,
-    height: Height,
-    place: u32,
+/// The rows of one part so far.
+struct Bucket {
+    rows: Rows,
+    /// The bits that a pointer has.
+    taken: Box<[u64; 1 << 10]>,
+    last: Height,
+}
+
+impl Bucket {
+    /// Says whether those bits were free.
+    #[inline]
+    fn point(&mut self, bits: u16, height: Height) -> bool {
+        let (word, bit) = (&mut self.taken[usize::from(bits / 64)], 1 << (bits % 64));
+        if std::mem::replace(word, *word | bit) & bit != 0 {
+            return false;
+        }
+        let step = height.0.wrapping_sub(std::mem::replace(&mut self.last, height).0);
+        let step = i8::try_from(step as i64).unwrap_or_else(|_| {
+            self.rows.push(&height.0.to_le_bytes());
+            0
+        });
+        let [low, high] = bits.to_le_bytes();
+        self.rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
+        true
+    }
 }
 
 /// There are about `count` keys. `blocks` are the numbers of those that may be pointed at.
@@ -59,48 +79,36 @@ pub fn encode(
     blocks: &Ranges,
     pause: Pause,
 ) -> io::Result<Vec<Vec<u8>>> {
-    let (parts, mut notices, mut held) = (count / KEYS_PER_PART + 1, Vec::with_capacity(count), 0..0);
-    let mut buckets: Vec<_> =
-        (0..parts).map(|_| Vec::with_capacity(count.min(KEYS_PER_PART * 9 / 8))).collect();
+    let (parts, room, mut held) = (count / KEYS_PER_PART + 1, count.min(KEYS_PER_PART * 9 / 8), 0..0);
     pause()?;
-    keys.for_each(|notice| {
-        let (number, bits) = hash(notice.sender, notice.key, parts);
-        let mut placed = Placed { may_point: false, bits, height: Height(0), place: notices.len() as u32 };
+    let empty = |_| Bucket { rows: Rows::with_room(room, 4), taken: Box::new([0; _]), last: Height(0) };
+    let mut buckets: Vec<_> = (0..parts).map(empty).collect();
+    let mut file = |buckets: &mut [Bucket], (number, bits, notice): (usize, u16, Notice)| {
         if let Fate::Ran { outcome: Outcome { height, .. }, .. } = notice.fate {
             if !held.contains(&height.number()) {
                 held = blocks.get(&height.number()).cloned().unwrap_or_default();
             }
-            (placed.may_point, placed.height) = (!held.is_empty(), height);
+            if !held.is_empty() && buckets[number].point(bits, height) {
+                return;
+            }
         }
-        buckets[number].push(placed);
-        notices.push(notice);
-    });
-    let (mut compressor, mut rows) = (Compressor::new()?, Rows::default());
-    let part = |bucket: Vec<Placed>| {
-        pause()?;
-        fill(&mut rows, &bucket, &notices);
-        rows.compress(&mut compressor)
+        codec::with_encoding(&notice, |row| buckets[number].rows.push(row));
     };
-    buckets.into_iter().map(part).collect()
-}
-
-fn fill(rows: &mut Rows, bucket: &[Placed], notices: &[Notice]) {
-    let (mut taken, mut last) = ([0u64; 1 << 10], Height(0));
-    for &Placed { may_point, bits, height, place } in bucket {
-        let (word, bit) = (&mut taken[usize::from(bits / 64)], 1 << (bits % 64));
-        if !may_point || *word & bit != 0 {
-            codec::with_encoding(&notices[place as usize], |row| rows.push(row));
-            continue;
+    let mut loading = Vec::with_capacity(KEYS_AT_ONCE);
+    keys.for_each(|notice| {
+        let (number, bits) = hash(notice.sender, notice.key, parts);
+        cache::prefetch(&buckets[number].taken[usize::from(bits / 64)]);
+        loading.push((number, bits, notice));
+        if loading.len() == KEYS_AT_ONCE {
+            loading.drain(..).for_each(|key| file(&mut buckets, key));
         }
-        *word |= bit;
-        let step = i8::try_from(height.0.wrapping_sub(last.0) as i64).unwrap_or_else(|_| {
-            rows.push(&height.0.to_le_bytes());
-            0
-        });
-        let [low, high] = bits.to_le_bytes();
-        rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
-        last = height;
-    }
+    });
+    loading.into_iter().for_each(|key| file(&mut buckets, key));
+    let mut compressor = Compressor::new()?;
+    buckets
+        .into_iter()
+        .map(|mut bucket| pause().and_then(|()| bucket.rows.compress(&mut compressor)))
+        .collect()
 }
 
 enum Row {

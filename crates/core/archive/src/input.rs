@@ -16,7 +16,7 @@ use tidewater_types::batch::Routed;
 use tidewater_types::codec;
 use tidewater_types::peer::{Replay, Step};
 
-use crate::columns::{self, Compressor, LEVEL};
+use crate::columns::{self, Compressor, LEVEL, Rows};
 use crate::piece::{of_heights, tags_of};
 use crate::table::{Table, Tags, invalid};
 use crate::{Kind, Piece};
@@ -45,12 +45,10 @@ pub fn bodies(replay: &Replay) -> impl Iterator<Item = &Bytes> {
     replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None })
 }
 
-/// Cuts a batch into entries. What does not parse is one row, so any bytes come back as they were.
-pub fn split(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let row = Routed::split_off(&mut batch).map_or_else(|| std::mem::take(&mut batch), |(_, row)| row);
-        (!row.is_empty()).then_some(row)
-    })
+/// Takes the first entry off a batch. What does not parse is one row, so any bytes come back as they were.
+#[inline(always)]
+pub fn split_off<'a>(batch: &mut &'a [u8]) -> &'a [u8] {
+    Routed::split_off(batch).map_or_else(|| std::mem::take(batch), |(_, row)| row)
 }
 
 type Packed = Result<Vec<Vec<u8>>, String>;
@@ -80,10 +78,9 @@ impl Input {
 
 fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
     let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
-    let (mut parts, mut rows) = (Vec::new(), Vec::new());
+    let (mut parts, mut rows) = (Vec::new(), Rows::default());
     for replay in replays {
-        rows.clear();
-        rows.extend(bodies(replay).flat_map(|body| split(body)));
+        bodies(replay).for_each(|body| rows.push_all(body, |rest| _ = split_off(rest)));
         let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();
         let mut outline = Replay { dag: Bytes::new(), ..Replay::clone(replay) };
         for step in &mut outline.steps {
@@ -91,7 +88,7 @@ fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
                 body.clear();
             }
         }
-        parts.push(by_column.compress(&rows)?);
+        parts.push(rows.compress(&mut by_column)?);
         let mut after_dag = zstd::bulk::Compressor::new(LEVEL)?;
         after_dag.context_mut().ref_prefix(tail(&replay.dag)).map_err(|_| invalid("zstd takes no prefix"))?;
         parts.push(after_dag.compress(&codec::encode(&(outline, lengths)))?);

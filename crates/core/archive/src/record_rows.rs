@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use tidewater_types::block::Record;
+use tidewater_types::cache;
 use tidewater_types::quick::RAN_TAG;
 
 const FILL_TAG: u8 = 3;
@@ -27,8 +28,10 @@ const FILL_BYTES: usize = 94;
 const SIDES_AT: [usize; 2] = [12, 53];
 const FILL_LINE_BYTES: usize = 57;
 const REPLACED_BYTES: usize = 48;
+const STRETCH_BYTES: usize = 2048;
 
 /// Cuts a block's body into records. What does not parse is one row, so any bytes come back as they were.
+#[inline]
 pub fn split(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
     std::iter::from_fn(move || {
         let length = common_length(body).filter(|&length| length <= body.len()).unwrap_or_else(|| {
@@ -39,8 +42,32 @@ pub fn split(mut body: &[u8]) -> impl Iterator<Item = &[u8]> {
     })
 }
 
-/// Several times quicker than decoding the record.
+/// Gives `visit` each row of `body`, [toggled](toggle_repeats). A large block is taken in stretches that stay in the cache.
 #[inline]
+pub fn each_toggled(mut body: &[u8], mut visit: impl FnMut(&[u8])) {
+    let (mut toggled, mut ends) = (Vec::new(), Vec::new());
+    while !body.is_empty() {
+        let mut end = 0;
+        for row in split(body) {
+            cache::prefetch(row.as_ptr().wrapping_add(STRETCH_BYTES));
+            end += row.len();
+            ends.push(end);
+            // No field repeats one beyond the next `Ran`.
+            if end >= STRETCH_BYTES && row[0] == RAN_TAG {
+                break;
+            }
+        }
+        body.split_off(..end).expect("its rows are of it").clone_into(&mut toggled);
+        toggle_repeats(&mut toggled, &ends);
+        let mut start = 0;
+        for end in ends.drain(..) {
+            visit(&toggled[std::mem::replace(&mut start, end)..end]);
+        }
+    }
+}
+
+/// Several times quicker than decoding the record.
+#[inline(always)]
 fn common_length(record: &[u8]) -> Option<usize> {
     let at = |place: usize| record.get(place).copied();
     match at(0)? {

@@ -11,15 +11,16 @@
 //!
 //! In each, fields that repeat others have been [toggled](record_rows::toggle_repeats).
 
-use std::io;
 use std::sync::Arc;
+use std::{io, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 use tidewater_types::attempt::Attempt;
 use tidewater_types::block::{Block, BlockHeader};
-use tidewater_types::codec;
 use tidewater_types::peer::Replay;
 use tidewater_types::quick::RAN_TAG;
+use tidewater_types::{cache, codec};
 
 use crate::columns::{self, Compressor, Rows};
 use crate::piece::Pause;
@@ -32,6 +33,8 @@ const POINTING: u8 = 1;
 /// An archived entry has a gateway and a stamp before it, and begins with its name: a sender and a key.
 const ROUTE_BYTES: usize = 4;
 const NAME_BYTES: usize = 20;
+/// A block has long left the cache when it is archived.
+const LOADED_AHEAD_BYTES: usize = 1024;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Head {
@@ -51,74 +54,80 @@ struct Entry<'a> {
 }
 
 /// Finds a block's entries for its records. Most run in the order that they came, so only the others are hashed.
-#[derive(Default)]
-struct Entries<'a> {
-    ahead: std::vec::IntoIter<Entry<'a>>,
+struct Entries<'a, Batches> {
+    later: Batches,
+    /// What is left of a batch, and where that begins among all of them.
+    ahead: &'a [u8],
+    start: usize,
+    /// It comes before those.
+    peeked: Option<Entry<'a>>,
     /// The record of one that loses its place to another of its name may be copied whole.
-    passed: foldhash::HashMap<&'a [u8; NAME_BYTES], Entry<'a>>,
+    passed: foldhash::HashMap<[u8; NAME_BYTES], Entry<'a>>,
 }
 
-impl<'a> Entries<'a> {
-    fn of(replay: &'a Replay) -> Self {
-        let (mut entries, mut start) = (Vec::with_capacity(replay.header.executed as usize), 0);
-        for batch in input::bodies(replay) {
-            for row in input::split(batch) {
-                let entry = row.get(ROUTE_BYTES..).filter(|entry| entry.len() <= u8::MAX.into());
-                if let Some((name, all)) = entry.and_then(|entry| entry.split_first_chunk()) {
-                    let rest =
-                        all.get(Attempt::BYTES..).filter(|_| Attempt::begins_with(all[0])).unwrap_or(all);
-                    let (offset, skipped) = ((start + ROUTE_BYTES) as u32, (all.len() - rest.len()) as u8);
-                    entries.push(Entry { offset, name, skipped, rest });
-                }
-                start += row.len();
+impl<'a, Batches: Iterator<Item = &'a Bytes>> Entries<'a, Batches> {
+    #[inline(always)]
+    fn next(&mut self) -> Option<Entry<'a>> {
+        loop {
+            while self.ahead.is_empty() {
+                self.ahead = self.later.next()?;
+            }
+            cache::prefetch(self.ahead.as_ptr().wrapping_add(LOADED_AHEAD_BYTES));
+            let (offset, row) = ((self.start + ROUTE_BYTES) as u32, input::split_off(&mut self.ahead));
+            self.start += row.len();
+            let entry = row.get(ROUTE_BYTES..).filter(|entry| entry.len() <= u8::MAX.into());
+            if let Some((name, all)) = entry.and_then(|entry| entry.split_first_chunk()) {
+                let rest = all.get(Attempt::BYTES..).filter(|_| Attempt::begins_with(all[0])).unwrap_or(all);
+                return Some(Entry { offset, name, skipped: (all.len() - rest.len()) as u8, rest });
             }
         }
-        Self { ahead: entries.into_iter(), passed: Default::default() }
     }
 
     /// One whose name and rest `bytes` begin with.
+    #[inline(always)]
     fn take(&mut self, bytes: &[u8]) -> Option<Entry<'a>> {
         let (name, rest) = bytes.split_first_chunk()?;
-        let mut found = match self.ahead.as_slice().first() {
-            Some(next) if next.name == name => self.ahead.next(),
-            _ => self.passed.remove(name),
+        let (mut next, mut may_have_passed) = (self.peeked.take().or_else(|| self.next()), true);
+        let found = loop {
+            match next {
+                Some(entry) if entry.name == name => break entry,
+                _ if mem::take(&mut may_have_passed)
+                    && let Some(entry) = self.passed.remove(name) =>
+                {
+                    self.peeked = next;
+                    break entry;
+                }
+                Some(entry) => _ = self.passed.insert(*entry.name, entry),
+                None => return None,
+            }
+            next = self.next();
         };
-        while found.is_none() {
-            let next = self.ahead.next()?;
-            if next.name == name { found = Some(next) } else { _ = self.passed.insert(next.name, next) }
-        }
-        found.filter(|entry| rest.starts_with(entry.rest))
+        rest.starts_with(found.rest).then_some(found)
     }
 }
 
 pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
-    let (mut compressor, mut rows) = (Compressor::new()?, Rows::default());
-    let (mut parts, mut toggled, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut compressor, mut rows, mut parts) = (Compressor::new()?, Rows::default(), Vec::new());
     for (Block { header, body }, replay) in blocks {
         pause()?;
-        let mut entries = replay.as_deref().map(Entries::of).unwrap_or_default();
-        ends.clear();
-        record_rows::split(body).for_each(|row| ends.push(ends.last().unwrap_or(&0) + row.len()));
-        body[..].clone_into(&mut toggled);
-        record_rows::toggle_repeats(&mut toggled, &ends);
-        let (mut start, mut end) = (0, 0u32);
-        for &record_end in &ends {
-            let record = &toggled[std::mem::replace(&mut start, record_end)..record_end];
+        let later = replay.as_deref().into_iter().flat_map(input::bodies);
+        let mut entries = Entries { later, ahead: &[], start: 0, peeked: None, passed: Default::default() };
+        let mut end = 0u32;
+        record_rows::each_toggled(body, |record| {
             if let Some(Entry { offset, skipped, rest, .. }) =
-                (record[0] == RAN_TAG).then(|| entries.take(&record[1..])).flatten()
+                if record[0] == RAN_TAG { entries.take(&record[1..]) } else { None }
             {
                 let ([a, b, c, d], copied) =
                     (offset.wrapping_sub(end).to_le_bytes(), NAME_BYTES + rest.len());
                 let length = copied as u8 + skipped;
                 rows.bytes.extend_from_slice(&[POINTING + skipped, a, b, c, d, length, record[0]]);
-                rows.bytes.extend_from_slice(&record[1 + copied..]);
+                rows.push(&record[1 + copied..]);
                 end = offset + u32::from(length);
             } else {
                 rows.bytes.push(WHOLE);
-                rows.bytes.extend_from_slice(record);
+                rows.push(record);
             }
-            rows.end_row();
-        }
+        });
         parts.extend([
             codec::encode(&Head { header: *header, needs_entries: end > 0 }),
             rows.compress(&mut compressor)?,
