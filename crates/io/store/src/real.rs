@@ -5,11 +5,11 @@ use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use crossbeam_channel::{Receiver, Sender};
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
@@ -20,7 +20,7 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
 const PIECE_BYTES: usize = 128 << 10;
 /// A queue with this many more requests waiting has fallen behind, and writes without resting.
-const BEHIND_REQUESTS: usize = 4;
+const BEHIND_REQUESTS: u64 = 4;
 /// It also syncs less often. At 8 ms a sync, small pieces would carry only 16 MB/s.
 const BEHIND_PIECE_BYTES: usize = 1 << 20;
 const LONGEST_HOLD: Duration = Duration::from_secs(1);
@@ -55,6 +55,7 @@ enum Request {
 
 #[derive(Default)]
 struct Progress {
+    issued: AtomicU64,
     completed: AtomicU64,
     failure: OnceLock<(io::ErrorKind, String)>,
     /// When the hold began, if there is one.
@@ -66,7 +67,6 @@ pub struct RealDisk {
     wake: Wake,
     /// Bounded by its users, who wait for one request before they send many more.
     queue: Option<(Sender<Job>, JoinHandle<()>)>,
-    issued: Ticket,
     is_held: bool,
     progress: Arc<Progress>,
 }
@@ -99,7 +99,8 @@ impl RealDisk {
     }
 
     fn start(folder: PathBuf, wake: Wake) -> Self {
-        let (sender, requests) = crossbeam_channel::unbounded();
+        // This receiver sleeps at once. Crossbeam's spins and yields first, for a sixth of what a sync costs.
+        let (sender, requests) = channel();
         let progress = Arc::<Progress>::default();
         let writer = Writer { folder: folder.clone(), identity: identity(&folder).ok(), open: None };
         let (shared, notify) = (progress.clone(), wake.clone());
@@ -107,16 +108,16 @@ impl RealDisk {
             .name("disk".into())
             .spawn(move || writer.run(&requests, &shared, &*notify))
             .expect("the process can start a thread");
-        Self { folder, wake, queue: Some((sender, thread)), issued: 0, is_held: false, progress }
+        Self { folder, wake, queue: Some((sender, thread)), is_held: false, progress }
     }
 
     fn request(&mut self, name: &str, request: Request) -> Ticket {
+        let ticket = self.progress.issued.fetch_add(1, Ordering::Relaxed) + 1;
         if let Some((sender, _)) = &self.queue {
             // The thread ends only after a failure, which `completed` reports.
             let _ = sender.send((name.to_owned(), request));
         }
-        self.issued += 1;
-        self.issued
+        ticket
     }
 }
 
@@ -214,14 +215,15 @@ struct Writer {
 
 impl Writer {
     fn run(mut self, requests: &Receiver<Job>, progress: &Progress, wake: &dyn Fn()) {
-        for (name, request) in requests {
+        for (ticket, (name, request)) in (1..).zip(requests) {
             let path = self.folder.join(name);
             if matches!(request, Request::Write { .. } | Request::Prepare { .. } | Request::Put(_)) {
                 thread::sleep(Duration::from_micros(ADDED_DELAY_US.load(Ordering::Relaxed)));
             }
+            let rests = progress.issued.load(Ordering::Relaxed) < ticket + BEHIND_REQUESTS;
             // After a failed sync the kernel may drop the data and report the next sync as a success,
             // so the first failure is final.
-            if let Err(error) = self.perform(&path, request, requests.len() < BEHIND_REQUESTS, progress) {
+            if let Err(error) = self.perform(&path, request, rests, progress) {
                 let _ = progress.failure.set((error.kind(), format!("{}: {error}", path.display())));
                 return wake();
             }

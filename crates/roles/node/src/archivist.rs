@@ -2,11 +2,12 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::sync::mpsc::{Receiver, sync_channel};
 use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use crossbeam_channel::{Receiver, Sender, bounded, unbounded};
+use crossbeam_channel::{Sender, bounded, unbounded};
 use tidewater_archivist::Archivist;
 use tidewater_executor::{Chore, Executor};
 use tidewater_net::{Wake, mono_us};
@@ -37,7 +38,7 @@ pub(crate) struct Bell {
 
 impl Bell {
     pub(crate) fn new() -> Self {
-        let (ring, rung) = bounded(1);
+        let (ring, rung) = sync_channel(1);
         Self { ring: Arc::new(move || _ = ring.try_send(())), rung }
     }
 }
