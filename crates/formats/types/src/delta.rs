@@ -48,9 +48,15 @@ impl io::Write for Fields {
         self.write_all(bytes).map(|()| bytes.len())
     }
 
-    #[inline]
+    #[inline(always)]
     fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
-        self.0.extend(bytes.chunks(8).map(field));
+        let (whole, rest) = bytes.as_chunks();
+        for &bytes in whole {
+            self.0.push(Field { value: u64::from_le_bytes(bytes), width: 8 });
+        }
+        if !rest.is_empty() {
+            self.0.push(field(rest));
+        }
         Ok(())
     }
 
@@ -61,9 +67,8 @@ impl io::Write for Fields {
 
 #[inline]
 fn field(bytes: &[u8]) -> Field {
-    let mut value = [0; 8];
-    value[..bytes.len()].copy_from_slice(bytes);
-    Field { value: u64::from_le_bytes(value), width: bytes.len() as u8 }
+    let value = bytes.iter().rev().fold(0, |value, &byte| value << 8 | u64::from(byte));
+    Field { value, width: bytes.len() as u8 }
 }
 
 /// One end of a stream, which either writes it or reads it. A new one starts the stream afresh.
@@ -179,7 +184,15 @@ fn put_varint(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+#[inline]
 fn take_varint(bytes: &mut &[u8]) -> Option<u64> {
-    let length = bytes.iter().take(10).position(|byte| *byte < 128)? + 1;
-    Some(bytes.split_off(..length)?.iter().rev().fold(0, |value, byte| value << 7 | u64::from(byte & 127)))
+    let mut value = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first()?;
+        value |= u64::from(byte & 127) << shift;
+        if byte < 128 {
+            return Some(value);
+        }
+    }
+    None
 }

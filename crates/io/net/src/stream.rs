@@ -1,7 +1,7 @@
 //! A non-blocking TLS connection with a plaintext buffer each way.
 
 use std::cell::RefCell;
-use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::io::{self, BufRead, ErrorKind, IoSlice, Read, Write};
 use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
@@ -202,13 +202,30 @@ impl TlsStream {
             let length = self.tls.writer().write(&pending[..pending.len().min(CHUNK_BYTES)])?;
             self.outbound.consume(length);
         }
-        match self.tls.write_tls(&mut self.socket) {
+        match self.tls.write_tls(&mut Sending(&self.socket)) {
             Ok(_) => Ok(()),
             Err(error) => {
                 self.writable = false;
                 if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) }
             }
         }
+    }
+}
+
+/// Most writes are of one record. `send` takes that without the file system's checks, which `writev` goes through.
+struct Sending<'a>(&'a TcpStream);
+
+impl Write for Sending<'_> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn write_vectored(&mut self, records: &[IoSlice]) -> io::Result<usize> {
+        if let [record] = records { self.write(record) } else { self.0.write_vectored(records) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
     }
 }
 
