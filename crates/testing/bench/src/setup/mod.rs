@@ -13,7 +13,8 @@ use tidewater_types::action::Operation;
 use tidewater_types::risk::Control;
 use tidewater_types::venue::{Identity, MarketSpec, Policy};
 use tidewater_types::{
-    AccountId, Action, Effect, HolderId, MarketId, Money, Outcome, PublicKey, SenderId, Shard, Size,
+    AccountId, Action, Effect, HolderId, MarketId, Money, Outcome, PublicKey, Rejection, SenderId, Shard,
+    Size,
 };
 use tidewater_workload::{Member, OPENING_PRICE, Population, Role};
 
@@ -51,7 +52,7 @@ async fn populate(site: &Arc<Site>, population: &Population) -> Result<Roster> {
     let roster = Roster { secret: setup.secret, house, markets, senders, accounts };
     setup.grant(&roster).await.context("granting")?;
     // The venue may just have been restarted, or have stalled under this set-up.
-    setup.operate([Operation::Control(Control::Reopen { in_ms: 0 })]).await?;
+    setup.reopen().await.context("ending the reopening")?;
     positions::open(&setup, &roster, house_account).await.context("opening leveraged positions")?;
     Ok(roster)
 }
@@ -201,6 +202,17 @@ impl Setup<'_> {
             }
         }
         self.act(tasks).await.map(drop)
+    }
+
+    /// An outage overrules all that was said before it began, so this is said again after one.
+    async fn reopen(&self) -> Result<Effect> {
+        let reopen = Action::Operate(Box::new(Operation::Control(Control::Reopen { in_ms: 0 })));
+        loop {
+            match self.operator.execute(reopen.clone()).await {
+                Ok(outcome) if outcome.effect == Effect::Rejected(Rejection::Superseded) => {}
+                fate => return succeeded(fate),
+            }
+        }
     }
 
     async fn operate(&self, operations: impl IntoIterator<Item = Operation>) -> Result<Vec<Effect>> {
