@@ -24,7 +24,7 @@ use tidewater_types::client::{Topic, fresh_key};
 use tidewater_types::{Action, Height, MarketId, Side, TimeInForce};
 
 const RESTING: u32 = 20_000;
-const CANCELS: usize = 200_000;
+const CANCELS: usize = 1_000_000;
 const WINDOW: usize = 4_096;
 const HTTP_CONNECTIONS: usize = 256;
 const CPU_ROW: &str = "gateways' CPU for each of those";

@@ -26,7 +26,7 @@ async def main(folder: Path, first_block: int, last_block: int) -> None:
         alice = await client.login(SigningKey.read(folder / "secrets/alice.key"))
         await latency("one cancel", 200, lambda: alice.execute(Cancel(client.fresh_key())))
 
-        began, count = time.perf_counter(), 50_000
+        began, count = time.perf_counter(), 1_000_000
         fates = await alice.execute_all(Cancel(client.fresh_key()) for _ in range(count))
         assert not any(isinstance(fate, Exception) for fate in fates)
         print("cancels, many at once", count / (time.perf_counter() - began), "/s", sep="\t")
