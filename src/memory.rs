@@ -10,6 +10,7 @@ mod allocator;
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
+use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -18,14 +19,14 @@ static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// `mi_option_purge_delay`, which the bindings leave unnamed.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
-const CHUNK_BYTES: usize = 32 << 20;
+/// mimalloc fills its arena in chunks of this size, taking the lowest that is free. `.cargo/config.toml` sets it.
+const CHUNK_BYTES: usize = 16 << 20;
 /// One huge page.
 const STEP_BYTES: usize = 2 << 20;
 /// What is left of mimalloc's first arena.
 const MOST_PREPARED_BYTES: usize = 896 << 20;
 const PREPARING_THREADS: usize = 3;
-const MAX_GAP_CHUNKS: usize = 16;
+const MAX_GAP_STEPS: usize = 256;
 const INTERVAL: Duration = Duration::from_millis(20);
 /// Touching slows the whole machine, so a reserve that a burst draws on is refilled after the burst.
 const REFILL_AFTER: Duration = Duration::from_millis(500);
@@ -39,41 +40,42 @@ pub fn keep_freed_memory() {
 /// Touches this much at once, on several threads, for a heap that is about to grow faster than one could.
 pub fn prepare_for(bytes: usize) -> io::Result<()> {
     // A block this large begins where all that follows is free.
-    let first = next_address(2 * CHUNK_BYTES);
+    let first = next_address(4 * CHUNK_BYTES);
     let end = first + bytes.min(MOST_PREPARED_BYTES);
     (first..end).step_by(STEP_BYTES).take(PREPARING_THREADS).try_for_each(|start| {
         let steps = (start..end).step_by(PREPARING_THREADS * STEP_BYTES);
-        spawn(Duration::ZERO, move || steps.for_each(|step| touch(step, 1)))
+        spawn(Duration::ZERO, move || steps.for_each(touch))
     })
 }
 
-/// Keeps this much free memory touched. It goes by whole chunks, since a burst asks for blocks of every size.
+/// Keeps this much memory touched beyond the chunks that are in use, and all of those, since a burst asks for blocks of
+/// every size.
 pub fn stay_ahead_of_the_heap(megabytes: fn() -> usize, delay: Duration) -> io::Result<()> {
     // By the end of the delay the heap has left its first chunks, with parts of them still untouched.
-    let start = next_address(64) / CHUNK_BYTES;
-    let (mut touched, mut short_since) = (BTreeSet::from([start]), None);
+    let (mut touched, mut short_since) = (BTreeSet::from([next_address(64) / STEP_BYTES]), None);
     spawn(delay, move || {
-        touch(start * CHUNK_BYTES, CHUNK_BYTES);
         loop {
-            let megabytes = megabytes();
-            let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
-            let short = !touched.contains(&(far / CHUNK_BYTES));
+            let reserve = free_steps(megabytes() << 20);
+            let short = !touched.contains(reserve.end());
             short_since = short.then(|| short_since.unwrap_or_else(Instant::now));
             let refill = short_since.is_some_and(|since| since.elapsed() > REFILL_AFTER);
-            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-            for bytes in [64, 64 << 10, if refill { megabytes << 20 } else { CHUNK_BYTES / 2 }] {
-                let start = next_address(bytes);
-                let (first, last) = (start / CHUNK_BYTES, (start + bytes - 1) / CHUNK_BYTES);
-                // The heap may have grown past whole chunks since the last look.
-                let below = touched.range(first.saturating_sub(MAX_GAP_CHUNKS)..first).next();
-                let chunks = below.copied().unwrap_or(first)..=last;
-                for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
-                    touch(chunk * CHUNK_BYTES, CHUNK_BYTES);
-                }
+            let (first, last) = if refill { reserve } else { free_steps(2 * CHUNK_BYTES) }.into_inner();
+            // The heap may have grown past whole chunks since the last look.
+            let below = touched.range(first.saturating_sub(MAX_GAP_STEPS)..first).next_back();
+            for step in (below.copied().unwrap_or(first)..=last).filter(|&step| touched.insert(step)) {
+                touch(step * STEP_BYTES);
             }
             thread::sleep(INTERVAL);
         }
     })
+}
+
+/// The lowest stretch of this size that is free, in steps. One of a chunk or more lies in chunks that are wholly free.
+fn free_steps(bytes: usize) -> RangeInclusive<usize> {
+    // With its header, a block of the full size would reach into one more chunk.
+    let bytes = bytes - STEP_BYTES / 2;
+    let start = next_address(bytes);
+    start / STEP_BYTES..=(start + bytes) / STEP_BYTES
 }
 
 /// Touching takes half a second, which a restart must not wait for.
@@ -91,13 +93,10 @@ fn next_address(bytes: usize) -> usize {
     probe.as_ptr().addr()
 }
 
-/// In small steps, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
+/// One step at a time, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
 /// call costs only time.
-fn touch(from: usize, bytes: usize) {
-    for start in (from - from % STEP_BYTES..from + bytes).step_by(STEP_BYTES) {
-        // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
-        unsafe {
-            libc::madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, libc::MADV_POPULATE_WRITE)
-        };
-    }
+fn touch(address: usize) {
+    let start = std::ptr::without_provenance_mut(address - address % STEP_BYTES);
+    // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
+    unsafe { libc::madvise(start, STEP_BYTES, libc::MADV_POPULATE_WRITE) };
 }
