@@ -20,13 +20,17 @@ use support::{ALICE, Http, MARK, Venue, WebSocket, order};
 use tidewater_client::Sender;
 use tidewater_json::{Answer, Reply, Verdict};
 use tidewater_types::action::Operation;
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::{Topic, fresh_key};
+use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{Action, Height, MarketId, Side, TimeInForce};
 
 const RESTING: u32 = 20_000;
 const CANCELS: usize = 1_000_000;
+/// How many of them a message holds: one, and then the most that it may.
+const BATCHES: [usize; 2] = [1, MAX_CANCELS];
+/// Cancels in flight, where no SDK has a window of its own.
 const WINDOW: usize = 4_096;
-const HTTP_CONNECTIONS: usize = 256;
 const CPU_ROW: &str = "gateways' CPU for each of those";
 
 /// What each row measures, with a figure for each column so far.
@@ -56,12 +60,19 @@ impl Table {
         self.record(name, times[repeats / 2].as_secs_f64() * 1e3, "ms");
     }
 
-    async fn rate(&mut self, venue: &Venue, work: impl Future) {
+    async fn rate(&mut self, venue: &Venue, batch: usize, work: impl Future) {
         let (used_s, began) = (gateways_cpu_s(venue), Instant::now());
         work.await;
-        self.record("cancels, many at once", CANCELS as f64 / began.elapsed().as_secs_f64(), "/s");
-        self.record(CPU_ROW, (gateways_cpu_s(venue) - used_s) * 1e6 / CANCELS as f64, "µs");
+        let per_s = CANCELS as f64 / began.elapsed().as_secs_f64();
+        self.record(&format!("a million cancels, {batch} to a message"), per_s, "/s");
+        if batch == 1 {
+            self.record(CPU_ROW, (gateways_cpu_s(venue) - used_s) * 1e6 / CANCELS as f64, "µs");
+        }
     }
+}
+
+fn http_connections(batch: usize) -> usize {
+    (WINDOW / batch).min(256)
 }
 
 fn gateways_cpu_s(venue: &Venue) -> f64 {
@@ -89,8 +100,8 @@ async fn main() {
 
     let mut table = Table::default();
     rust(&mut table, &venue, &alice, blocks).await;
-    websocket(&mut table, &venue, blocks).await;
-    http(&mut table, &venue).await;
+    websocket(&mut table, &venue, alice.id().0, blocks).await;
+    http(&mut table, &venue, alice.id().0).await;
     python(&mut table, &venue, blocks).await;
     hyperliquid::measure(&mut table, &venue, &alice).await;
     println!("| | Rust client | WebSocket | HTTP | Python SDK | Hyperliquid |\n|---|---|---|---|---|---|");
@@ -100,13 +111,16 @@ async fn main() {
 }
 
 async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (u64, u64)) {
-    let cancel = || Action::Cancel { order: fresh_key() };
-    table.latency("one cancel", 200, async || _ = alice.execute(cancel()).await.unwrap()).await;
-    table
-        .rate(venue, async {
-            assert!(alice.execute_all((0..CANCELS).map(|_| cancel())).await.iter().all(Result::is_ok))
-        })
-        .await;
+    let name = |_| OrderRef { sender: alice.id(), key: fresh_key() };
+    let cancel = |batch| match batch {
+        1 => Action::Cancel { order: fresh_key() },
+        _ => Action::CancelMany { orders: (0..batch).map(name).collect() },
+    };
+    table.latency("one cancel", 200, async || _ = alice.execute(cancel(1)).await.unwrap()).await;
+    for batch in BATCHES {
+        let all = alice.execute_all((0..CANCELS / batch).map(|_| cancel(batch)));
+        table.rate(venue, batch, async { assert!(all.await.iter().all(Result::is_ok)) }).await;
+    }
     table.latency("book, 1 level", 500, async || _ = alice.book(MarketId(0), 1).await.unwrap()).await;
     table.latency("book, 1,000 levels", 100, async || _ = alice.book(MarketId(0), 500).await.unwrap()).await;
     table.latency("150 markets", 100, async || _ = alice.markets().await.unwrap()).await;
@@ -119,23 +133,28 @@ async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (
 }
 
 /// The fields of a cancel that HTTP and WebSocket share.
-fn cancel_fields() -> String {
-    format!(r#""key":"{}","action":{{"type":"cancel","order":"{}"}}"#, fresh_key(), fresh_key())
+fn cancel_fields(sender: u32, batch: usize) -> String {
+    let name = |_| format!(r#"{{"sender":{sender},"key":"{}"}}"#, fresh_key());
+    let action = match batch {
+        1 => format!(r#""cancel","order":"{}""#, fresh_key()),
+        _ => format!(r#""cancel_many","orders":[{}]"#, Vec::from_iter((0..batch).map(name)).join(",")),
+    };
+    format!(r#""key":"{}","action":{{"type":{action}}}"#, fresh_key())
 }
 
 async fn next_reply(socket: &mut WebSocket) -> Reply {
     serde_json::from_slice(&socket.stream.next().await.unwrap().unwrap().into_data()).unwrap()
 }
 
-async fn cancel_over(socket: &mut WebSocket, count: usize) {
-    let (mut sent, mut answered) = (0, 0);
+async fn cancel_over(socket: &mut WebSocket, sender: u32, count: usize, batch: usize) {
+    let (mut sent, mut answered, window) = (0, 0, WINDOW / batch);
     while answered < count {
-        if sent - answered <= WINDOW * 7 / 8 && sent < count {
-            while sent < count.min(answered + WINDOW) {
+        if sent - answered <= window * 7 / 8 && sent < count {
+            while sent < count.min(answered + window) {
                 let text = format!(
                     r#"{{"type":"submit","id":{sent},"sender":{},{}}}"#,
                     socket.sender,
-                    cancel_fields()
+                    cancel_fields(sender, batch)
                 );
                 socket.stream.feed(text.into()).await.unwrap();
                 sent += 1;
@@ -150,10 +169,12 @@ async fn cancel_over(socket: &mut WebSocket, count: usize) {
     }
 }
 
-async fn websocket(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
+async fn websocket(table: &mut Table, venue: &Venue, sender: u32, (first, last): (u64, u64)) {
     let socket = &mut WebSocket::login(venue, "alice").await;
-    table.latency("one cancel", 200, async || cancel_over(socket, 1).await).await;
-    table.rate(venue, cancel_over(socket, CANCELS)).await;
+    table.latency("one cancel", 200, async || cancel_over(socket, sender, 1, 1).await).await;
+    for batch in BATCHES {
+        table.rate(venue, batch, cancel_over(socket, sender, CANCELS / batch, batch)).await;
+    }
     let mut ask = async |query: Value| {
         socket.send(json!({ "type": "query", "id": 1, "sender": socket.sender, "query": query })).await;
         match next_reply(socket).await {
@@ -187,22 +208,27 @@ async fn websocket(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) 
     table.latency("feed of 20,000 orders", 5, replay).await;
 }
 
-async fn http(table: &mut Table, venue: &Venue) {
-    let cancel = async |http: &mut Http, count: usize| {
+async fn http(table: &mut Table, venue: &Venue, sender: u32) {
+    let cancel = async move |http: &mut Http, count: usize, batch: usize| {
         for _ in 0..count {
             assert_eq!(
-                http.send("POST", "/v1/actions", format!("{{{}}}", cancel_fields())).await.status(),
+                http.send("POST", "/v1/actions", format!("{{{}}}", cancel_fields(sender, batch)))
+                    .await
+                    .status(),
                 200
             );
         }
     };
     let http = &mut Http::login(venue, "alice").await;
-    table.latency("one cancel", 200, async || cancel(http, 1).await).await;
-    let connections = join_all((0..HTTP_CONNECTIONS).map(|_| Http::login(venue, "alice"))).await;
-    let share = CANCELS.div_ceil(HTTP_CONNECTIONS);
-    let all =
-        connections.into_iter().map(|mut http| tokio::spawn(async move { cancel(&mut http, share).await }));
-    table.rate(venue, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    table.latency("one cancel", 200, async || cancel(http, 1, 1).await).await;
+    for batch in BATCHES {
+        let connections = join_all((0..http_connections(batch)).map(|_| Http::login(venue, "alice"))).await;
+        let share = CANCELS.div_ceil(batch * connections.len());
+        let all = connections
+            .into_iter()
+            .map(|mut http| tokio::spawn(async move { cancel(&mut http, share, batch).await }));
+        table.rate(venue, batch, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    }
     let mut get = async |path: &str| -> Answer {
         serde_json::from_slice(http.send("GET", path, String::new()).await.body()).unwrap()
     };

@@ -11,7 +11,7 @@ use tidewater_types::client::fresh_key;
 use tokio::task::JoinSet;
 
 use crate::support::{Http, Venue, link};
-use crate::{CANCELS, HTTP_CONNECTIONS, Table};
+use crate::{BATCHES, CANCELS, Table, http_connections};
 
 struct Link {
     path: String,
@@ -20,16 +20,18 @@ struct Link {
 }
 
 impl Link {
-    fn signed_cancel(&self, wallet: &Wallet) -> String {
-        let oid = self.last_oid.fetch_add(1, Ordering::Relaxed);
-        let action = format!(r#"{{"type":"cancel","cancels":[{{"a":0,"o":{oid}}}]}}"#);
+    fn signed_cancel(&self, wallet: &Wallet, batch: usize) -> String {
+        let cancel = |_| format!(r#"{{"a":0,"o":{}}}"#, self.last_oid.fetch_add(1, Ordering::Relaxed));
+        let cancels = Vec::from_iter((0..batch).map(cancel)).join(",");
+        let action = format!(r#"{{"type":"cancel","cancels":[{cancels}]}}"#);
         wallet.sign(&action, fresh_key().created()).unwrap()
     }
 
-    async fn cancel(&self, http: &mut Http, count: usize) {
+    async fn cancel(&self, http: &mut Http, count: usize, batch: usize) {
         for _ in 0..count {
-            let reply =
-                http.send("POST", &format!("{}/exchange", self.path), self.signed_cancel(&self.wallet)).await;
+            let reply = http
+                .send("POST", &format!("{}/exchange", self.path), self.signed_cancel(&self.wallet, batch))
+                .await;
             assert!(reply.body().starts_with(br#"{"status":"ok""#), "{reply:?}");
         }
     }
@@ -38,15 +40,18 @@ impl Link {
 pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
     let (path, wallet) = link(alice).await;
     let link = Arc::new(Link { path, wallet, last_oid: AtomicU64::new(0) });
-    let connections = async || join_all((0..HTTP_CONNECTIONS).map(|_| Http::connect(venue))).await;
+    let connections =
+        async |batch| join_all((0..http_connections(batch)).map(|_| Http::connect(venue))).await;
 
     let http = &mut Http::connect(venue).await;
-    table.latency("one cancel", 200, async || link.cancel(http, 1).await).await;
-    let all = connections().await.into_iter().map(|mut http| {
-        let link = link.clone();
-        tokio::spawn(async move { link.cancel(&mut http, CANCELS.div_ceil(HTTP_CONNECTIONS)).await })
-    });
-    table.rate(venue, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    table.latency("one cancel", 200, async || link.cancel(http, 1, 1).await).await;
+    for batch in BATCHES {
+        let all = connections(batch).await.into_iter().map(|mut http| {
+            let (link, share) = (link.clone(), CANCELS.div_ceil(batch * http_connections(batch)));
+            tokio::spawn(async move { link.cancel(&mut http, share, batch).await })
+        });
+        table.rate(venue, batch, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    }
 
     let http = &mut Http::connect(venue).await;
     let mut ask = async |question: Value| {
@@ -57,15 +62,15 @@ pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
     table.latency("book, 1 level", 500, async || ask(json!({ "type": "l2Book", "coin": "BTC" })).await).await;
     table.add("book, 1,000 levels", "n/a".into());
     table.latency("150 markets", 100, async || ask(json!({ "type": "metaAndAssetCtxs" })).await).await;
-    let open_orders = json!({ "type": "openOrders", "user": link.wallet.address() });
-    table.latency("20,000 open orders", 5, async || ask(open_orders.clone()).await).await;
+    // It lists 5,000 at most.
+    table.add("20,000 open orders", "n/a".into());
     table.add("feed of 20,000 orders", "n/a".into());
 
     // The flood knows the token, and comes from the same address.
-    link.cancel(http, 1).await;
+    link.cancel(http, 1, 1).await;
     let mut flood = JoinSet::new();
-    for mut http in connections().await {
-        let (path, forged) = (format!("{}/exchange", link.path), link.signed_cancel(&Wallet::generate()));
+    for mut http in connections(1).await {
+        let (path, forged) = (format!("{}/exchange", link.path), link.signed_cancel(&Wallet::generate(), 1));
         flood.spawn(async move {
             loop {
                 assert!(
@@ -76,6 +81,6 @@ pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
     }
     let name = "one cancel, in a flood of bad signatures";
     (0..4).for_each(|_| table.add(name, "n/a".into()));
-    table.latency(name, 200, async || link.cancel(http, 1).await).await;
+    table.latency(name, 200, async || link.cancel(http, 1, 1).await).await;
     assert!(flood.try_join_next().is_none());
 }

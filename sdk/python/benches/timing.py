@@ -9,7 +9,7 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from tidewater import Cancel, Client, Options, SigningKey
+from tidewater import Cancel, CancelMany, Client, Options, OrderName, SigningKey
 
 
 async def latency(name: str, repeats: int, work: Callable[[], Awaitable[object]]) -> None:
@@ -26,10 +26,17 @@ async def main(folder: Path, first_block: int, last_block: int) -> None:
         alice = await client.login(SigningKey.read(folder / "secrets/alice.key"))
         await latency("one cancel", 200, lambda: alice.execute(Cancel(client.fresh_key())))
 
-        began, count = time.perf_counter(), 1_000_000
-        fates = await alice.execute_all(Cancel(client.fresh_key()) for _ in range(count))
-        assert not any(isinstance(fate, Exception) for fate in fates)
-        print("cancels, many at once", count / (time.perf_counter() - began), "/s", sep="\t")
+        def cancel(batch: int) -> Cancel | CancelMany:
+            if batch == 1:
+                return Cancel(client.fresh_key())
+            return CancelMany([OrderName(alice.id, client.fresh_key()) for _ in range(batch)])
+
+        for batch in (1, 200):
+            began, count = time.perf_counter(), 1_000_000
+            fates = await alice.execute_all(cancel(batch) for _ in range(count // batch))
+            assert not any(isinstance(fate, Exception) for fate in fates)
+            per_s = count / (time.perf_counter() - began)
+            print(f"a million cancels, {batch} to a message", per_s, "/s", sep="\t")
 
         await latency("book, 1 level", 500, lambda: alice.book("BTC-PERP", 1))
         await latency("book, 1,000 levels", 100, lambda: alice.book("BTC-PERP", 500))
