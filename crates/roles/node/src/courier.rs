@@ -18,7 +18,9 @@ use tidewater_types::{Micros, NodeId};
 
 use crate::driver::Driver;
 
-const WINDOW_US: Micros = 100_000;
+/// A burst is over in 200 ms, so the links go at its start. They come back only once it is surely over.
+const LEND_WINDOW_US: Micros = 10_000;
+const RECALL_WINDOW_US: Micros = 100_000;
 const LEND_PERCENT: u64 = 50;
 const RECALL_PERCENT: u64 = 30;
 /// With this many of its turns unread, the courier reads no more from its sockets.
@@ -68,7 +70,7 @@ impl Courier {
     pub(crate) fn run(self, mut driver: Driver, mut machine: impl Machine) -> Result<()> {
         let mut busy = Busy::default();
         loop {
-            let deadline_us = busy.time(|| driver.settle(&mut machine))?;
+            let deadline_us = busy.time(LEND_WINDOW_US, || driver.settle(&mut machine))?;
             driver.wait(&mut machine, deadline_us)?;
             if busy.percent >= LEND_PERCENT {
                 driver = self.run_without(driver, &mut machine, &mut busy)?;
@@ -96,7 +98,7 @@ impl Courier {
             (self.wake_driver)();
         };
         loop {
-            let deadline_us = busy.time(|| machine.poll(now(), &mut out))?;
+            let deadline_us = busy.time(RECALL_WINDOW_US, || machine.poll(now(), &mut out))?;
             let recalls = busy.percent < RECALL_PERCENT && self.is_wanted.swap(false, SeqCst);
             if recalls || !out.0.is_empty() {
                 post(&mut out, changes);
@@ -137,10 +139,10 @@ struct Busy {
 }
 
 impl Busy {
-    fn time<R>(&mut self, poll: impl FnOnce() -> R) -> R {
+    fn time<R>(&mut self, window_us: Micros, poll: impl FnOnce() -> R) -> R {
         let (before_us, result, now_us) = (mono_us(), poll(), mono_us());
         self.busy_us += now_us - before_us;
-        if now_us >= self.began_us + WINDOW_US {
+        if now_us >= self.began_us + window_us {
             *self =
                 Self { percent: 100 * self.busy_us / (now_us - self.began_us), began_us: now_us, busy_us: 0 };
         }
