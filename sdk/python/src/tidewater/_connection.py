@@ -4,7 +4,7 @@ everyone who waits on it is given `None`."""
 import asyncio
 import math
 from collections import deque
-from typing import Any, NoReturn, TypeAlias
+from typing import Any, NoReturn, Protocol, TypeAlias
 
 from websockets.asyncio.client import ClientConnection
 
@@ -18,6 +18,14 @@ _SWEEP_EVERY_S = 0.5
 
 Request: TypeAlias = dict[str, Any]
 Feed: TypeAlias = asyncio.Queue[wire.Feed | wire.FeedEnded | None]
+
+
+class Caller(Protocol):
+    """A future, or something cheaper that waits for one reply."""
+
+    def done(self) -> bool: ...
+
+    def set_result(self, reply: wire.Reply | None, /) -> None: ...
 
 
 class LeaveGateway(Exception):
@@ -52,24 +60,33 @@ class Connection:
         # Bounded by the client's windows, since each message has a caller that waits for its reply.
         self._unsent: deque[bytes] = deque()
         self._has_unsent = asyncio.Event()
-        self._calls: dict[int | str, tuple[asyncio.Future[wire.Reply | None], float]] = {}
+        self._calls: dict[int | str, tuple[Caller, float]] = {}
         self._feeds: dict[int, Feed] = {}
         self._send({"type": "extend"})
 
     def call(self, request: Request, until_s: float = math.inf) -> asyncio.Future[wire.Reply | None]:
         """Sends a request that has one final reply, and gives up soon after the loop time `until_s`."""
+        reply = asyncio.get_running_loop().create_future()
+        self.call_for(reply, request, until_s)
+        return reply
+
+    def call_for(self, caller: Caller, request: Request, until_s: float) -> None:
         call_id = self._next_id()
-        return self._call(call_id, {**request, "id": call_id}, until_s)
+        self._call(call_id, caller, {**request, "id": call_id}, until_s)
 
     async def login(self, key: SigningKey) -> wire.Reply | None:
-        if call := self._calls.get(key.public_key):
-            return await asyncio.shield(call[0])
+        reply: asyncio.Future[wire.Reply | None]
+        if (call := self._calls.get(key.public_key)) and isinstance(call[0], asyncio.Future):
+            reply = call[0]
+            return await asyncio.shield(reply)
         request = {
             "type": "login",
             "public_key": key.public_key,
             "signature": key.sign_login(self._challenge, self._certificate),
         }
-        return await asyncio.shield(self._call(key.public_key, request, math.inf))
+        reply = asyncio.get_running_loop().create_future()
+        self._call(key.public_key, reply, request, math.inf)
+        return await asyncio.shield(reply)
 
     def subscribe(self, request: Request) -> tuple[int, Feed]:
         feed_id = self._next_id()
@@ -136,13 +153,11 @@ class Connection:
             if self._last_id not in self._calls and self._last_id not in self._feeds:
                 return self._last_id
 
-    def _call(self, name: int | str, request: Request, until_s: float) -> asyncio.Future[wire.Reply | None]:
+    def _call(self, name: int | str, caller: Caller, request: Request, until_s: float) -> None:
         self._send(request)
-        reply = asyncio.get_running_loop().create_future()
-        self._calls[name] = (reply, until_s)
+        self._calls[name] = (caller, until_s)
         if self.closed:
             self._finish(name, None)
-        return reply
 
     def _send(self, request: Request) -> None:
         message = wire.encode(request)

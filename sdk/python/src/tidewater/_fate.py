@@ -6,18 +6,18 @@ outcome, or "never ran"."""
 
 import asyncio
 import contextlib
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from typing import Any, NamedTuple, TypeAlias
 from uuid import UUID
 
 import msgspec
 
 from . import _wire as wire
+from ._attempt import Attempt
 from ._chains import ChainLink, Chains, cancel_of, cancelled, is_gone
 from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
-from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
 from .actions import Action, Amend, CancelAll, OrderName, Place, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
@@ -58,7 +58,8 @@ class Pause(NamedTuple):
 
 
 Pauses: TypeAlias = dict[TrafficClass | None, Pause]
-_Copy: TypeAlias = tuple[Connection, asyncio.Future[wire.Reply | None]]
+_Copy: TypeAlias = tuple[Connection, wire.Reply | None]
+"""Where a copy went, and its final reply."""
 
 
 def _verdict_of(reply: wire.Reply | None) -> wire.Verdict:
@@ -93,7 +94,7 @@ class Tracker:
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
         self._window = window
         self._is_ladder = isinstance(action, Quote)
-        old = action.old if isinstance(action, Replace | Amend) else None
+        old = action.old if isinstance(action, (Replace, Amend)) else None
         self._cancels = cancelled(reader.id, action)
         self._removes = [old] if old else [it.key for it in self._cancels if it.sender == reader.id]
         self._removes_all = isinstance(action, CancelAll) and action == CancelAll()
@@ -105,25 +106,25 @@ class Tracker:
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
         self._turn: asyncio.Event | None = None
-        if isinstance(action, Place | Replace | Amend):
+        self._is_order = False
+        if isinstance(action, (Place, Replace, Amend)):
+            self._is_order = True
             chain_link = ChainLink(old, self._key_was_used, self.fate, bool(action.order.trigger))
             shared.chains.add(self.key, chain_link)
             self._turn = chain_link.turn
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
-        self._in_flight: _Copy | None = None
+        self._first: _Copy | None = None
         self._sent_s = now_s
         self._is_too_long = len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES
+        link.pair.sent()
         if self._is_too_long:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
         elif (connection := link.current(reader.id)) and self._pause() is None and not self._turn:
-            self._in_flight = self._send(connection)
-        link.pair.sent()
-        if self._in_flight:
-            self._in_flight[1].add_done_callback(self._proceed)
-        else:
-            self._proceed(None)
+            self._send(connection, now_s, self._first_answered)
+            return
+        self._proceed()
 
     def with_earlier_orders(self) -> asyncio.Future[Outcome | Failure]:
         """Cancels what comes before a cancel's orders in their chains. Returns the fate to report."""
@@ -162,22 +163,36 @@ class Tracker:
             await asyncio.wait(others)
         return self.fate.result()
 
-    def _send(self, connection: Connection) -> _Copy:
-        self._sent_s, reply = self._loop.time(), connection.call(self._request, self._deadline_s)
-        is_cancel = self._class in ("cancel", "exit")
-        SecondCopy(self._link, connection, self._request, reply, is_cancel, self._retry_until_s, self._doubt)
-        return connection, reply
+    def _send(
+        self, connection: Connection, now_s: float, on_reply: Callable[[Connection, wire.Reply | None], None]
+    ) -> None:
+        self._sent_s, is_cancel = now_s, self._class in ("cancel", "exit")
+        attempt = Attempt(
+            self._link,
+            connection,
+            self._request,
+            is_cancel,
+            now_s,
+            self._retry_until_s,
+            self._doubt,
+            on_reply,
+        )
+        connection.call_for(attempt, self._request, self._deadline_s)
 
     def _doubt(self) -> None:
         self._in_doubt = True
 
-    def _proceed(self, first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
+    def _first_answered(self, connection: Connection, reply: wire.Reply | None) -> None:
         """Nearly every first copy gets an outcome, so only the rest cost a task."""
-        copy = first_reply.result() if first_reply else None
-        verdict = copy.verdict if isinstance(copy, wire.Copy) else None
-        if verdict and verdict.outcome and not verdict.outcome.lacks_details(verdict.duplicate):
+        verdict = _verdict_of(reply)
+        if verdict.outcome and not verdict.outcome.lacks_details(verdict.duplicate):
             self._report(verdict.outcome)
-        elif self._link.closed:
+        else:
+            self._first = (connection, reply)
+            self._loop.call_soon(self._proceed)
+
+    def _proceed(self) -> None:
+        if self._link.closed:
             self._report(FateUnknown(self.key))
         else:
             self._shared.tasks.add(task := asyncio.create_task(self._settle_with_details()))
@@ -198,7 +213,8 @@ class Tracker:
                 link.pair.waited(self._loop.time() - self._sent_s)
         if self._window:
             self._window.release()
-        self._shared.chains.settle(self.key, fate)
+        if self._is_order:
+            self._shared.chains.settle(self.key, fate)
         self.fate.set_result(fate)
 
     async def _settle_with_details(self) -> Outcome | Failure:
@@ -220,7 +236,7 @@ class Tracker:
         due_s = self._loop.time()
         while copy := await self._next_copy(due_s):
             connection, reply = copy
-            verdict = _verdict_of(await reply)
+            verdict = _verdict_of(reply)
             if fate := self._fate_of(verdict):
                 self._leave_doubted_for(connection)
                 return fate
@@ -261,9 +277,9 @@ class Tracker:
         return pause if pause and pause.until_s > self._loop.time() else None
 
     async def _next_copy(self, due_s: float) -> _Copy | None:
-        """The next copy to wait for, or `None` when sending again is useless or too late."""
-        if copy := self._in_flight:
-            self._in_flight = None
+        """The next copy, once it is answered, or `None` when sending again is useless or too late."""
+        if copy := self._first:
+            self._first = None
             return copy
         if self._last_refusal.code not in _WORTH_RETRYING:
             return None
@@ -279,7 +295,9 @@ class Tracker:
                 connection = other or await self._link.connection(self._reader.id)
         except (TimeoutError, Unreachable):
             return None
-        return self._send(connection)
+        answered: asyncio.Future[_Copy] = self._loop.create_future()
+        self._send(connection, self._loop.time(), lambda went, reply: answered.set_result((went, reply)))
+        return await asyncio.shield(answered)
 
     def _fate_of(self, verdict: wire.Verdict) -> Outcome | Failure | None:
         match verdict.type:

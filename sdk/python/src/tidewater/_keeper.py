@@ -203,5 +203,4 @@ class Keeper:
         link.announce()
         link.review.set()
         if self._pair.diverted:
-            for review in list(link.on_diversion):
-                review()
+            link.unanswered.review_all()

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager, suppress
 
 from . import _wire as wire
@@ -12,6 +12,7 @@ from ._options import Options
 from ._pair import Pair
 from ._resting import Resting
 from ._time import Backoff, Clock
+from ._unanswered import Unanswered
 from .errors import LoginFailed, Unreachable
 
 # The gateway that gave an outcome shows it in its answers at once. Others may need this long.
@@ -43,8 +44,7 @@ class Link:
         """Of every sender that has logged in."""
         self.review = asyncio.Event()
         """Makes the keeper look at the judgement again."""
-        self.on_diversion: dict[Callable[[], None], None] = {}
-        """Called once traffic is diverted: one for each unanswered copy, oldest first."""
+        self.unanswered = Unanswered(self.pair)
         self._changed = asyncio.Event()
 
     def announce(self) -> None:

@@ -26,7 +26,7 @@ class Resting:
         rests = isinstance(effect, Placed) and effect.resting > 0
         if rests and len(keys) < _MOST_KEYS:
             keys.add(key)
-        elif rests or isinstance(effect, Quoted | Unknown):
+        elif rests or isinstance(effect, (Quoted, Unknown)):
             self._unnamed[sender] = max(self._unnamed.get(sender, key), key)
         elif removes_all:
             keys = {order for order in keys if order > key}

@@ -14,6 +14,7 @@ from .actions import Action, DeadMan, traffic_class
 from .errors import Failure, Refused, Unreachable
 from .outcomes import Outcome, Problem
 
+_SENT_TOGETHER = 128
 _NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
 
 
@@ -60,10 +61,13 @@ class Sender(Reader):
         Retries can make them run in another order."""
         in_flight: deque[Pending] = deque()
         fates = []
-        for action in actions:
+        for count, action in enumerate(actions, 1):
             in_flight.append(await self.submit(action))
-            while in_flight and in_flight[0].done():
-                fates.append(await in_flight.popleft().fate())
+            if count % _SENT_TOGETHER == 0:
+                # These travel while the next are made.
+                await asyncio.sleep(0)
+                while in_flight and in_flight[0].done():
+                    fates.append(await in_flight.popleft().fate())
         return fates + [await pending.fate() for pending in in_flight]
 
     async def submit(self, action: Action, *, key: UUID | None = None) -> Pending:
@@ -72,7 +76,7 @@ class Sender(Reader):
 
         Pass `key` to send again what may have been sent before, as after a crash of this program. If it
         ran then, its fate is that first outcome."""
-        if not isinstance(key, UUID | None):
+        if key is not None and not isinstance(key, UUID):
             raise TypeError(f"a key is a UUID, not a {type(key).__name__}")
         window = self._shared.windows[traffic_class(action)]
         await window.acquire()
