@@ -32,3 +32,4 @@
 | A gateway's trial moved it to a spare that was slower than the worker that it left | [trial-chose-a-slower-spare](trial-chose-a-slower-spare.md) |
 | One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](visitor-starved-a-feed.md) |
 | All gateways picked the same spare in each other region | [spare-links-piled-up](spare-links-piled-up.md) |
+| A margin feed missed what its first block did | [margin-missed-its-first-block](margin-missed-its-first-block.md) |

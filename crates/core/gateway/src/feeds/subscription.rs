@@ -172,7 +172,8 @@ impl Subscription {
                 let fills = index().fills(account, header);
                 (fills.len(), Update::Fills(fills))
             }
-            Topic::Margin(_) => match self.margin.take() {
+            // The view that opened the feed may be from before its first block.
+            Topic::Margin(_) => match self.margin.take().filter(|view| view.height >= height) {
                 Some(view) => (1 + own.len(), Update::Margin(view)),
                 None if cursor_is_fresh && (own.is_empty() || height <= self.margin_as_of) => {
                     self.next = Height(height.0 + 1);

@@ -318,6 +318,21 @@ fn a_stranger_cannot_write_to_an_accounts_feed() {
     assert_eq!(rig.take_replies(), []);
 }
 
+#[test]
+fn a_margin_feed_shows_what_its_first_block_did() {
+    for ahead in [None, Some(3)] {
+        let mut rig = Rig::new();
+        let from = ahead.map(|blocks| Height(rig.height().0 + blocks));
+        subscribe(&mut rig, Topic::Margin(ACCOUNT), from);
+        trade(&mut rig, 1..6);
+        let replies = rig.take_replies();
+        let [Reply::Feed { height, update: Update::Margin(view), .. }, ..] = &replies[..] else {
+            panic!("{replies:?}");
+        };
+        assert!(view.height >= *height, "block {height} shows the margin of block {}", view.height);
+    }
+}
+
 fn watch_as_agent(rig: &mut Rig, expires: Option<UnixMillis>, from: Option<Height>) {
     rig.connect(AGENT, &[BOB]);
     rig.grants = vec![GrantView { agent: BOB, markets: Vec::new(), expires }];

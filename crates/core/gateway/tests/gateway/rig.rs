@@ -11,6 +11,7 @@ use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
 use tidewater_types::login::{Generation, Login};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
+use tidewater_types::margin::MarginView;
 use tidewater_types::peer::{
     Decline, Message, Notice, Refused, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
 };
@@ -571,6 +572,16 @@ impl Rig {
                     grants: self.grants.clone(),
                 })
             }
+            Query::Margin { account } => Answer::Margin(MarginView {
+                account,
+                height,
+                balance: Money(0),
+                equity: Money(0),
+                initial_margin: Money(0),
+                maintenance_margin: Money(0),
+                withdrawable: Money(0),
+                positions: Vec::new(),
+            }),
             Query::Account { .. } => return Err(QueryError::Forbidden),
             _ => return Err(QueryError::NotFound),
         })
