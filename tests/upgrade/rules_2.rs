@@ -1,5 +1,7 @@
 //! Folders that release 0.2.0 wrote, under rules 2.
 
+use std::process::Command;
+
 use tidewater_types::query::QueryError;
 use tidewater_types::{Effect, Epoch, Fate, Height, Rejection, SenderId};
 
@@ -55,6 +57,12 @@ async fn a_venue_that_a_waiting_take_had_crashed_for_good() {
     assert!(late > 0, "no take had been left waiting");
     venue.await_agreement().await;
     venue.await_archived(&["executor-0", "executor-1"]).await;
+    // The operator had acted in the block that was open when epoch 1 began.
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.args(["operator", "log", "--dir"]).arg(folder.path());
+    let output = eventually("the log", async || command.output().ok().filter(|it| it.status.success())).await;
+    let log = String::from_utf8(output.stdout).unwrap();
+    assert_eq!(log.matches("block 1000000000185 ").count(), 1, "{log}");
     drop(venue);
     ["executor-0", "executor-1"].into_iter().for_each(|node| verify_from_genesis(folder.path(), node));
 }

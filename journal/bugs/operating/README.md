@@ -48,3 +48,4 @@
 | A cluster file that was unreadable at first was never read | [unreadable-file-never-read](unreadable-file-never-read.md) |
 | A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |
 | A region with only a follower set the whole venue's timers | [far-follower-set-the-timers](far-follower-set-the-timers.md) |
+| The operator's log stopped at the first block of an epoch | [log-stopped-at-an-epoch](log-stopped-at-an-epoch.md) |

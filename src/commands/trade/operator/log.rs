@@ -38,7 +38,8 @@ async fn activities(
         && let Some(last) = page.last()
     {
         next = last.time + 1;
-        all.extend(page.into_iter().map(|it| (it.height, it)));
+        // A block that was open when an epoch began may be listed under both of its heights.
+        page.into_iter().for_each(|it| _ = all.entry(it.height.number()).or_insert(it));
     }
     // The first rules could not replace a key.
     let first = all.values().next().copied();
@@ -52,7 +53,7 @@ async fn activities(
         incomplete |= page.incomplete;
         for row in &page.rows {
             let (height, time) = (row.cursor.height, row.time);
-            all.entry(height).or_insert(Activity { height, time, public_key });
+            all.entry(height.number()).or_insert(Activity { height, time, public_key });
         }
         let Some(last) = page.rows.last().filter(|_| page.more) else { break };
         span.after = Some(last.cursor);
@@ -72,7 +73,8 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
     let (activities, mut incomplete, signers) = activities(session, since, until).await?;
     let catalog = session.catalog().await?;
     let mut named = Vec::new();
-    let blocks = past::blocks(session, activities.iter().map(|it| it.height));
+    let epoch = session.sender.header(None).await?.height.epoch();
+    let blocks = past::noted_blocks(session, activities.iter().map(|it| it.height), epoch);
     let mut blocks = Box::pin(blocks.zip(stream::iter(&activities)));
     while let Some((block, activity)) = blocks.next().await {
         let Some(block) = block.with_context(|| format!("block {}", activity.height))? else {
@@ -99,7 +101,7 @@ pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Time
             };
             let (time, newest) = (utc(activity.time), hex::encode(in_force.0));
             let what = json!(json::Action::describe(&action, &catalog).ok());
-            let outcome = json::Outcome::describe(Outcome { height: activity.height, effect }, &catalog)?;
+            let outcome = json::Outcome::describe(Outcome { height: block.header.height, effect }, &catalog)?;
             let line = if session.venue.json {
                 let key = json::Key(key);
                 json!({ "time": time, "sender": sender, "by": by, "in_force": newest, "key": key, "action": what, "outcome": outcome })

@@ -7,7 +7,7 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::query::past::{Page, PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{Effect, Entry, Fate, Height, Key, Outcome};
+use tidewater_types::{Effect, Entry, Epoch, Fate, Height, Key, Outcome};
 
 use crate::commands::trade::session::Session;
 
@@ -22,18 +22,39 @@ pub(super) async fn listed(session: &Session, query: PastQuery) -> Result<Page<(
 }
 
 /// `None` for one that is not kept.
-async fn block(session: &Session, height: Height) -> Result<Option<Block>> {
+async fn block(session: &Session, height: Height) -> Result<Option<Block>, Error> {
     match session.sender.block(height).await {
         Err(Error::Query(QueryError::TooOld)) => Ok(None),
         block => Ok(Some(block?)),
     }
 }
 
+/// The block that had this height while it was open. An epoch that began then, up to `newest`, has given it another.
+async fn sealed_as(session: &Session, mut height: Height, newest: Epoch) -> Result<Option<Block>> {
+    loop {
+        match block(session, height).await {
+            Err(Error::Query(QueryError::EpochEnded)) if height.epoch() < newest => {
+                height = height.in_epoch(height.epoch().next());
+            }
+            found => return Ok(found?),
+        }
+    }
+}
+
+/// For heights that the engine noted before their blocks were sealed.
+pub(super) fn noted_blocks(
+    session: &Session,
+    heights: impl Iterator<Item = Height>,
+    newest: Epoch,
+) -> impl Stream<Item = Result<Option<Block>>> {
+    stream::iter(heights).map(move |height| sealed_as(session, height, newest)).buffered(BLOCKS_AT_ONCE)
+}
+
 pub(super) fn blocks(
     session: &Session,
     heights: impl Iterator<Item = Height>,
 ) -> impl Stream<Item = Result<Option<Block>>> {
-    stream::iter(heights).map(|height| block(session, height)).buffered(BLOCKS_AT_ONCE)
+    stream::iter(heights).map(|height| block(session, height)).buffered(BLOCKS_AT_ONCE).err_into()
 }
 
 /// A message that ran, and its block.
