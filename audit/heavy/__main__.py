@@ -16,7 +16,9 @@ from audit.heavy.scenes import SCENES
 
 
 def _path(text: str) -> Path:
-    return Path(text).resolve(strict=True)
+    if not Path(text).exists():
+        raise argparse.ArgumentTypeError(f"{text} does not exist")
+    return Path(text).resolve()
 
 
 def _arguments() -> argparse.Namespace:

@@ -81,6 +81,10 @@ def margin_views(history: History) -> Iterator[str]:
         views[view.height].append(view)
         if view.height < told.sealed(query):
             yield f"{view} is older than an outcome at gateway {query.session.gateway}"
+    for feed, reply in history.updates("Margin"):
+        views[(view := reply.update.value).height].append(view)
+        if view.height < reply.height:
+            yield f"gateway {feed.session.gateway} fed {view} for block {reply.height}"
     lots: dict[int, Counter[int]] = defaultdict(Counter)
     margins: dict[int, dict[int, int]] = defaultdict(dict)
     balances = {}
@@ -104,6 +108,18 @@ def margin_views(history: History) -> Iterator[str]:
             due = {m: (size, margin.get(m, 0)) for m, size in lots[view.account].items() if size}
             if (view.balance, got) != (balances[view.account], due):
                 yield f"{view} should have {balances[view.account]} and {due}"
+
+
+def fills_feeds(history: History) -> Iterator[str]:
+    """A subscription gives each of an account's fills once, from its first block to its last."""
+    due = rows_due(history)
+    for feed in history.feeds:
+        fed = [it for it in feed.replies if it.kind == "Feed" and it.height in history.blocks]
+        if fed and (topic := feed.request.topic).kind == "Fills":
+            heights = range(vars(feed.request)["from"] or fed[0].height, fed[-1].height + 1)
+            got = [row_of(row) for reply in fed for row in reply.update.value]
+            if got != [row for row in due["Fills", topic.value] if row[0][0] in heights]:
+                yield f"{topic} at gateway {feed.session.gateway} differs from blocks {heights}"
 
 
 def _stop_lives(history: History) -> dict[int, dict[Name, list[float]]]:
@@ -146,7 +162,7 @@ def a_block_is_read_again_with_another_state(history: History) -> None:
 
 
 @breaks(one_chain)
-def a_relay_skips_a_block(history: History) -> None:
+def the_chain_skips_a_block(history: History) -> None:
     del history.blocks[100]
 
 
@@ -176,6 +192,11 @@ def an_index_that_is_behind_passes_for_whole(history: History) -> None:
 def an_isolated_margin_is_misreported(history: History) -> None:
     positions = (it for _, view in history.answers("Margin") for it in view.positions)
     next(it for it in positions if it.isolated_margin).isolated_margin += 1
+
+
+@breaks(fills_feeds)
+def a_relay_drops_a_fill(history: History) -> None:
+    next(it.update.value for _, it in history.updates("Fills") if it.update.value).pop()
 
 
 @breaks(stop_views)

@@ -56,6 +56,7 @@ class Excerpt(History):
         }
         rest.copies = [it for it in self.copies if it.name[0] not in senders]
         rest.queries = [it for it in self.queries if it.request.asker not in senders]
+        rest.feeds = [it for it in self.feeds if it.request.asker not in senders]
         return rest
 
 

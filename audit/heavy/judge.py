@@ -32,6 +32,7 @@ NEW: list[Check] = [
     checks.pages_in_faults,
     checks.margin_views,
     checks.stop_views,
+    checks.fills_feeds,
 ]
 OF_ALL_CLIENTS: list[Check] = [
     *(replies.lost, replies.unanswered, replies.drained, replies.refused_but_executed),

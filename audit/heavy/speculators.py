@@ -9,7 +9,7 @@ from audit.client.keys import ORACLE, Signer, created_ms, new_key
 from audit.client.pool import Pool
 from audit.client.wire import Value, variant
 from audit.load.cast import PRICE, Cast, operate
-from audit.load.readers import FIRST
+from audit.load.readers import FIRST, Reader
 from audit.load.traffic import Message, Play, Traffic
 
 MARKETS = range(2, 4)
@@ -175,7 +175,12 @@ class Speculators(Traffic):
         for account in self._cast.owners.keys() - {*self._cast.makers, *self._cast.cross}:
             choice = self._leverage(self._cast.owners[account], account, MARKETS[account % 2], True)
             await self._pool.settle(*choice)
-        await asyncio.gather(super().run(plays_per_s), self.move_prices())
+        feeds = [
+            Reader(self._pool, owner, variant(topic, account)).run()
+            for account, owner in list(self._cast.owners.items())[1:4]
+            for topic in ("Fills", "Margin")
+        ]
+        await asyncio.gather(super().run(plays_per_s), self.move_prices(), *feeds)
 
     async def _move_margin(self) -> None:
         sender, account = self._trader()

@@ -29,9 +29,7 @@ class Continent(Venue):
             self.store = Store(folder / "store", 61_000 + 8 * (os.getpid() % 500))
             os.environ.update(self.store.environment)
             hosts["store"] = self.store.settings
-            hosts["relay"] = [
-                {"number": n, "region": it, "host": HOST} for n, it in enumerate(RELAY_REGIONS)
-            ]
+            hosts["relay"] = [{"region": region, "host": HOST} for region in RELAY_REGIONS]
             hosts["history"] = {"snapshot_every_ms": 7000, "span_blocks": 256, "cache_mb": 100}
         super().__init__(binary, folder, hosts, [])
         for node in self.nodes:

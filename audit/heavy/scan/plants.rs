@@ -1,6 +1,6 @@
-//! Shows that the checks can fail: each plant spoils the real record once, and its check must object.
+//! Shows that the checks can fail: each plant spoils the real record wherever it can, and its check must object.
 //!
-//! A plant gives `None` until it finds something to spoil. One that never does is missed.
+//! A plant gives `None` where it finds nothing to spoil. One that never finds anything is missed.
 
 use std::path::Path;
 use std::thread;
@@ -151,7 +151,7 @@ const IN_BLOCKS: &[InBlocks] = &[
             if !chain.marks[usize::from(it.order.market)].reaches(&it.order.side, &it.trigger).0
             => (OrderRef { sender: *sender, key: *key }, it.clone()))?;
             let effect = Effect::Placed { market: order.market, filled: 0, resting: 0 };
-            let fired = Fired { name, order, trigger, label: None, effect, waits_again: false };
+            let fired = Fired { name, order, trigger, label: None, effect, waits_again: false, withheld: 0 };
             let has_a_price =
                 first!(records, Record::Ran { entry: Entry { action: Action::Prices(_), .. }, .. } => ());
             has_a_price.is_none().then(|| records.push(Record::Fired(fired)))
@@ -165,8 +165,7 @@ const IN_BLOCKS: &[InBlocks] = &[
                 matches!(it, Record::Fired(Fired { name, order, effect: Effect::Placed { filled: 0, resting: 0, .. }, .. })
                 if chain.stops.has(name.name()) && !order.reduce_only)
             };
-            // The mark may soon turn back, so this goes on until one is overdue.
-            leave_out(records, is_it).and(None)
+            leave_out(records, is_it)
         },
     },
     Plant {
@@ -279,8 +278,7 @@ const IN_REPLIES: &[InReplies] = &[
         check: "wrongly_throttled",
         what: "a quiet sender is throttled",
         spoil: |event, copy| {
-            // The first copies are the makers' opening quotes, which excuse each other.
-            first!([event], Event::Replied { copy: 200_000.., verdict, .. } if copy.is_within_share
+            first!([event], Event::Replied { verdict, .. } if copy.is_within_share
                 && *verdict != Verdict::Ack => *verdict = THROTTLED)
         },
     },
@@ -331,10 +329,10 @@ fn try_each<F: Sync>(plants: &[Plant<F>], is_caught: impl Fn(&Plant<F>) -> bool 
 
 pub fn in_blocks(folder: &Path, before: &Findings) {
     try_each(IN_BLOCKS, |plant| {
-        let (mut chain, mut is_planted) = (Chain::default(), false);
+        let mut chain = Chain::default();
         files::blocks(folder).any(|mut block| {
             let (mut records, _) = files::records(&block.body);
-            is_planted = is_planted || (plant.spoil)(&mut records, &mut block.header, &chain).is_some();
+            (plant.spoil)(&mut records, &mut block.header, &chain);
             chain.block(&block.header, &records);
             chain.found.breaches(plant.check) > before.breaches(plant.check)
         })

@@ -39,14 +39,13 @@ struct Replies<'a> {
 /// With a plant, it ends once that has been caught.
 pub fn judge(folder: &Path, terms: &Terms, chain: &Chain, plant: Option<(&InReplies, u64)>) -> Findings {
     let mut found = Findings::default();
-    let mut spoil = plant.map(|it| it.0.spoil);
     let is_caught = |found: &Findings| plant.is_some_and(|(it, before)| found.breaches(it.check) > before);
     for path in files::event_files(folder) {
         let (copies, closed, leads) = Default::default();
         let mut replies = Replies { chain, terms, found: &mut found, copies, closed, leads };
         for mut event in files::events(&path) {
-            if let Event::Replied { copy, .. } = event {
-                spoil = spoil.filter(|spoil| spoil(&mut event, &replies.copies[copy]).is_none());
+            if let (&Event::Replied { copy, .. }, Some((plant, _))) = (&event, plant) {
+                (plant.spoil)(&mut event, &replies.copies[copy]);
             }
             replies.event(event);
             if is_caught(replies.found) {
