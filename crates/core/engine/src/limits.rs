@@ -114,7 +114,7 @@ pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
 pub const SETTLEMENT_STEPS_PER_BLOCK: usize = sized(1024, 3);
 /// A sweep of more orders than this kills them at once, and removes them afterwards.
 pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
-/// A seal clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
+/// A block clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
 pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
 pub const CLEARING_MS: u64 = 1_750;
 pub const EXPIRED_PER_BLOCK: usize = 4096;

@@ -2,7 +2,7 @@
 //!
 //! A small sweep removes its orders at once. A large one reads no order: it kills the [stakes](super::stakes) in its
 //! scope, which makes their orders *dead*. None of them fills, turns an order away or holds margin, and no later sweep
-//! counts them. Seals [clear](clearing) them in slices, and an order that meets them on the book [passes](passing) them.
+//! counts them. Commits [clear](clearing) them in slices, and an order that meets them on the book [passes](passing) them.
 
 mod clearing;
 mod passing;

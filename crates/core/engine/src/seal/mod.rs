@@ -22,10 +22,12 @@ impl Engine {
     /// Moves the venue's clock on.
     pub fn advance(&mut self, time: UnixMillis) {
         self.refusals.clear();
+        let step_ms = time.saturating_sub(self.clock.now());
         self.clock.advance(time);
         self.shares.advance(self.clock.now(), self.policy.get());
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
+        self.trading().clear_due(step_ms);
         let followed = self.lean.take_changes_followed();
         self.accounts.index_mut().catch_up(CHANGES_PER_COMMIT.saturating_sub(2 * followed));
     }

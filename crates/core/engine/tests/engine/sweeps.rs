@@ -87,6 +87,17 @@ fn a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe() {
 }
 
 #[test]
+fn commits_clear_the_dead_and_leave_none_of_a_long_blocks_slice_to_its_seal() {
+    let (mut venue, _, _, agent) = bidding(MAX_OPEN_ORDERS);
+    venue.send(agent, ALL);
+    (0..100).for_each(|_| venue.wait(2));
+    let before_the_seal = venue.engine.resting_orders();
+    let removed = removals(&venue.seal(), Removal::CancelAll);
+    assert!((11_400..11_600).contains(&removed), "{removed} were cleared in 200 ms");
+    assert_eq!(venue.engine.resting_orders(), before_the_seal);
+}
+
+#[test]
 fn a_revocation_after_a_large_cancel_all_clears_in_slices() {
     let (mut venue, owner, account, agent) = bidding(30_000);
     venue.send(agent, ALL);

@@ -1,32 +1,43 @@
-//! Clearing the dead, a slice at each seal.
+//! Clearing the dead, a slice at each commit.
 //!
-//! Each seal clears 4,096, or more if it must to finish every sweep within 1.75 s.
+//! Each commit clears as many as it must to finish every sweep within 1.75 s, and a seal makes its block's up to 4,096.
+//! Millions that were left to the seals would stop the cancels for 100 ms at a time (`journal/the-first-second.md`).
 
 use crate::books::{Books, Trading};
 use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, sized};
 use crate::pipeline::pipeline;
 use crate::store::{Sighting, Slot};
 
-/// Stakes whose orders are loaded together.
+/// Stakes whose orders are loaded together, unless fewer have so many orders.
 const WINDOW: usize = sized(64, 2);
+const WINDOW_ORDERS: u32 = sized(2_048, 3) as u32;
 /// So many rows stay in a core's own cache from when they are found until they are removed.
 const CLEARED_TOGETHER: usize = sized(512, 2);
-/// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
+/// The most that one gap between commits counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
 const LONGEST_STEP_MS: u64 = 250;
 // The last step may pass the end by its whole length, and 2 s are promised.
 const _: () = assert!(CLEARING_MS + LONGEST_STEP_MS <= 2_000);
 
 impl Trading<'_> {
-    /// Clears a block's slice: as many as keeps every sweep in time, the most urgent first.
-    pub(in crate::books) fn clear_slice(&mut self) {
-        let step_ms = self.now.saturating_sub(self.block.parent().time).clamp(1, LONGEST_STEP_MS);
-        let (mut pending, mut budget) = (0, CLEARED_PER_BLOCK);
+    /// Call as the clock moves on. Clears as many as keeps every sweep in time, the most urgent first.
+    pub fn clear_due(&mut self, step_ms: u64) {
+        let (step_ms, mut pending, mut due) = (step_ms.min(LONGEST_STEP_MS), 0, 0);
         for sweep in &mut self.books.sweeps.all {
             pending += u64::from(sweep.pending);
-            budget = budget.max((pending * step_ms.min(sweep.left_ms)).div_ceil(sweep.left_ms) as usize);
+            due = due.max((pending * step_ms.min(sweep.left_ms)).div_ceil(sweep.left_ms) as usize);
             sweep.left_ms = sweep.left_ms.saturating_sub(step_ms).max(1);
         }
-        self.clear(budget);
+        if due > 0 {
+            self.books.sweeps.cleared += due;
+            self.clear(due);
+            self.block.catch_up();
+        }
+    }
+
+    /// Call at a seal. Small sweeps then end sooner than they must.
+    pub(in crate::books) fn clear_slice(&mut self) {
+        let cleared = std::mem::take(&mut self.books.sweeps.cleared);
+        self.clear(CLEARED_PER_BLOCK.saturating_sub(cleared));
     }
 
     /// Clears up to `most` of the dead: by sweep, account, sender, market and key.
@@ -75,10 +86,17 @@ impl Books {
                 continue;
             }
             assert!(!remains.stakes.is_empty(), "a sweep's stakes hold all its dead");
-            let window = remains.stakes.drain(..WINDOW.min(remains.stakes.len()));
-            let mut stakes: Vec<Slot> = window.map(|(_, slot)| slot).collect();
-            stakes.iter().for_each(|&slot| self.stakes.slab.prefetch_row(slot));
-            stakes.retain(|&slot| is_its(slot));
+            remains.stakes.iter().take(WINDOW).for_each(|&(_, slot)| self.stakes.slab.prefetch_row(slot));
+            let (mut stakes, mut orders) = (Vec::new(), 0);
+            while stakes.len() < WINDOW
+                && orders < WINDOW_ORDERS
+                && let Some((_, slot)) = remains.stakes.pop_front()
+            {
+                if is_its(slot) {
+                    stakes.push(slot);
+                    orders += self.stakes.slab[slot].len();
+                }
+            }
             remains.orders = self.orders_by_key(&stakes).into();
             self.stakes.prefetch_closing(&stakes);
         }

@@ -53,6 +53,9 @@ pub struct Sweeps {
     by_scope: HashMap<Scope, (VecDeque<u64>, u32)>,
     dead: usize,
 
+    // Of the open block.
+    pub(super) cleared: usize,
+
     // Scratch.
     /// These have been found to have no dead orders, since the last sweep and in this block.
     pub clear_labels: HashSet<(SenderId, Label)>,
