@@ -9,7 +9,7 @@ use tidewater_rules::{AnyEngine, SwitchError};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
-use tidewater_types::peer::{Done, Notice, Replay, Step, ToGateway};
+use tidewater_types::peer::{BYTES_PER_PART, Done, Notice, Replay, Step, ToGateway};
 use tidewater_types::{GatewayId, Key, SenderId, codec};
 
 /// Batches run together up to this size, since the engine shares out the work of those that do.
@@ -39,7 +39,8 @@ impl From<Arc<Replay>> for Job {
 pub enum Progress {
     /// There is no job.
     Idle,
-    /// Some steps ran. If they were the last of the urgent ones, their notices should go out now.
+    /// Some steps ran. If they were the last of the urgent ones, their notices should go out now. An entry counts
+    /// as many times as its list price.
     Ran { entries: usize, urgent: bool },
     /// Only the seal is left of this job.
     SealDue,
@@ -158,7 +159,9 @@ impl Runner {
         });
         let (entries, cost) =
             self.engine.apply(bodies, &mut |gateway, notice| notify(gateway, notice, quiet));
-        self.listed.bytes += bytes as u64;
+        // Older rules give no cost.
+        let entries = entries.max(cost as usize);
+        self.listed.bytes += entries as u64 * u64::from(BYTES_PER_PART);
         self.listed.cost += cost;
         Ok(Progress::Ran { entries, urgent: job.urgent && quiet && job.quiet == 0 })
     }

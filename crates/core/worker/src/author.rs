@@ -12,6 +12,7 @@ const FULL_BYTES: usize = 128 << 10;
 pub struct Author {
     pub lane: LaneId,
     body: Vec<u8>,
+    list_price: u32,
     tip: Tip,
     /// Each uncommitted batch's place, time and size.
     uncommitted: VecDeque<(u64, Micros, usize)>,
@@ -23,6 +24,7 @@ impl Author {
         Self {
             lane,
             body: Vec::new(),
+            list_price: 0,
             tip: Tip::default(),
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
@@ -30,7 +32,8 @@ impl Author {
     }
 
     /// Adds one encoded [`tidewater_types::batch::Routed`].
-    pub fn push(&mut self, routed: &[u8]) {
+    pub fn push(&mut self, routed: &[u8], list_price: u32) {
+        self.list_price += list_price;
         self.body.extend_from_slice(routed);
     }
 
@@ -47,7 +50,8 @@ impl Author {
         self.tip.seq
     }
 
-    pub fn cut(&mut self, now_us: Micros, since: u64, watermark: Option<Height>) -> PackedBatch {
+    /// Returns the batch and its list price.
+    pub fn cut(&mut self, now_us: Micros, since: u64, watermark: Option<Height>) -> (PackedBatch, u32) {
         let batch = Batch::new(self.lane, since, self.tip, watermark, std::mem::take(&mut self.body).into());
         let packed = PackedBatch::of(&batch);
         self.uncommitted.push_back((batch.tip.seq, now_us, batch.body.len()));
@@ -55,7 +59,7 @@ impl Author {
         // Nothing else holds the body, so its memory serves the next batch too.
         (self.tip, self.body) = (batch.tip, batch.body.into());
         self.body.clear();
-        packed
+        (packed, std::mem::take(&mut self.list_price))
     }
 
     pub fn commit(&mut self, seq: u64) {

@@ -47,6 +47,8 @@ struct Lane {
     slots: VecDeque<Slot>,
     /// The newest synced batch, and its watermark.
     synced: (Tip, Option<Height>),
+    /// What its next receipt will add to the last.
+    new_bytes: u32,
     /// These are packed.
     early: ReorderBuffer,
 }
@@ -172,6 +174,10 @@ impl BatchStore {
         self.extend(batch.lane).map(|()| true)
     }
 
+    pub fn add_to_next_receipt(&mut self, lane: LaneId, bytes: u32) {
+        self.lanes.entry(lane).and_modify(|lane| lane.new_bytes = lane.new_bytes.saturating_add(bytes));
+    }
+
     /// Moves waiting batches into the log, as far as they follow on.
     fn extend(&mut self, id: LaneId) -> Result<(), Halt> {
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(()) };
@@ -284,7 +290,7 @@ impl BatchStore {
                     lane.synced = (batch.tip, batch.watermark);
                 }
                 let bytes = self.changed.entry(batch.lane).or_default();
-                *bytes = bytes.saturating_add(packed.unpacked_bytes() as u32);
+                *bytes = bytes.saturating_add(std::mem::take(&mut lane.new_bytes));
             }
         }
         if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {

@@ -70,7 +70,7 @@ impl Intake {
         if is_trial {
             if class.is_some() && self.trials.ahead_us(now_us + SAVED_TRIALS_US) == 0 {
                 self.trials.fill(now_us, self.scratch.len() as u64, TRIAL_BYTES_PER_S);
-                self.authors[kind as usize].push(&self.scratch);
+                self.authors[kind as usize].push(&self.scratch, entry.action.cost());
             }
             return Ok(());
         }
@@ -101,7 +101,7 @@ impl Intake {
             }
         }
         self.filter.insert(entry.key, print, !copy.is_repeat);
-        self.authors[kind as usize].push(&self.scratch);
+        self.authors[kind as usize].push(&self.scratch, entry.action.cost());
         Ok(())
     }
 

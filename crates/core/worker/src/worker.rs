@@ -11,8 +11,8 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::packed::PackedBatch;
 use tidewater_types::peer::{
-    Decline, LaneProgress, Message, Progress, Receipt, Refused, Submission, ToExecutor, ToGateway, ToPrimary,
-    ToWorker,
+    BYTES_PER_PART, Decline, LaneProgress, Message, Progress, Receipt, Refused, Submission, ToExecutor,
+    ToGateway, ToPrimary, ToWorker,
 };
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
@@ -181,7 +181,9 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
-            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(now_us, &batch, true)?,
+            (NodeId::Worker(..), ToWorker::Batch { batch, list_price }) => {
+                self.receive(now_us, &batch, list_price, true)?
+            }
             (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
                 self.repair.note_answer(now_us, lane, batches.is_empty());
                 let committed =
@@ -189,7 +191,12 @@ impl Worker {
                 // These have been through a disk. A batch from its author has only been through TLS.
                 for batch in batches.into_iter().take_while(Batch::is_intact) {
                     let current = Some(batch.tip.seq) > committed;
-                    self.receive(now_us, &PackedBatch::of(&batch), current)?;
+                    self.receive(
+                        now_us,
+                        &PackedBatch::of(&batch),
+                        batch.body.len() as u32 / BYTES_PER_PART,
+                        current,
+                    )?;
                 }
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
@@ -246,7 +253,7 @@ impl Worker {
             }
             (NodeId::Primary(_), ToWorker::Require(rules)) => out.require(rules),
             (NodeId::Primary(_), ToWorker::Returned(batch)) => {
-                self.receive(now_us, &PackedBatch::of(&batch), false)?
+                self.receive(now_us, &PackedBatch::of(&batch), 0, false)?
             }
             (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
                 self.intake.admission.apply_demand(now_us, shard, &demand)
@@ -297,7 +304,13 @@ impl Worker {
     }
 
     /// Stores another replica's batch. Only a `current` one matters to the filter and the executors.
-    fn receive(&mut self, now_us: Micros, packed: &PackedBatch, current: bool) -> Result<(), Halt> {
+    fn receive(
+        &mut self,
+        now_us: Micros,
+        packed: &PackedBatch,
+        list_price: u32,
+        current: bool,
+    ) -> Result<(), Halt> {
         let Batch { lane, tip, .. } = packed.0;
         if lane.shard != self.shard {
             tracing::warn!(?lane, seq = tip.seq, "dropped a batch of another shard");
@@ -305,7 +318,7 @@ impl Worker {
             if !self.has_ended(lane) {
                 self.intake.observe(now_us, &packed.unpack()?);
             }
-            self.pass_on(packed);
+            self.pass_on(packed, list_price);
         }
         Ok(())
     }
@@ -331,13 +344,15 @@ impl Worker {
     }
 
     /// For a batch that has just been stored, and is not committed.
-    fn pass_on(&mut self, packed: &PackedBatch) {
+    fn pass_on(&mut self, packed: &PackedBatch, list_price: u32) {
         let Batch { lane, tip, watermark, .. } = packed.0;
+        let bytes = list_price.saturating_mul(BYTES_PER_PART);
+        self.batch_store.add_to_next_receipt(lane, bytes);
         if let Some(to_show) = &mut self.to_show
             && lane.kind != LaneKind::Orders
             && self.batch_store.tip(lane) >= tip.seq
         {
-            to_show.push(Receipt { lane, tip, watermark, bytes: packed.unpacked_bytes() as u32 });
+            to_show.push(Receipt { lane, tip, watermark, bytes });
         }
         self.arrived.push(packed.clone());
     }
@@ -397,10 +412,10 @@ impl Worker {
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
-                let packed = author.cut(now_us, since, watermark);
+                let (packed, list_price) = author.cut(now_us, since, watermark);
                 assert!(self.batch_store.store(&packed)?, "a lane has one batch at each place");
-                self.pass_on(&packed);
-                out.multicast(self.peers(), ToWorker::Batch { batch: packed });
+                self.pass_on(&packed, list_price);
+                out.multicast(self.peers(), ToWorker::Batch { batch: packed, list_price });
                 if round {
                     self.cut_due_us = now_us + self.timers.pace_us;
                 }

@@ -72,7 +72,11 @@ fn receive(worker: &mut Worker, parent: Tip) -> Tip {
     let mut body = Vec::new();
     Routed::write((GatewayId(0), Stamp(0), None), &cancel(parent.seq + 1), None, &mut body).unwrap();
     let batch = Batch::new(lane(PEER, LaneKind::Cancels), 0, parent, None, body.into());
-    give(worker, NodeId::Worker(PEER, Shard(0)), ToWorker::Batch { batch: PackedBatch::of(&batch) });
+    give(
+        worker,
+        NodeId::Worker(PEER, Shard(0)),
+        ToWorker::Batch { batch: PackedBatch::of(&batch), list_price: 1 },
+    );
     batch.tip
 }
 

@@ -3,7 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use lz4_flex::block::{compress_prepend_size, decompress_size_prepended, uncompressed_size};
+use lz4_flex::block::{compress_prepend_size, decompress_size_prepended};
 
 use crate::batch::Batch;
 
@@ -23,9 +23,5 @@ impl PackedBatch {
             body: body.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?.into(),
             ..self.0
         })
-    }
-
-    pub fn unpacked_bytes(&self) -> usize {
-        uncompressed_size(&self.0.body).map_or(0, |(bytes, _)| bytes)
     }
 }

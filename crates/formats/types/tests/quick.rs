@@ -78,7 +78,7 @@ proptest! {
         let lane = LaneId { shard: Shard(0), replica: ReplicaId(1), kind: LaneKind::Heavy, incarnation: Incarnation(2) };
         let batch = Batch::new(lane, 3, Tip::default(), None, body.into());
         let packed = PackedBatch::of(&batch);
-        prop_assert_eq!((packed.unpacked_bytes(), packed.unpack().unwrap()), (batch.body.len(), batch));
+        prop_assert_eq!(packed.unpack().unwrap(), batch);
     }
 }
 

@@ -64,10 +64,15 @@ pub enum ToPrimary {
     Prepared(Rules),
 }
 
+/// The leader paces batches by their list price, of which each unit counts as the bytes of a plain order. Their real size
+/// would make a mass quote seem a fifth of the work that it is, and its pull ten times.
+pub const BYTES_PER_PART: u32 = 48;
+
 /// All that an executor has run since it started.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Done {
     pub cost: u64,
+    /// The list prices, in [`BYTES_PER_PART`].
     pub bytes: u64,
 }
 
@@ -95,6 +100,6 @@ pub struct Receipt {
     pub lane: LaneId,
     pub tip: Tip,
     pub watermark: Option<Height>,
-    /// The size of the batches that this receipt adds to the last.
+    /// The list price of the batches that this receipt adds to the last, in [`BYTES_PER_PART`].
     pub bytes: u32,
 }

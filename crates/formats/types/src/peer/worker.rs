@@ -21,8 +21,8 @@ pub enum ToWorker {
     Shed(Vec<Shed>),
     /// From a gateway.
     AskUsage { id: u64, holder: HolderId },
-    /// From the batch's author, as it is made.
-    Batch { batch: PackedBatch },
+    /// From the batch's author, as it is made. `list_price` is that of all its entries.
+    Batch { batch: PackedBatch, list_price: u32 },
     /// From its primary, after an upgrade: a batch that the release kept in the primary's log.
     Returned(Batch),
     /// From the same shard on another replica: what its holders were admitted and refused.
