@@ -12,11 +12,15 @@ use crate::window::Pair;
 /// Only the least backlog over one or two such spans counts, as in CoDel. A seal or a late wake-up makes a queue that
 /// empties by itself, and says nothing of the load.
 const SPAN_US: Micros = 25_000;
+/// Long seals outlast that. So nor does a queue count that has emptied within two blocks, unless they took longer than this.
+const TWO_BLOCKS_US: Micros = 150_000;
 /// With two paces more, the backlog that a full venue is held to.
 const TARGET_US: Micros = 2_000;
 /// A backlog must last this much longer, and reach this, so that neither a signal nor a stall throttles anybody.
 const PATIENCE_S: f64 = 0.2;
-const ONSET_S: f64 = 0.04;
+const ONSET_S: f64 = 0.1;
+/// Nor does one that is shrinking fast enough to be gone this long after its peak. The machines carry that load.
+const PASSING_S: f64 = 1.0;
 /// Where throttling began less than this long ago, a backlog needs no patience. More is offered than the
 /// ceiling, and until there is a figure that much is admitted.
 const FRESH_S: f64 = 0.5;
@@ -24,9 +28,10 @@ const FRESH_S: f64 = 0.5;
 /// one falls behind for good.
 const MOST_PART: f64 = 0.9;
 /// A backlog is worked off over about this time, but with no less than this part of the speed admitted. Quiet holders
-/// pass it meanwhile, and a figure that swings would split the capacity unevenly.
+/// pass it meanwhile, and a figure that swings would split the capacity unevenly. But an overload begins with a second's work or
+/// more, which must be gone after two.
 const DRAIN_S: f64 = 0.6;
-const LEAST_PART: f64 = 0.6;
+const LEAST_PART: f64 = 0.3;
 /// How slowly the estimate follows what gets done.
 const LEARN_S: f64 = 0.3;
 /// After `t` seconds with no backlog, the estimate's logarithm rises by this times `t` a second.
@@ -46,9 +51,9 @@ const SEVERE_S: f64 = 0.5;
 const LONGEST_STEP_US: Micros = 50_000;
 
 /// What the leader sees of the whole venue.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 pub struct Load {
-    /// How long admitted messages wait for the executors or the workers.
+    /// How long a message that is admitted now would wait for the executors or the workers.
     pub backlog_us: Micros,
     /// The cost that the executors run.
     pub done_per_s: u32,
@@ -62,6 +67,12 @@ pub struct CapacityFinder {
     stepped_us: Micros,
     least_us: Pair<Micros>,
     span_began_us: Micros,
+    /// The last three seals, and when the backlog was last seen under the target.
+    sealed_us: [Micros; 3],
+    emptied_us: Micros,
+    /// The backlog's last peak, and the time since.
+    peak_s: f64,
+    since_peak_s: f64,
     /// How long the backlog has been over the target, and how long under it. One of them is 0.
     behind_s: f64,
     clear_s: f64,
@@ -80,6 +91,10 @@ impl CapacityFinder {
             stepped_us: now_us,
             least_us: Pair::default(),
             span_began_us: now_us,
+            sealed_us: [now_us; 3],
+            emptied_us: now_us,
+            peak_s: 0.0,
+            since_peak_s: 0.0,
             behind_s: 0.0,
             clear_s: 0.0,
             unused_s: 0.0,
@@ -88,16 +103,36 @@ impl CapacityFinder {
         }
     }
 
-    /// The cost a second to admit, or `None` if the machines set no limit.
-    pub fn step(&mut self, now_us: Micros, load: Load) -> Option<u32> {
-        let span_s = seconds((now_us - std::mem::replace(&mut self.stepped_us, now_us)).min(LONGEST_STEP_US));
+    pub fn note_seal(&mut self, now_us: Micros) {
+        self.sealed_us = [self.sealed_us[1], self.sealed_us[2], now_us];
+    }
+
+    /// The part of the backlog that does not go by itself.
+    fn standing_s(&mut self, now_us: Micros, backlog_us: Micros) -> f64 {
         if now_us >= self.span_began_us + SPAN_US {
             (self.least_us, self.span_began_us) =
                 (Pair { old: self.least_us.young, young: Micros::MAX }, now_us);
         }
-        self.least_us.young = self.least_us.young.min(load.backlog_us);
-        let (backlog_s, done_per_s) =
-            (seconds(self.least_us.old.min(self.least_us.young)), f64::from(load.done_per_s));
+        self.least_us.young = self.least_us.young.min(backlog_us);
+        self.emptied_us = if seconds(backlog_us) <= self.target_s { now_us } else { self.emptied_us };
+        let has_emptied = now_us - self.emptied_us < TWO_BLOCKS_US.min(self.sealed_us[2] - self.sealed_us[0]);
+        if has_emptied { 0.0 } else { seconds(self.least_us.old.min(self.least_us.young)) }
+    }
+
+    /// Whether the backlog is under the line that falls from its peak to nothing in [`PASSING_S`].
+    fn is_passing(&mut self, excess_s: f64, span_s: f64) -> bool {
+        self.since_peak_s += span_s;
+        let is_passing = excess_s < self.peak_s * (1.0 - self.since_peak_s / PASSING_S);
+        if !is_passing || excess_s == 0.0 {
+            (self.peak_s, self.since_peak_s) = (excess_s, 0.0);
+        }
+        is_passing
+    }
+
+    /// The cost a second to admit, or `None` if the machines set no limit.
+    pub fn step(&mut self, now_us: Micros, load: Load) -> Option<u32> {
+        let span_s = seconds((now_us - std::mem::replace(&mut self.stepped_us, now_us)).min(LONGEST_STEP_US));
+        let (backlog_s, done_per_s) = (self.standing_s(now_us, load.backlog_us), f64::from(load.done_per_s));
         let excess_s = (backlog_s - self.target_s).max(0.0);
         (self.behind_s, self.clear_s) =
             if excess_s > 0.0 { (self.behind_s + span_s, 0.0) } else { (0.0, self.clear_s + span_s) };
@@ -106,6 +141,10 @@ impl CapacityFinder {
         let is_fresh =
             load.is_throttling && self.unthrottled_us.is_some_and(|at_us| seconds(now_us - at_us) < FRESH_S);
         let is_onset = excess_s > ONSET_S && (is_fresh || self.behind_s >= PATIENCE_S);
+        if self.is_passing(excess_s, span_s) && !load.is_throttling {
+            self.speed_per_s = None;
+            return None;
+        }
         // Workers get no slack: their queue shows only once it is long, so a probe from far below would overshoot.
         let busy_part = load.busy_part.unwrap_or(MOST_PART);
         let measured_per_s = done_per_s / busy_part;

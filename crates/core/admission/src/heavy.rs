@@ -63,12 +63,18 @@ impl Sending {
             [outlook.modest_per_s, outlook.floor_per_s].map(|it| it * f64::from(weight));
         let light_per_s = match self.suspect_until_us.saturating_sub(now_us) {
             _ if offer.class == Class::Exit => return false,
-            _ if offer.is_pull => return outlook.is_overloaded,
+            _ if offer.is_pull && outlook.is_overloaded => return true,
+            // Its holder is being throttled, and it is more work than its price.
+            _ if offer.is_pull => 0.0,
             _ if !is_limiting => modest_per_s.min(LIGHT_PER_S),
             left_us if left_us > SUSPECT_US - THROTTLED_US => return true,
             1.. => 0.0,
             // Seals pass heavy lanes in an overload, which must not hold up a class that keeps to its guarantee.
             0 if outlook.is_overloaded && forecast.is_untried() => modest_per_s,
+            // A crowd's first large messages all pass before any of them has been throttled.
+            0 if outlook.is_overloaded => {
+                return f64::from(offer.cost) > LEAD.max(FLOOR_LEAD_S * modest_per_s.max(floor_per_s));
+            }
             0 => return false,
         };
         let rate_per_s = light_per_s.max(floor_per_s);

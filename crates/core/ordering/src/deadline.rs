@@ -10,12 +10,14 @@ pub struct Deadline {
     round_trip_us: Micros,
     /// How old the block was when the one whose watermarks it needs committed.
     needed_at_age_us: Option<Micros>,
+    /// How old it was when the executors were last seen to lack that one.
+    unmade_at_age_us: Micros,
 }
 
 impl Deadline {
     /// For a block that begins now.
     pub fn new(view: &View) -> Self {
-        Self { round_trip_us: view.timers.round_trip_us, needed_at_age_us: None }
+        Self { round_trip_us: view.timers.round_trip_us, needed_at_age_us: None, unmade_at_age_us: 0 }
     }
 
     /// For the block that a new leader finds open. Its age at the takeover is no time that its watermarks lacked.
@@ -32,7 +34,14 @@ impl Deadline {
         if has_needed_block(view) {
             self.needed_at_age_us.get_or_insert(age_us);
         }
+        if view.outage.awaits(tidewater_dag::needed_watermark(view.chain.tip().height)) {
+            self.unmade_at_age_us = age_us;
+        }
         match self.needed_at_age_us.unwrap_or(age_us) {
+            // Nor while they wait for executors that are behind.
+            waited_us if self.unmade_at_age_us > waited_us + round_trip_us => {
+                longest_us.max(self.unmade_at_age_us + (longest_us / 2).max(2 * round_trip_us))
+            }
             waited_us if waited_us > round_trip_us => longest_us.max(waited_us + 2 * round_trip_us),
             _ => longest_us,
         }

@@ -146,7 +146,7 @@ impl Leader {
     }
 
     fn load(&self, pressure: Pressure, view: &View) -> Load {
-        let executors_us = Micros::from(pressure.executor_us) + self.overlap.held_us();
+        let executors_us = Micros::from(pressure.executor_us) + self.overlap.held_us(pressure);
         let workers_us = 1_000 * Micros::from(pressure.workers_ms);
         Load {
             backlog_us: executors_us.max(workers_us),
@@ -277,7 +277,8 @@ impl Leader {
         self.is_first = anchor.height != parent.height;
         if self.is_first {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
-            tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, "sealing");
+            tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, ?load, capacity, "sealing");
+            self.capacity.note_seal(now_us);
             (self.writer, self.written, self.starting_us) = Default::default();
             self.outage_us = (anchor.start != Start::Warm).then_some(0);
             if anchor.seal.blocked_ms > 0 && parent.seal.blocked_ms == 0 {

@@ -72,6 +72,11 @@ impl Cancels {
 }
 
 impl Outage {
+    /// Whether no executor is known to have made this block.
+    pub fn awaits(&self, height: Height) -> bool {
+        self.newest.is_some_and(|(made, _)| made < height)
+    }
+
     /// For how long this replica has seen that makers cannot cancel, or could not just now if no seal has said so.
     fn seen_us(&self, now_us: Micros, timers: &Timers) -> Micros {
         let (length_us, at_us) = self.last;

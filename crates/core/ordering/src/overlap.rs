@@ -48,8 +48,8 @@ struct Lane {
 pub struct Overlap {
     lanes: BTreeMap<LaneId, Lane>,
     pacer: Pacer,
-    /// If the pacer left heavy batches waiting last time, how long the oldest had been here.
-    held_us: Option<Micros>,
+    /// The pacer left heavy batches waiting last time.
+    is_holding: bool,
     /// The venue has throttled since the pacer began to hold them. Their holders are over their shares, so no seal
     /// waits for them.
     is_overloaded: bool,
@@ -61,7 +61,7 @@ impl Overlap {
     pub fn new(now_us: Micros, view: &View) -> Self {
         let pacer = Pacer::new(now_us, view.timers.pace_us);
         let mut overlap =
-            Self { lanes: BTreeMap::new(), pacer, held_us: None, is_overloaded: false, is_full: false };
+            Self { lanes: BTreeMap::new(), pacer, is_holding: false, is_overloaded: false, is_full: false };
         for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
             for (came_us, receipt) in view.holdings.heavy_receipts(id) {
                 overlap.note_arrivals(came_us, &[receipt], view);
@@ -74,11 +74,18 @@ impl Overlap {
     }
 
     pub fn is_holding(&self) -> bool {
-        self.held_us.is_some()
+        self.is_holding
     }
 
-    pub fn held_us(&self) -> Micros {
-        self.held_us.unwrap_or(0)
+    /// How long the executors would take to run what is held back.
+    pub fn held_us(&self, pressure: Pressure) -> Micros {
+        // Beyond its limit a lane waits for a quorum, which admitting less would not bring.
+        let held = self
+            .lanes
+            .values()
+            .flat_map(|lane| lane.waiting.iter().take_while(|(_, it)| it.tip.seq <= lane.limit));
+        let bytes: u64 = held.map(|(_, it)| u64::from(it.bytes)).sum();
+        (bytes as f64 / bytes_per_us(pressure)) as Micros
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -131,11 +138,10 @@ impl Overlap {
             })
             .min_by_key(|(order, _)| *order)
         {
-            let (sent_us, receipt) = lane.waiting[0];
+            let (_, receipt) = lane.waiting[0];
             let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.watermark <= overdue;
             if !is_free && !self.pacer.has_credit() {
-                let on_its_way_us = view.peers.one_way_us(receipt.lane.replica).unwrap_or(0);
-                self.held_us = Some(now_us.saturating_sub(sent_us + on_its_way_us));
+                self.is_holding = true;
                 return cut;
             }
             lane.waiting.pop_front();
@@ -143,7 +149,7 @@ impl Overlap {
             self.pacer.spend(receipt.bytes);
             cut.raise(receipt.lane, receipt.tip);
         }
-        (self.held_us, self.is_overloaded, self.is_full) = (None, false, false);
+        (self.is_holding, self.is_overloaded, self.is_full) = (false, false, false);
         cut
     }
 

@@ -222,3 +222,33 @@ fn a_full_venue_leaves_its_executors_slack_and_holds_its_figure_steady() {
     assert!(2 * clear > backlogs_s.len(), "no work waited in {clear} of {} steps", backlogs_s.len());
     assert!(figures.iter().all(|figure| (260_000..325_000).contains(figure)), "{figures:?}");
 }
+
+#[test]
+fn the_figure_rises_while_the_queue_empties_between_long_seals() {
+    let (finder, mut figure) = (&mut CapacityFinder::new(0, PACE_US, Some(500_000)), 500_000);
+    for ms in 0..3_000 {
+        if ms % 90 == 0 {
+            finder.note_seal(ms * 1_000);
+        }
+        let backlog_us = if ms % 90 < 80 { 30_000 } else { 0 };
+        let load =
+            tidewater_admission::Load { backlog_us, done_per_s: figure, busy_part: Some(0.93), ..THROTTLING };
+        figure = finder.step(ms * 1_000, load).unwrap();
+    }
+    assert!(figure > 600_000, "the figure is {figure}");
+}
+
+#[test]
+fn a_backlog_that_is_going_by_itself_gets_no_figure_and_one_that_stands_does() {
+    for (falls_us_per_ms, has_figure) in [(300, false), (100, true)] {
+        let finder = &mut CapacityFinder::new(0, PACE_US, None);
+        let mut figures = (0..650).filter_map(|ms| {
+            let backlog_us = 200_000 - falls_us_per_ms * ms;
+            finder.step(
+                ms * 1_000,
+                tidewater_admission::Load { backlog_us, is_throttling: false, ..THROTTLING },
+            )
+        });
+        assert_eq!(figures.next().is_some(), has_figure);
+    }
+}
