@@ -15,6 +15,8 @@ mod recovery;
 #[cfg(test)]
 mod short_shard;
 mod stored;
+#[cfg(test)]
+mod tenfold;
 pub mod timings;
 #[cfg(test)]
 mod upgrade;
@@ -408,6 +410,10 @@ impl<'a> Story<'a> {
 
     fn judge(self, failure: Option<Failure>) -> Outcome {
         let facts = self.facts();
+        self.judge_by(facts, failure)
+    }
+
+    fn judge_by(self, facts: Facts, failure: Option<Failure>) -> Outcome {
         let now_us = self.world.now_us();
         let World { scenario, mut nodes, clients, witness, mut coverage, diary, .. } = self.world;
         coverage.add("isolated positions closed", witness.isolated_closed);

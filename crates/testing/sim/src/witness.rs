@@ -160,7 +160,8 @@ impl Witness {
                         self.failure = self.approvals.read(&block).and(self.switch.read(&block)).err();
                     }
                 }
-                height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())
+                let is_due = height.0.is_multiple_of(16) || block.body.len() > 1 << 18;
+                is_due.then(|| ToExecutor::BlocksTaken(height).into())
             }
             Message::Gateway(ToGateway::BlocksEnded { .. }) => Some(self.subscription()),
             _ => None,

@@ -31,7 +31,12 @@ struct Overload {
 }
 
 /// Returns each cancel's ticket, and when it was sent.
-fn trade(world: &mut World, traders: &mut Traders, per_ms: u32, span_ms: u64) -> Vec<(usize, Micros)> {
+pub(super) fn trade(
+    world: &mut World,
+    traders: &mut Traders,
+    per_ms: u32,
+    span_ms: u64,
+) -> Vec<(usize, Micros)> {
     let mut cancels = Vec::new();
     for _ in 0..span_ms {
         for _ in 0..per_ms {
@@ -48,7 +53,7 @@ fn trade(world: &mut World, traders: &mut Traders, per_ms: u32, span_ms: u64) ->
 }
 
 /// One that has no outcome waits for ever.
-fn p99_us(world: &World, cancels: &[(usize, Micros)]) -> Micros {
+pub(super) fn p99_us(world: &World, cancels: &[(usize, Micros)]) -> Micros {
     let wait_us = |&(ticket, sent_us): &(usize, _)| {
         world.clients.intents[ticket].answered_us.map_or(Micros::MAX, |at_us| at_us - sent_us)
     };
@@ -56,7 +61,7 @@ fn p99_us(world: &World, cancels: &[(usize, Micros)]) -> Micros {
     *waits_us.select_nth_unstable(cancels.len() * 99 / 100).1
 }
 
-fn set_entry_us(world: &mut World, executors: usize, entry_us: f64) {
+pub(super) fn set_entry_us(world: &mut World, executors: usize, entry_us: f64) {
     for replica in ReplicaId::all().take(executors) {
         let index = world.index(NodeId::Executor(replica));
         world.efforts[index].entry_us = entry_us;
@@ -77,16 +82,22 @@ fn log_a_crowd_in(story: &mut Story) {
     }
 }
 
-fn assert_recovers(Overload { executors, slower, traffic }: Overload) {
-    let mut random = Random::seed_from_u64(0);
+/// The venue that `tidewater bench` starts on `continental`.
+pub(super) fn one_gateway_each(random: &mut Random) -> Scenario {
     let mut scenario = Scenario {
         retention: Retention::default(),
         homes: ReplicaId::all().collect(),
         followers: 0,
-        ..Scenario::draw(0, Profile::Calm, &mut random)
+        ..Scenario::draw(0, Profile::Calm, random)
     };
     scenario.set_topology(Topology::Continental);
     (scenario.layout.shards, scenario.layout.pace_us) = (1, 2 * MS);
+    scenario
+}
+
+fn assert_recovers(Overload { executors, slower, traffic }: Overload) {
+    let mut random = Random::seed_from_u64(0);
+    let scenario = one_gateway_each(&mut random);
     let mut story = Story::new(&scenario, random);
     story.found().unwrap();
     log_a_crowd_in(&mut story);

@@ -4,6 +4,7 @@
 
 use std::mem;
 
+use tidewater_types::machine::{Command, Outbox};
 use tidewater_types::peer::{Message, ToPrimary};
 use tidewater_types::{Micros, NodeId, codec};
 
@@ -18,6 +19,8 @@ pub struct Effort {
     /// The work since the last poll.
     entries: f64,
     cost_done: u64,
+    /// What it says leaves no sooner, since it speaks of work that ends then.
+    pub(super) done_us: Micros,
 }
 
 impl Effort {
@@ -27,15 +30,19 @@ impl Effort {
         }
     }
 
-    pub(super) fn note_sent(&mut self, message: &Message) {
-        match message {
-            Message::Primary(ToPrimary::Executed { done, .. }) => {
+    /// Takes the output of a poll, before any of it is sent.
+    pub(super) fn note_poll(&mut self, now_us: Micros, outbox: &Outbox) {
+        for command in &outbox.0 {
+            if let Command::Send(_, Message::Primary(ToPrimary::Executed { done, .. })) = command {
                 self.entries += done.cost.saturating_sub(mem::replace(&mut self.cost_done, done.cost)) as f64;
             }
-            Message::Gateway(_) if self.entry_us > 0.0 => {
-                self.entries += codec::encode(message).len() as f64 / SENT_BYTES_PER_ENTRY;
-            }
-            _ => {}
+        }
+        self.done_us = now_us + (self.entries * self.entry_us) as Micros;
+    }
+
+    pub(super) fn note_sent(&mut self, message: &Message) {
+        if self.entry_us > 0.0 && matches!(message, Message::Gateway(_)) {
+            self.entries += codec::encode(message).len() as f64 / SENT_BYTES_PER_ENTRY;
         }
     }
 

@@ -94,7 +94,8 @@ impl World<'_> {
         if !self.witness.has_gone_back || self.nodes[from].lineage.epoch.0 > 0 {
             self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
         }
-        self.transmit(self.now_us(), from, peer, session, Packet::Message(message));
+        let at_us = self.now_us().max(self.efforts[from].done_us);
+        self.transmit(at_us, from, peer, session, Packet::Message(message));
     }
 
     fn transmit(
