@@ -1,9 +1,10 @@
 //! Which relay, or for the top of a tree which executor, a node takes its supply from, and what it has asked that one.
-//! Each reports every block, and they are judged as a gateway judges its executors.
+//! Each reports every block, and they are judged as a gateway judges its executors: against each other. In a burst all relays
+//! trail the executor's header, so only a long lag behind that counts, and then only as a reason to dial another.
 
 use std::collections::BTreeMap;
 
-use tidewater_policy::failover::{Executors, Peers};
+use tidewater_policy::failover::{Executors, Peers, Race};
 use tidewater_policy::timers::Timers;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
@@ -24,6 +25,7 @@ pub struct Upstreams {
     owed: Option<(Height, Micros)>,
     /// When the one in use last reported a block.
     supplied_us: Option<Micros>,
+    published: Race,
     timers: Timers,
     pub moves_total: u64,
 }
@@ -37,6 +39,7 @@ impl Upstreams {
             next_id: 0,
             owed: None,
             supplied_us: None,
+            published: Race::default(),
             timers: *timers,
             moves_total: 0,
         }
@@ -67,6 +70,7 @@ impl Upstreams {
     /// This process did not run for `gap_us`, so the silence was its own.
     pub fn excuse(&mut self, gap_us: Micros) {
         self.group.excuse(gap_us);
+        self.published.excuse(gap_us);
         (self.owed, self.supplied_us) = (None, self.supplied_us.map(|at_us| at_us + gap_us));
     }
 
@@ -98,8 +102,9 @@ impl Upstreams {
             self.give_up(now_us);
         }
         let supplied_us = *self.supplied_us.get_or_insert(now_us);
-        let change =
-            self.group.review(now_us, published, now_us >= supplied_us + self.timers.starved_us, out);
+        self.published.heard(now_us, published);
+        let wait_us = now_us.saturating_sub(supplied_us).max(self.published.lag_us(now_us, self.reached()));
+        let change = self.group.review(now_us, Height(0), wait_us >= self.timers.starved_us, out);
         self.moves_total += u64::from(change.left.is_some());
         let mut lost = Vec::new();
         while let Some(oldest) = self.asked.first_entry()
@@ -126,5 +131,40 @@ impl Upstreams {
 
     pub fn take_question(&mut self, id: u64) -> Option<(Want, Edition)> {
         self.asked.remove(&id).map(|(want, edition, _)| (want, edition))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::RelayId;
+
+    use super::*;
+
+    const FAR: NodeId = NodeId::Relay(RelayId(2));
+
+    /// A block is published every 25 ms. Two near relays fall behind at half that speed, until they are `late_ms` late.
+    /// A far one keeps up.
+    fn behind_by(late_ms: u64) -> Upstreams {
+        let [first, second] = [0, 1].map(|number| NodeId::Relay(RelayId(number)));
+        let mut upstreams = Upstreams::new(&[first, second, FAR], &Timers::new(2_000, 24_000));
+        for ms in (25..3_000_u64).step_by(5) {
+            let near_ms = ms - late_ms.min(ms.saturating_sub(1_000) / 2);
+            for (node, at_ms) in [(first, near_ms), (second, near_ms), (FAR, ms)] {
+                upstreams.heard(1_000 * ms, node, Height(at_ms / 25));
+            }
+            upstreams.review(1_000 * ms, Height(ms / 25), None, &mut Outbox::default());
+        }
+        upstreams
+    }
+
+    #[test]
+    fn a_bursts_delay_of_both_near_relays_sends_nobody_to_the_far_one() {
+        let upstreams = behind_by(200);
+        assert_eq!((upstreams.moves_total, upstreams.contains(FAR)), (0, false));
+    }
+
+    #[test]
+    fn relays_that_fall_far_behind_together_are_left_although_neither_is_silent() {
+        assert_eq!(behind_by(600).current(), Some(FAR));
     }
 }
