@@ -9,7 +9,8 @@ import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
-from tidewater import Cancel, CancelMany, Client, Options, OrderName, SigningKey
+from tidewater import Cancel, CancelMany, Client, Options, SigningKey
+from tidewater.actions import OrderName
 
 
 async def latency(name: str, repeats: int, work: Callable[[], Awaitable[object]]) -> None:
