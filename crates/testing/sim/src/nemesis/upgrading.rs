@@ -5,7 +5,7 @@ use rand::seq::SliceRandom;
 use tidewater_ordering::FinalizeError;
 use tidewater_types::dag::{Anchor, Replicas};
 use tidewater_types::release::TEST_RULES;
-use tidewater_types::{NodeId, REPLICAS, Shard};
+use tidewater_types::{NodeId, REPLICAS, RelayId, Shard};
 
 use super::ambush::beats;
 use super::storm::replicas;
@@ -150,8 +150,13 @@ impl Nemesis {
         self.finish_upgrade(world)?;
         self.await_all(world)?;
 
-        let index = world.random.random_range(0..world.nodes.len());
-        self.install(world, &Target::processes(world, &[world.nodes[index].id]), false);
+        let id = match world.nodes[world.random.random_range(0..world.nodes.len())].id {
+            // Only replicas shut an old release out, and only the two root relays link to them.
+            NodeId::Relay(relay) => NodeId::Relay(RelayId(relay.0 % 2)),
+            id => id,
+        };
+        let index = world.index(id);
+        self.install(world, &Target::processes(world, &[id]), false);
         world.run_until("the old release to be refused", limit_us, |world| {
             world.nodes[index].runs_next && world.nodes[index].has_next
         })
