@@ -12,7 +12,7 @@ use tidewater_types::delta::Differ;
 use tidewater_types::machine::Now;
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
-use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
+use tidewater_types::{Height, Incarnation, Micros, QUORUM, REPLICAS, ReplicaId, Shard, UnixMillis};
 
 use tidewater_dag::quorum::Ballot;
 
@@ -215,13 +215,12 @@ impl Peers {
         self.heard(now_us).filter(move |it| self.has_spoken_since(it.author, since_us))
     }
 
-    /// The watermark that more than half of the others' workers of `shard` have reached, of those that have one.
-    pub fn front(&self, now_us: Micros, shard: tidewater_types::Shard) -> tidewater_types::Height {
-        let mut heights = Vec::from_iter(
-            self.heard(now_us).filter_map(|it| it.watermarks.get(usize::from(shard.0))?.height),
-        );
-        heights.sort_unstable_by(|a, b| b.cmp(a));
-        heights.get(heights.len() / 2).copied().unwrap_or_default()
+    /// The watermark that more than half of the others' workers of `shard` have reached, of those that have one, and when.
+    pub fn front(&self, now_us: Micros, shard: Shard) -> (Height, UnixMillis) {
+        let watermarks = self.heard(now_us).filter_map(|it| it.watermarks.get(usize::from(shard.0)));
+        let mut reached = Vec::from_iter(watermarks.filter_map(|it| Some((it.height?, it.stamp))));
+        reached.sort_unstable_by_key(|&(height, time)| (std::cmp::Reverse(height), time));
+        reached.get(reached.len() / 2).copied().unwrap_or_default()
     }
 
     /// Whether too few for a quorum are heard, and say that they hear this one, as often as they should.

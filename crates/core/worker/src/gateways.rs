@@ -43,11 +43,29 @@ struct Gateway {
     gait: (Gait, Micros),
     /// The allowance ran out during its present silence.
     is_passed_over: bool,
+    /// A watermark that it has left and when, until word comes of when the other workers did.
+    left: Option<(Height, Micros)>,
+    /// Up to when it has been held against them.
+    compared_us: Micros,
     /// In this slice.
     trailed_us: Micros,
     is_slow: bool,
     /// Slices in a row that spoke against `is_slow`.
     contrary: u8,
+}
+
+impl Gateway {
+    /// For how long it has been over `grace_us` behind the other workers, beyond what earlier calls have found.
+    /// Word of their watermarks comes from other regions, often after this gateway has caught up.
+    fn newly_trailed_us(&mut self, now_us: Micros, others: &Race, grace_us: Micros) -> Micros {
+        let (height, until_us) = self.left.unwrap_or((self.height, now_us));
+        if others.lag_us(now_us, height) == 0 {
+            return 0;
+        }
+        let new_us = until_us.saturating_sub(self.compared_us);
+        (self.left, self.compared_us) = (None, until_us);
+        others.lag_us(until_us, height).saturating_sub(grace_us).min(new_us)
+    }
 }
 
 #[derive(Default)]
@@ -77,6 +95,9 @@ impl Gateways {
             return self.tracker.set(id, None);
         };
         let gateway = self.all.entry(id).or_default();
+        if height > gateway.height && gateway.forwarded_us > 0 {
+            gateway.left.get_or_insert((gateway.height, now_us));
+        }
         (gateway.height, gateway.forwarded_us) = (height, now_us);
         (gateway.spoke_us, gateway.is_passed_over) = (now_us, false);
         self.tracker.set(id, (!gateway.is_slow).then_some(height));
@@ -89,8 +110,8 @@ impl Gateways {
         }
     }
 
-    pub fn note_front(&mut self, now_us: Micros, front: Height) {
-        self.others.heard(now_us, front);
+    pub fn note_front(&mut self, reached_us: Micros, front: Height) {
+        self.others.heard(reached_us, front);
     }
 
     /// The lowest watermark of those that are waited for.
@@ -108,14 +129,10 @@ impl Gateways {
         for (id, gateway) in &mut self.all {
             let gait = if now_us < gateway.gait.1 { gateway.gait.0 } else { Gait::default() };
             let late_us = self.tracker.late_us(now_us, gateway.height);
-            let after_others_us = match gait.stalls.then(|| self.others.lag_us(now_us, gateway.height)) {
-                // Word of the others' watermarks has had to come from their regions.
-                Some(lag_us @ 1..) => lag_us + (timers.round_trip_us / 3).min(timers.trailing_us),
-                _ => 0,
-            };
             let grace_us = timers.trailing_us + if gait.is_far { timers.round_trip_us * 3 / 2 } else { 0 };
-            let trailed_us = late_us.max(after_others_us).saturating_sub(grace_us).min(elapsed_us);
-            gateway.trailed_us += trailed_us;
+            let trailed_us = late_us.saturating_sub(grace_us).min(elapsed_us);
+            let after_others_us = gateway.newly_trailed_us(now_us, &self.others, grace_us);
+            gateway.trailed_us += trailed_us.max(if gait.stalls { after_others_us } else { 0 });
             if !self.tracker.waits_for(id) {
                 continue;
             }

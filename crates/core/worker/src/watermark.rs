@@ -48,6 +48,13 @@ impl Arrivals {
         Stamp::at(time)
     }
 
+    /// Most other workers reached `height` at `time`. Word of that takes less than a round trip, whatever the clocks say.
+    pub fn note_front(&mut self, now_us: Micros, (height, time): (Height, UnixMillis), timers: &Timers) {
+        let age_us = self.time(now_us).saturating_sub(time).saturating_mul(1_000);
+        let age_us = age_us.min(timers.round_trip_us / 2 + timers.heartbeat_us).min(3 * timers.trailing_us);
+        self.gateways.note_front(now_us.saturating_sub(age_us), height);
+    }
+
     /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
     /// as those are behind.
     pub fn tell_clock(

@@ -363,7 +363,7 @@ impl Worker {
         // While links are slow, a gateway that has lost its own replica is as good as far, even in this region.
         self.timers.trailing_us += self.timers.round_trip_us.saturating_sub(self.given_round_trip_us) * 3 / 2;
         self.health.record(now_us, &progress, &self.timers);
-        self.intake.arrivals.gateways.note_front(now_us, progress.front);
+        self.intake.arrivals.note_front(now_us, progress.front, &self.timers);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.filter.advance(progress.time);

@@ -120,7 +120,6 @@ fn a_gateway_that_limps_beside_others_costs_them_under_a_tenth() {
 }
 
 #[test]
-#[should_panic(expected = "it cost a tenth")]
-fn known_issue_a_gateway_that_limps_alone_at_its_workers_costs_the_others_under_a_tenth() {
+fn a_gateway_that_limps_alone_at_its_workers_costs_the_others_under_a_tenth() {
     assert_harmless(GatewayId(6));
 }

@@ -133,8 +133,8 @@ pub struct Progress {
     pub active: bool,
     /// It is out of touch with every quorum.
     pub cut_off: bool,
-    /// The watermark that most of the shard's workers have reached.
-    pub front: Height,
+    /// The watermark that most of the shard's workers have reached, and when by the clock that stamps.
+    pub front: (Height, UnixMillis),
     pub lanes: Vec<LaneProgress>,
 }
 
