@@ -161,6 +161,13 @@ impl Timers {
         self.longest_block_us.saturating_sub(handover_us).max(2 * self.pace_us)
     }
 
+    /// The longest block that leaves time for a takeover. It is never too short for sound workers' watermarks.
+    pub fn stuck_block_us(&self) -> Micros {
+        let takeover_us = self.most_suspicion_us + 2 * self.round_trip_us + self.heartbeat_us + self.pace_us;
+        let least_us = self.idle_block_us.max(2 * self.round_trip_us + 4 * self.pace_us);
+        self.stall_us().saturating_sub(takeover_us).max(least_us).min(self.longest_block_us)
+    }
+
     /// With a quorum, no gap between two blocks is longer.
     pub fn stall_us(&self) -> Micros {
         (4 * self.round_trip_us).max(250_000)

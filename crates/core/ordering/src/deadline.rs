@@ -1,5 +1,9 @@
 //! How long the open block may wait for watermarks. Clients see a block when its seal commits, and are promised one
 //! in every four round trips or 250 ms, even while the venue is slowing down.
+//!
+//! A block that waits for a [stuck](crate::stuck) worker is sealed soon enough to leave time for a takeover, in case the
+//! leader fails next. That costs only messages which the first failure has made late already. Full machines keep the
+//! whole wait, since sound workers then trail each other by as much.
 
 use tidewater_types::Micros;
 
@@ -25,11 +29,16 @@ impl Deadline {
         Self { needed_at_age_us: has_needed_block(view).then_some(0), ..Self::new(view) }
     }
 
-    pub fn longest_block_us(&mut self, age_us: Micros, view: &View) -> Micros {
+    pub fn longest_block_us(&mut self, age_us: Micros, is_full: bool, view: &View) -> Micros {
         let (timers, round_trip_us) = (&view.timers, view.timers.round_trip_us);
         // The gap is the block's length, and what commits have slowed by since the last seal.
         let slowed_us = round_trip_us.saturating_sub(self.round_trip_us) * 5 / 2;
-        let longest_us = timers.longest_block_us.min((4 * round_trip_us).max(250_000) - slowed_us);
+        let limit_us = if !is_full && awaits_a_stuck_worker(view) {
+            timers.stuck_block_us()
+        } else {
+            timers.longest_block_us
+        };
+        let longest_us = limit_us.min(timers.stall_us() - slowed_us);
         // While earlier seals wait to commit, one more would close no gap, and no watermark for it can exist.
         if has_needed_block(view) {
             self.needed_at_age_us.get_or_insert(age_us);
@@ -46,6 +55,11 @@ impl Deadline {
             _ => longest_us,
         }
     }
+}
+
+fn awaits_a_stuck_worker(view: &View) -> bool {
+    let patience_us = view.timers.absence_us.max(2 * view.timers.round_trip_us);
+    view.stuck.places(patience_us).any(|place| !view.chain.tip().absent.contains(&place))
 }
 
 fn has_needed_block(view: &View) -> bool {
@@ -68,6 +82,6 @@ mod tests {
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![220_000]], pace_us: 2_000 };
         let (chain, _) = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
         let view = View::new(ReplicaId(0), Incarnation(1), Standing::Active, layout, chain);
-        assert_eq!(Deadline::inherited(&view).longest_block_us(500_000, &view), 660_000);
+        assert_eq!(Deadline::inherited(&view).longest_block_us(500_000, false, &view), 660_000);
     }
 }

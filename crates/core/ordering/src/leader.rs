@@ -198,7 +198,8 @@ impl Leader {
         self.starting_us = if is_starting { age_us } else { self.starting_us };
         let is_held = is_starting || outage::is_seal_stuck(now_us, view);
         let added_us = if is_held { age_us } else { self.starting_us };
-        let deadline_us = self.deadline.longest_block_us(age_us - self.starting_us, view);
+        let is_full = now_us < self.full_until_us;
+        let deadline_us = self.deadline.longest_block_us(age_us - self.starting_us, is_full, view);
         // A first anchor cannot wait, so it is the seal unless slow disks would be free again by the deadline.
         let is_in_the_way = !self.has_proposed() && view.spares_the_disks();
         let longest_block_us =
@@ -206,11 +207,7 @@ impl Leader {
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
-            lane_patience_us: if now_us < self.full_until_us {
-                timers.full_patience_us
-            } else {
-                timers.lane_patience_us
-            },
+            lane_patience_us: if is_full { timers.full_patience_us } else { timers.lane_patience_us },
             shortest_block_us: added_us + timers.shortest_block_us.min(longest_block_us),
             idle_block_us: added_us + timers.idle_block_us.min(longest_block_us),
             longest_block_us: added_us + longest_block_us,

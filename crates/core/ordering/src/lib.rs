@@ -78,6 +78,7 @@ mod salvage;
 mod speaker;
 mod stalls;
 mod stranded;
+mod stuck;
 mod suspicion;
 mod trail;
 mod upgrading;

@@ -124,10 +124,11 @@ impl Primary {
     pub(crate) fn watch_shards(&mut self, now_us: Micros) {
         // Three that are caught up commit anchors after a strike, but certify no batch.
         let lacks_a_fourth = self.view.chain.committed().is_few && self.view.caught_up(now_us) < QUORUM;
-        let View { outage, peers, chain, holdings, me, timers, .. } = &mut self.view;
+        let View { outage, stuck, peers, chain, holdings, me, timers, .. } = &mut self.view;
         let own = holdings.incarnations(*me, &chain.tip().cut, now_us.saturating_sub(timers.absence_us));
         let (watermarks, cut) = (holdings.watermarks(&chain.tip().cut), &chain.committed().cut);
         let mut is_whole = outage.has_executor && !lacks_a_fourth;
+        let mut running = vec![None; cut.0.len()];
         outage.shards.resize(chain.tip().dealt().into(), Cancels::default());
         for (shard, cancels) in outage.shards.iter_mut().enumerate() {
             let others = peers
@@ -141,12 +142,14 @@ impl Primary {
                 let lane =
                     LaneId { shard: Shard(shard as u8), replica, kind: LaneKind::Cancels, incarnation };
                 let Some(committed) = cut.tip(lane) else { continue };
+                running[lane.worker_index()] = Some((watermark, cut.0[lane.worker_index()]));
                 let receipts = peers.all().filter_map(|it| it.receipts.tip(lane)).chain([holdings.tip(lane)]);
                 let certified = quorum_reaches(receipts.map(|tip| tip.seq)).unwrap_or(0).max(committed.seq);
                 lanes[replica.index()] = Lane { cut: watermark.seqs[LaneKind::Cancels as usize], certified };
             }
             cancels.watch(now_us, lanes);
         }
+        stuck.watch(now_us, &running);
         outage.whole_us = outage.whole_us.filter(|_| !is_whole).or(Some(now_us));
         outage.has_been_whole |= is_whole;
     }

@@ -19,6 +19,7 @@ use crate::losses::Losses;
 use crate::outage::Outage;
 use crate::peers::Peers;
 use crate::stalls::Stalls;
+use crate::stuck::StuckWorkers;
 use crate::trail::Trail;
 use crate::upgrading::OwnRules;
 use tidewater_dag::quorum::{Ballot, Roll, commits};
@@ -37,6 +38,7 @@ pub struct View {
     /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     pub outage: Outage,
+    pub stuck: StuckWorkers,
     pub losses: Losses,
     pub commits: Commits,
     pub stalls: Stalls,
@@ -74,6 +76,7 @@ impl View {
             timers,
             outage_us: timers.stall_us(),
             outage: Outage::default(),
+            stuck: StuckWorkers::default(),
             losses: Losses::default(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),

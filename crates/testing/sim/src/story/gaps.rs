@@ -96,8 +96,9 @@ fn disks_that_recover_at_any_moment_of_a_block_stall_nothing_once_their_slow_syn
     }
 }
 
-/// The seal waits for the leader's worker, and a successor waits for it afresh. Then their region's primaries freeze.
-fn fail_twice_in_one_block(world: &mut World) {
+/// The seal waits for the leader's worker, and a successor waits for it afresh. Once a block has lasted `age_us`, their
+/// region's primaries freeze. Returns whether one did.
+fn fail_twice_in_one_block(world: &mut World, age_us: Micros) -> bool {
     let leader = world.witness.leader();
     let worker = world.index(NodeId::Worker(leader, Shard(0)));
     for peer in Vec::from_iter((0..world.nodes.len()).filter(|&it| world.nodes[it].site != leader)) {
@@ -106,23 +107,32 @@ fn fail_twice_in_one_block(world: &mut World) {
     }
     let (mut height, mut block_us) = (world.witness.newest.height, world.now_us());
     let deadline_us = block_us + 500 * MS;
-    while world.now_us() < deadline_us.min(block_us + 170 * MS) {
+    while world.now_us() < deadline_us.min(block_us + age_us) {
         world.run_for(MS).unwrap();
         if std::mem::replace(&mut height, world.witness.newest.height) != height {
             block_us = world.now_us();
         }
     }
+    let has_lasted = world.now_us() >= block_us + age_us;
     let regions = world.scenario.layout.regions;
     for replica in ReplicaId::all().filter(|it| regions[it.index()] == regions[leader.index()]) {
         let index = world.index(NodeId::Primary(replica));
         world.nodes[index].paused_until_us = Micros::MAX;
     }
     let gap_us = world.now_us() - block_us + next_block_us(world);
-    assert!(gap_us <= 250 * MS, "known issue: two failures in one block leave a gap of {gap_us} us");
+    assert!(gap_us <= 250 * MS, "a second failure after {age_us} us leaves a gap of {gap_us} us");
+    has_lasted
 }
 
 #[test]
-#[should_panic(expected = "known issue: two failures in one block")]
-fn known_issue_a_second_failure_in_one_block_stalls_nothing() {
-    (0..12).for_each(|seed| play(seed, Topology::Continental, fail_twice_in_one_block));
+fn a_second_failure_in_one_block_stalls_nothing() {
+    let mut struck = 0;
+    for age_us in [110 * MS, 130 * MS, 170 * MS] {
+        for seed in 0..12 {
+            play(seed, Topology::Continental, |world| {
+                struck += u32::from(fail_twice_in_one_block(world, age_us))
+            });
+        }
+    }
+    assert!(struck >= 6, "only {struck} blocks waited out the first failure");
 }
