@@ -1,5 +1,7 @@
 //! A client with two gateways, on a clock of whole milliseconds.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use tidewater_policy::failover::{Line, Pair, Pong, Probation, Race, Step, Unanswered, UsualWait};
 use tidewater_types::Height;
 
@@ -15,15 +17,19 @@ struct Gateway {
     cut_off: bool,
     /// From 40 ms later, it says that it ails.
     ails: bool,
+    /// From the fault on, each answer takes up to this much longer, by chance.
+    busy_ms: u64,
 }
 
-const NEAR: Gateway = Gateway { round_trip_ms: 1, runs_ms: (1, 1), cut_off: false, ails: false };
+const NEAR: Gateway = Gateway { round_trip_ms: 1, runs_ms: (1, 1), cut_off: false, ails: false, busy_ms: 0 };
 const FAR: Gateway = Gateway { round_trip_ms: 20, ..NEAR };
 
 impl Gateway {
     fn answers_at(&self, now_ms: u64) -> u64 {
         let runs = |&ms: &u64| ms < FAULT_MS || (ms - FAULT_MS) % self.runs_ms.1 < self.runs_ms.0;
-        (now_ms..now_ms + 5_000).find(runs).unwrap_or(u64::MAX / 2) + self.round_trip_ms
+        let chance = BuildHasherDefault::<DefaultHasher>::new().hash_one((now_ms, self.round_trip_ms));
+        let busy_ms = if now_ms < FAULT_MS { 0 } else { chance % (self.busy_ms + 1) };
+        (now_ms..now_ms + 5_000).find(runs).unwrap_or(u64::MAX / 2) + self.round_trip_ms + busy_ms
     }
 }
 
@@ -133,6 +139,20 @@ fn a_gateway_that_limps_is_left_within_two_seconds() {
             seen.ending
         );
     }
+}
+
+#[test]
+fn a_busy_gateway_is_left_only_for_one_that_is_less_busy() {
+    let left = |is_second_busy| {
+        let pair = |busy_ms| {
+            [
+                Gateway { busy_ms, ..NEAR },
+                Gateway { busy_ms: if is_second_busy { busy_ms } else { 0 }, ..FAR },
+            ]
+        };
+        (100..200).filter(|&ms| matches!(run(pair(ms), 300, 150).ending, Some((_, Step::Leave(..))))).count()
+    };
+    assert!(left(false) >= 90 && left(true) <= 10, "{} and {} of 100", left(false), left(true));
 }
 
 #[test]

@@ -3,7 +3,8 @@
 A late message may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
 them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the second
 is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
-diverted to it until the first is well again. A gateway that is still being beaten after a second is left.
+diverted to it until the first is well again. A gateway that is still being beaten after a second is left,
+unless the other's pings are late too.
 
 It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
 
@@ -24,11 +25,16 @@ _GRACE_S = 0.005
 _NOISE_S = 0.008
 _ALARMING_S = 0.025
 _LIMP_S = 1
+_IDLE_FACTOR = 8
 _BEHIND_BLOCKS = 3
 
 Step: TypeAlias = Literal[
     "ping first", "ping second", "first is silent", "first limps", "second is silent", "swap"
 ]
+
+
+def _outdoes(wait_s: float, other_s: float) -> bool:
+    return wait_s * 1.25 + _NOISE_S < other_s
 
 
 @dataclass
@@ -37,6 +43,7 @@ class _Pings:
     sent_s: float = 0
     unanswered: bool = False
     least_s: float | None = None
+    excess_s: float = 0
     height: int = 0
     ails: bool = False
 
@@ -49,6 +56,7 @@ class _Pings:
     def answered(self, now_s: float, height: int, ails: bool) -> float:
         took_s = max(now_s - self.sent_s, 0)
         self.least_s = took_s if self.least_s is None else min(took_s, self.least_s * 1.125 + 0.0001)
+        self.excess_s = (7 * self.excess_s + took_s - self.least_s) / 8
         self.unanswered, self.height, self.ails = False, height, ails
         return took_s
 
@@ -138,7 +146,7 @@ class Pair:
         prompt_s = second.late_after_s()
         took_s = second.answered(now_s, height, ails)
         is_current = not ails and height + _BEHIND_BLOCKS > first.height
-        is_nearer = first.least_s is not None and took_s * 1.25 + _NOISE_S < first.least_s
+        is_nearer = first.least_s is not None and _outdoes(took_s, first.least_s)
         self._nearer = self._nearer + 1 if is_nearer and is_current else 0
         if self._nearer or first.least_s is None:
             second.due_s = now_s + 2 * _COMPARING_S
@@ -157,7 +165,7 @@ class Pair:
         if first.unanswered:
             steps = [(self._quiet_since_s() + self._silence_s, "first is silent")]
         if self.diverted and self._beaten_since_s is not None:
-            steps.append((self._beaten_since_s + _LIMP_S, "first limps"))
+            steps.append((max(self._worse_from_s(), self._beaten_since_s + _LIMP_S), "first limps"))
         if second and second.unanswered:
             steps.append((second.sent_s + self._silence_s, "second is silent"))
         elif second and self._nearer >= _CONVINCING_PINGS:
@@ -192,6 +200,11 @@ class Pair:
 
     def _is_behind(self) -> bool:
         return self._second is not None and self._first.height + _BEHIND_BLOCKS <= self._second.height
+
+    def _worse_from_s(self) -> float:
+        second_s = _IDLE_FACTOR * self._second.excess_s if self._second else 0
+        may_be_chance = self._first.unanswered and not _outdoes(second_s, self._first.excess_s)
+        return self._quiet_since_s() + _LIMP_S / 2 if may_be_chance else 0
 
     def _beaten(self, now_s: float) -> None:
         self.diverted, self._passed = True, 0

@@ -4,7 +4,8 @@
 //! tell them apart. A late message has the first gateway pinged. If that stays silent or says that it ails, the
 //! second is pinged. If the second answers first, does not ail, or shows blocks that the first lacks, traffic is
 //! *diverted* to it until the first is well again, and all that is unanswered follows. A gateway that is still being
-//! beaten after a second is left.
+//! beaten after a second is left, unless the other's pings are late too. Busy gateways beat each other by chance, and
+//! each client that leaves one has to log all its senders in again.
 //!
 //! The Python SDK's `_pair.py` follows this file.
 //!
@@ -30,6 +31,8 @@ const CONVINCING_PINGS: u8 = 8;
 const GRACE_US: Micros = 5_000;
 /// With no second gateway, one is wanted after two pings this late, or during one that is ten times as late.
 const ALARMING_US: Micros = 25_000;
+/// The second gateway's pings wait behind no traffic of this client's, and are few, so their lateness counts this many times.
+const IDLE_FACTOR: Micros = 8;
 /// Sound gateways are never this many blocks apart.
 const BEHIND_BLOCKS: u64 = 3;
 
@@ -74,6 +77,8 @@ struct Pings {
     unanswered: bool,
     /// The shortest round trip of late.
     least_us: Option<Micros>,
+    /// A moving average of how much longer they take.
+    excess_us: Micros,
     height: Height,
     ails: bool,
 }
@@ -90,7 +95,8 @@ impl Pings {
     /// Returns the round trip.
     fn answered(&mut self, now_us: Micros, pong: Pong) -> Micros {
         let took_us = now_us.saturating_sub(self.sent_us);
-        self.least_us = Some(self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100)));
+        let least_us = self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100));
+        (self.least_us, self.excess_us) = (Some(least_us), (7 * self.excess_us + took_us - least_us) / 8);
         (self.unanswered, self.height, self.ails) = (false, pong.height, pong.ails);
         took_us
     }
@@ -272,6 +278,13 @@ impl Pair {
         self.second.is_some_and(|second| self.first.height.0 + BEHIND_BLOCKS <= second.height.0)
     }
 
+    /// From when a first gateway that is being beaten is clearly the worse. It is, if its own answer has shown that.
+    fn worse_from_us(&self) -> Micros {
+        let second_us = self.second.map_or(0, |second| IDLE_FACTOR * second.excess_us);
+        let may_be_chance = self.first.unanswered && !outdoes(second_us, self.first.excess_us);
+        if may_be_chance { self.quiet_since_us() + LIMP_US / 2 } else { 0 }
+    }
+
     fn beaten(&mut self, now_us: Micros) {
         self.diverted = true;
         self.trouble = Some((self.trouble.map_or(now_us, |(since_us, _)| since_us), 0));
@@ -293,7 +306,8 @@ impl Pair {
             false => (self.first.due_us, Step::Ping(Line::First)),
         };
         let limping = self.trouble.filter(|_| self.diverted).map(|(since_us, _)| {
-            (since_us + LIMP_US, Step::Leave(Line::First, "another gateway keeps beating it"))
+            let due_us = self.worse_from_us().max(since_us + LIMP_US);
+            (due_us, Step::Leave(Line::First, "another gateway keeps beating it"))
         });
         let second = self.second.map(|second| {
             if second.unanswered {
