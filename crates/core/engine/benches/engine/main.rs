@@ -47,7 +47,7 @@ const SCENARIOS: [(&str, fn()); 17] = [
     ("isolated", || [4_000, 40_000].into_iter().for_each(|it| crash(it, true))),
     ("stops", stops::stops),
     ("snapshot", snapshot),
-    ("upgrade", upgrade::copy_ahead),
+    ("upgrade", || [QUIET, 595_000].into_iter().for_each(upgrade::copy_ahead)),
     ("queries", queries),
 ];
 

@@ -6,15 +6,16 @@ use tidewater_engine::Successor;
 use tidewater_types::release::TEST_RULES;
 
 use crate::load::Load;
-use crate::{QUIET, SKEW, messages, millis, once};
+use crate::{SKEW, messages, millis, once};
 
 const BLOCKS: u32 = 200;
 const CALM_BLOCK: usize = 1200;
 
-pub fn copy_ahead() {
-    let mut load = Load::new(QUIET, SKEW);
+pub fn copy_ahead(quiet: usize) {
+    let mut load = Load::new(quiet, SKEW);
     load.rest(22_000);
     messages("mix before an upgrade", &mut load, 1000, CALM_BLOCK, Load::mixed);
+    println!("{:34}{quiet:>11}", "  quiet accounts");
     println!("{:34}{:>11}", "  resting orders", load.engine.resting_orders());
     drop(once("  a switch with no copy", || Successor::of(load.engine.snapshot()).finish(TEST_RULES)));
     let (snapshot, mut watch) = once("  beginning to copy", || load.engine.watch());
