@@ -104,3 +104,18 @@ A gateway takes no new logins, and says `Goodbye` to each client once that has n
 or about four on `global`, it takes no new messages: the client sends them elsewhere after the `Goodbye`, or they are
 refused as `Unavailable`. Its HTTP port closes after 1 s. It exits once every request is answered, and after 8 s at
 most.
+
+## Gateways that are all busy
+
+In 14 s of `peak-hour`, clients left their gateway 1,322 times, and most such connections carry 100 senders who then log in again. On separate machines that made
+555,000 logins in 15 s. None of the 1,322 gateways ailed or lacked blocks. Their pings were late by 20 to 60 ms, so the second gateway sometimes answered first. Only eight
+prompt pings clear a gateway, so two such defeats a second apart were enough.
+
+| option | result |
+|---|---|
+| Leave only if the first's pings are on average over 2.5 times as late as the second's | Still 2,137 moves, on a busier host. The second's pings are few, and wait behind none of the client's traffic |
+| Swap the two instead of leaving, which costs no login | Not built. It leaves a limper as the spare |
+| **Ten times as late, or silent for 0.5 s, or shown by its own answer to ail or lack blocks** | Of 100 scripted clients with two busy gateways none leaves, where 98 did. All still leave for one that is not busy |
+
+A first version also left when the second showed three more blocks than the first's *last* answer, which is only the older reading: 70 to 98 left.
+Traffic is diverted as before, so no message waits longer for a gateway that has failed.

@@ -17,7 +17,7 @@ The model lacked three things.
 
 - **A worker's only gateway has no median to trail.** It is held against the other workers' watermarks, but only if it
   says that it stalls, since the delay could as well be its replica's. A gateway that judged itself alone was not tried:
-  on a crowded host all would withdraw. **This is not yet enough:** the simulator makes 36 blocks where 41 are usual, with
+  on a crowded host all would withdraw. **That was not enough:** the simulator made 36 blocks where 41 are usual, with
   takes 2% slower. That is two in each period of the limp. Allowing for the time that word of the others takes to arrive
   changed nothing. A guess, not confirmed: that word comes later than the limper's own watermark.
 - **A gateway that has failed over to another region always trails.** It says so, and is allowed the distance.
@@ -49,3 +49,11 @@ median gateway. It gets more time if it has failed over to another region, or wh
 
 The last kind is *slow*. Its own clients' messages may be late, and its pongs send them elsewhere. `tidewater status`
 names it, as do `tidewater_slow_gateway` at its worker and `tidewater_gateway_slow` at itself.
+
+## A gateway that limps alone
+
+The guess above was right. Blocks fell into step with the limp, so by reckoning the gateway trailed for about 20 ms in each period, and
+word of the others' watermarks took as long to come. A watermark already says when it was reached. So the worker now compares the two times,
+even after its gateway has caught up, and the guessed allowance for the way is gone. A clock that is wrong can add 24 ms at most.
+
+In four seeds the simulator makes 41 or 42 blocks beside that limper, where it made 36 and 41 are usual. Takes are no slower.

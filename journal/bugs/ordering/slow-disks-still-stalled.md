@@ -16,8 +16,8 @@ so sealed up to 110 ms late. It now counts from when that seal was written.
 
 **Cost.** None on sound disks. After a disk's hang, the first block can come up to 0.5 s later.
 
-**Still open.** A block may wait 200 ms for one failure. A second failure near its end adds a takeover, and breaks `stalled`
-(seed 1204). `known_issue_a_second_failure_in_one_block_stalls_nothing` shows it. With a worker cut off, and the leader's region
+**A second failure.** A block could wait 200 ms for one failure. A second near its end added a takeover, and broke `stalled`
+(seed 1204). `a_second_failure_in_one_block_stalls_nothing` showed it. With a worker cut off, and the leader's region
 frozen so far into a block, the longest of 12 gaps in the simulator were:
 
 | longest block, ms | frozen at, ms | gap, ms |
@@ -28,6 +28,13 @@ frozen so far into a block, the longest of 12 gaps in the simulator were:
 
 At 130 ms, 140 mild, sick and overload seeds kept every promise. That limit was not adopted. Simulated machines take no time, and real ones are not known to be full in
 [the first 200 ms of a burst](../../full-workers.md), when a shorter wait may make messages `late`. It needs the burst workloads on a quiet machine. Full machines would keep the gap either way.
+
+So the limit is shorter only while the seal waits for a worker whose cancels or orders have stood uncommitted for 80 ms longer than the median worker's
+(`ordering/stuck.rs`). A burst delays all workers, or only heavy lanes, so it keeps the whole wait. The limit is then 250 ms less a takeover: 155 ms, or 123 at that
+test's pace. With the freeze at every 10 ms from 100 to 190, and each of the region's three workers cut off in turn, the longest of 360 gaps was 222 ms.
+The leader's deadline is an input to its anchors, so neither the counting rules nor `verify` changed.
+
+**Still open.** Full machines keep the whole wait, and so the gap. So do continents, where a takeover takes over two of the four round trips allowed.
 
 Seeds 1322 and 38822 broke `stalled` by 2 and 1 ms, just after slow disks had recovered. A seal written in the fault's last 10 ms committed at once. But syncs that had
 already begun still took their 300 ms, so the leader still measured slow disks, while the checker's allowance had ended with the fault. No leader can know that a running
