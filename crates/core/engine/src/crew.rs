@@ -8,7 +8,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::sync::{Arc, Mutex, OnceLock};
 
+use arrayvec::ArrayVec;
+
 use crate::limits::sized;
+
+/// The most entries in a piece, which is two grains at most.
+pub const MOST_IN_PIECE: usize = 256;
+/// A list with at most an item for each of them. It is on the stack, and so stays in the nearest cache.
+pub type PerEntry<T> = ArrayVec<T, MOST_IN_PIECE>;
 
 /// To wake a thread costs as much as a piece does, so fewer pieces than this are not shared.
 const LEAST_PIECES_SHARED: usize = 3;
@@ -60,7 +67,7 @@ impl Crew {
 
     /// With so many entries to the smallest piece. A test makes pieces tiny, so that small commits are shared too.
     pub fn with_grain(self, entries: usize) -> Self {
-        Self { grain: entries.max(1), ..self }
+        Self { grain: entries.clamp(1, MOST_IN_PIECE / 2), ..self }
     }
 
     /// Says whether commits are waiting for the engine. Helpers cost more than they save, and may stay away until some are.
@@ -105,15 +112,19 @@ impl Crew {
         helpers.beside(&help, &mut || help(0));
     }
 
-    /// Runs `lead`, which hands out up to `most` pieces. Returns once every follower has taken them all.
+    /// Runs `lead`, which hands out up to `most` pieces. It gets back any that is done with at once, to use
+    /// again. Returns once every follower has taken them all.
     pub(crate) fn relay<Piece: Send + Sync, const N: usize>(
         &self,
         most: usize,
         mut followers: [Follower<Piece>; N],
-        mut lead: impl FnMut(&mut dyn FnMut(Piece)),
+        mut lead: impl FnMut(&mut dyn FnMut(Piece) -> Option<Piece>),
     ) {
         let Some(helpers) = self.helpers_for(most) else {
-            return lead(&mut |piece| followers.iter_mut().for_each(|follow| follow(&piece)));
+            return lead(&mut |piece| {
+                followers.iter_mut().for_each(|follow| follow(&piece));
+                Some(piece)
+            });
         };
         let relay = Relay {
             pieces: (0..most).map(|_| Apart(OnceLock::new())).collect(),
@@ -123,7 +134,7 @@ impl Crew {
         };
         helpers.beside(&|helper| relay.help(helper), &mut || {
             let mut places = relay.pieces.iter();
-            lead(&mut |piece| _ = places.next().expect("the lead said how many").0.set(piece));
+            lead(&mut |piece| places.next().expect("the lead said how many").0.set(piece).err());
             relay.finish();
         });
     }

@@ -486,6 +486,26 @@ impl Accounts {
         }
     }
 
+    /// Starts loading what [`position`](Self::position) touches, in steps 0 and 1.
+    #[inline(always)]
+    pub fn prefetch_position(&self, account: AccountId, market: MarketId, step: usize) {
+        let hash = self.positions.hash((account, market));
+        if step == 0 {
+            self.positions.prefetch_insertion_at(hash);
+            self.holdings.prefetch(account.0);
+        } else if let Some(slot) = self.positions.guess(hash) {
+            self.positions.prefetch_row(slot);
+        } else if let Some(Holdings { positions, .. }) = self.holdings.get(account.0) {
+            positions.chunks(8).for_each(|line| prefetch(line.as_ptr()));
+            prefetch(positions.as_ptr_range().end);
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_owns_any(&self, sender: SenderId) {
+        self.owners.prefetch(sender.0);
+    }
+
     /// Starts loading what a fill changes in an account.
     pub fn prefetch_account(&self, account: AccountId) {
         self.prefetch_margin(account);

@@ -13,13 +13,14 @@ use super::labels::Labels;
 use super::levels::{Levels, level_id};
 use super::notes::Note;
 use super::order::{Location, Resting, order_id};
+use super::prefetch::guess;
 use super::queue::QueuePlace;
 use super::stakes::Stakes;
 use super::stops::Stops;
 use super::sweeps::Sweeps;
 use super::ticks::Ticks;
 use crate::accounts::Accounts;
-use crate::crew::Follower;
+use crate::crew::{Follower, PerEntry};
 use crate::markets::Markets;
 use crate::store::{Keyed, NONE, Row, Sighting, Slab, Slot, Sum, Table, prefetch, prefetch_to_write};
 
@@ -37,12 +38,15 @@ pub struct Moves {
 }
 
 impl Moves {
-    pub fn with_capacity(entries: usize) -> Self {
-        let [joined, left] = [(); 2].map(|()| Vec::<Resting>::with_capacity(entries));
-        for at in 0..WRITTEN_AHEAD {
-            [&joined, &left].iter().for_each(|it| prefetch_to_write(it.as_ptr().wrapping_add(at)));
+    /// Empties it, and makes room for those of so many entries.
+    pub fn begin(&mut self, entries: usize) {
+        for orders in [&mut self.joined, &mut self.left] {
+            orders.clear();
+            orders.reserve(entries);
+            (0..WRITTEN_AHEAD).for_each(|at| prefetch_to_write(orders.as_ptr().wrapping_add(at)));
         }
-        Self { joined, slots: Vec::with_capacity(entries), left }
+        self.slots.clear();
+        self.slots.reserve(entries);
     }
 
     /// Starts loading them, from the cache of the thread that made them.
@@ -123,17 +127,25 @@ impl OrderRows<'_> {
         slot
     }
 
-    /// Starts loading the orders whose names have these hashes, and returns where each most likely is, or `NONE`.
+    /// Starts loading the cells of the index for the names that have these hashes.
     #[inline(always)]
-    pub fn guess_all(&self, hashes: &[u32]) -> Vec<Slot> {
+    pub fn prefetch_look_ups(&self, hashes: &[u32]) {
+        hashes.iter().for_each(|&hash| self.orders.prefetch_index(hash));
+    }
+
+    /// Then starts loading their orders, and returns where each most likely is, or `NONE`.
+    #[inline(always)]
+    pub fn guess_each(&self, hashes: &[u32]) -> PerEntry<Slot> {
         guess_each(self.orders, hashes)
     }
 
     /// Starts loading what a `put` with each of these hashes will touch.
     #[inline(always)]
-    pub fn prefetch_puts(&self, hashes: &[u32]) {
-        hashes.iter().for_each(|&hash| self.orders.prefetch_insertion_at(hash));
-        (0..hashes.len()).for_each(|others| self.orders.prefetch_free(others));
+    pub fn prefetch_puts(&self, hashes: impl Iterator<Item = u32>) {
+        for (others, hash) in hashes.enumerate() {
+            self.orders.prefetch_insertion_at(hash);
+            self.orders.prefetch_free(others);
+        }
     }
 }
 
@@ -152,6 +164,10 @@ struct Staked {
 #[repr(align(128))]
 struct Queued(Vec<(Slot, (Slot, QueuePlace))>);
 
+/// Kept between waves for its allocations.
+#[derive(Default)]
+pub struct Followed(Staked, Queued);
+
 impl Books {
     /// Every piece with moves that `lead` makes must reach all the followers before it returns. The heaviest is first.
     /// Each order that joins has authority without limits, at this `version` of the grants.
@@ -163,18 +179,18 @@ impl Books {
     ) {
         let Self { orders, notes, labels, expiries, stops, ticks, sweeps, stakes, levels, eviction, .. } =
             self;
-        let (mut index, mut staked, mut queued) =
-            (mem::take(accounts.index_mut()), Staked { version, ..Staked::default() }, Queued::default());
+        let (mut index, Followed(staked, queued)) = (mem::take(accounts.index_mut()), &mut *self.followed);
+        staked.version = version;
         orders.change_unsummed(|orders| {
             let mut sum = Sum::default();
             let followers: [Follower<Piece>; 3] = [
                 &mut |piece| {
                     let before = [stakes.slab.len(), accounts.positions().len()];
-                    stakes.follow((accounts, markets), piece.as_ref().prefetch(), &mut staked);
+                    stakes.follow((accounts, markets), piece.as_ref().prefetch(), staked);
                     let opened = (stakes.slab.len() - before[0]).max(accounts.positions().len() - before[1]);
                     eviction.drop_idle(opened, stakes, accounts);
                 },
-                &mut |piece| levels.follow(piece.as_ref().prefetch(), &mut queued),
+                &mut |piece| levels.follow(piece.as_ref().prefetch(), queued),
                 &mut |piece| {
                     let Moves { joined, left, .. } = piece.as_ref();
                     sum.add(joined.iter().map(Row::sum).sum());
@@ -189,29 +205,33 @@ impl Books {
 
         assert_eq!(staked.locations.len(), queued.0.len(), "both have followed every move");
         queued.0.iter().for_each(|&(slot, _)| self.orders.prefetch_row(slot));
-        for (&location, &(slot, place)) in staked.locations.iter().zip(&queued.0) {
+        for (location, (slot, place)) in staked.locations.drain(..).zip(queued.0.drain(..)) {
             let its = self.orders.derived_mut(slot);
             *its = location;
             its.enqueue(place);
         }
-        staked.loose.iter().for_each(|&stake| self.stakes.tighten(&mut self.orders, stake));
+        staked.loose.drain(..).for_each(|stake| self.stakes.tighten(&mut self.orders, stake));
     }
 }
 
 // Each pass over a piece loads what a later one reads. Misses overlap best where little else lies between them.
 
-/// Starts loading the rows that most likely have these ids, and returns their slots or `NONE`.
+/// Starts loading the cells of the index for these ids, and returns their hashes.
 #[inline(always)]
-fn guess_all<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>) -> Vec<Slot> {
-    guess_each(slab, &Vec::from_iter(ids.map(|id| slab.hash(id))))
+pub(super) fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>) -> PerEntry<u32> {
+    let hashes = PerEntry::from_iter(ids.map(|id| slab.hash(id)));
+    hashes.iter().for_each(|&hash| slab.prefetch_index(hash));
+    hashes
 }
 
-/// Likewise, by their hashes.
+/// Then starts loading the rows that most likely have them, and returns their slots or `NONE`.
 #[inline(always)]
-fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32]) -> Vec<Slot> {
-    hashes.iter().for_each(|&hash| slab.prefetch_index(hash));
-    let slots = Vec::from_iter(hashes.iter().map(|&hash| slab.guess(hash).unwrap_or(NONE)));
+pub(super) fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32]) -> PerEntry<Slot> {
+    let mut slots = PerEntry::from_iter(hashes.iter().map(|&hash| slab.glance(hash)));
     slots.iter().for_each(|&slot| slab.prefetch_row(slot));
+    for (slot, &hash) in slots.iter_mut().zip(hashes).filter(|it| *it.0 == NONE) {
+        *slot = guess(slab, hash);
+    }
     slots
 }
 
@@ -220,17 +240,14 @@ impl Stakes {
     #[inline(never)]
     fn follow(&mut self, (accounts, markets): (&mut Accounts, &Markets), moves: &Moves, staked: &mut Staked) {
         let Moves { joined, slots, left } = moves;
-        let guesses = guess_all(&self.slab, joined.iter().map(Resting::stake_id));
-        let new = Vec::from_iter(joined.iter().zip(&guesses).filter(|it| *it.1 == NONE).map(|it| it.0));
-        for &&Resting { account, sender, market, .. } in &new {
-            self.scopes.prefetch(account, sender, false);
-            accounts.positions().prefetch_insertion((account, market));
-            accounts.prefetch_account(account);
-        }
+        let hashes = &look_up_each(&self.slab, joined.iter().map(Resting::stake_id));
         for order in left {
             self.slab.prefetch_row(order.stake());
             accounts.positions().prefetch_row(order.position());
         }
+        let guesses = &guess_each(&self.slab, hashes);
+        let new = &PerEntry::from_iter(joined.iter().zip(guesses).filter(|it| *it.1 == NONE).map(|it| it.0));
+        new.iter().for_each(|order| self.prefetch_opening(accounts, order.stake_id(), 0));
         for order in left.iter().chain(joined) {
             self.prefetch_counts_by(order.account, order.sender, prefetch_to_write);
             accounts.prefetch_margin_to_write(order.account);
@@ -239,10 +256,7 @@ impl Stakes {
             accounts.positions().prefetch_row(stake.position);
             stake.orders.prefetch_insertion();
         }
-        for order in new {
-            self.scopes.prefetch(order.account, order.sender, true);
-            accounts.prefetch_appraisal(order.account, 2);
-        }
+        new.iter().for_each(|order| self.prefetch_opening(accounts, order.stake_id(), 1));
         for order in left.iter().filter(|order| order.location.cell.is_linked()) {
             self.slab[order.stake()].orders.prefetch(order.location.cell);
         }
@@ -251,7 +265,7 @@ impl Stakes {
             staked.loose.extend(self.remove(order).then_some(order.stake()));
             accounts.expose(markets, order.position(), order.side, -i64::from(order.remaining.0));
         }
-        for ((order, &slot), &guess) in joined.iter().zip(slots).zip(&guesses) {
+        for ((order, &slot), &guess) in joined.iter().zip(slots).zip(guesses) {
             let found = self.slab.find_near(order.stake_id(), guess).map(|(at, stake)| (at, stake.position));
             let (stake, mut position) = found.unwrap_or_else(|| (self.open(order.stake_id()), NONE));
             if accounts.positions().get(position).is_none_or(|it| it.id() != (order.account, order.market)) {
@@ -271,13 +285,15 @@ impl Stakes {
 impl Levels {
     #[inline(never)]
     fn follow(&mut self, Moves { joined, slots, left }: &Moves, Queued(queued): &mut Queued) {
-        let guesses = guess_all(&self.slab, joined.iter().map(|it| level_id(it.market, it.side, it.price)));
+        let ids = joined.iter().map(|it| level_id(it.market, it.side, it.price));
+        let hashes = &look_up_each(&self.slab, ids);
         left.iter().for_each(|order| self.prefetch_removal(order));
+        let guesses = &guess_each(&self.slab, hashes);
         let guessed = guesses.iter().filter_map(|&guess| self.slab.get(guess));
         guessed.for_each(|level| self.queues.prefetch_end(level.orders));
 
         left.iter().for_each(|order| self.remove(order));
         let each = joined.iter().zip(slots).zip(guesses);
-        queued.extend(each.map(|((order, &slot), guess)| (slot, self.add(order, slot, guess))));
+        queued.extend(each.map(|((order, &slot), &guess)| (slot, self.add(order, slot, guess))));
     }
 }

@@ -87,6 +87,7 @@ pub struct Books {
 
     // Scratch, which decides nothing.
     plan: Plan,
+    followed: Box<behind::Followed>,
     eviction: EvictionCursors,
     /// Every overdue timer with an order in these has been fired.
     searched_for_overdue: HashSet<Scope>,

@@ -7,6 +7,7 @@ use tidewater_types::{AccountId, MarketId, SenderId, Side, Size};
 
 use super::order::Resting;
 use super::scope_index::ScopeIndex;
+use crate::accounts::Accounts;
 use crate::limits::{MAX_OPEN_ORDERS, MAX_POSITION_LOTS, sized};
 use crate::scope::Scope;
 use crate::store::{Bag, Cell, Keyed, NONE, Slab, Slot, Table, prefetch};
@@ -248,6 +249,16 @@ impl Stakes {
             .map(|(_, stake)| stake)
             .filter(|it| !it.is_dead() && it.len() > 0)
             .collect()
+    }
+
+    /// Starts loading what the first order of a stake touches, in steps 0 and 1. Its cell of the index has been loaded.
+    #[inline(always)]
+    pub fn prefetch_opening(&self, accounts: &Accounts, id @ (account, sender, market): StakeId, step: usize) {
+        if step == 0 {
+            self.slab.prefetch_insertion(id);
+        }
+        self.scopes.prefetch(account, sender, step > 0);
+        accounts.prefetch_position(account, market, step);
     }
 
     #[inline(always)]

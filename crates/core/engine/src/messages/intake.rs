@@ -37,15 +37,25 @@ impl Reader<'_> {
         while self.body.is_empty() {
             let Some(next) = self.later.split_off_first() else { return true };
             self.body = next;
+            self.later.first().inspect(|body| Reader { body, later: &[] }.prefetch());
         }
         false
     }
 
     /// Reads the next entry, if it is plain.
     #[inline(always)]
-    pub fn read(&mut self, plain: &mut Plain) -> bool {
+    fn read(&mut self, plain: &mut Plain) -> bool {
         prefetch(self.body.as_ptr().wrapping_add(BYTES_AHEAD));
         !self.is_at_end() && plain.read(&mut self.body)
+    }
+
+    /// Reads plain entries into these, for as long as there are both. Returns how many.
+    #[inline(always)]
+    pub fn read_each<'a>(&mut self, plains: impl Iterator<Item = &'a mut Plain>) -> usize {
+        let mut reader = *self;
+        let read = plains.map_while(|plain| reader.read(plain).then_some(())).count();
+        *self = reader;
+        read
     }
 
     /// Passes over up to `most` plain entries, and returns how many.
@@ -64,7 +74,7 @@ impl Reader<'_> {
 
     /// Starts loading the next entries.
     pub fn prefetch(&self) {
-        self.body.iter().take(BYTES_AHEAD).step_by(64).for_each(|byte| prefetch(byte));
+        self.body[..self.body.len().min(BYTES_AHEAD)].chunks(64).for_each(|line| prefetch(line.as_ptr()));
     }
 }
 
@@ -85,7 +95,7 @@ impl Engine {
         bodies: &[&[u8]],
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> Applied {
-        bodies.iter().for_each(|body| Reader { body, later: &[] }.prefetch());
+        bodies.first().inspect(|body| Reader { body, later: &[] }.prefetch());
         let (mut reader, mut applied) = (Reader { body: &[], later: bodies }, Applied::default());
         let (mut decoded, least) = (Vec::new(), self.least_wave());
         while !reader.is_at_end() {

@@ -17,7 +17,7 @@ mod vet;
 
 use std::mem;
 
-use tidewater_types::GatewayId;
+use tidewater_types::{GatewayId, Key, SenderId};
 use tidewater_types::peer::Notice;
 
 use self::decide::Decider;
@@ -36,15 +36,24 @@ const SHAPE_ALONE: (usize, usize) = (1, 4);
 const SHAPE_SHARED: (usize, usize) = (2, 32);
 /// An order that is placed or cancelled, in a batch.
 const ENTRY_BYTES: usize = 48;
+/// No plain entry is shorter: a cancel has two keys and its sender.
+const LEAST_ENTRY_BYTES: usize = 2 * size_of::<Key>() + size_of::<SenderId>();
 
 /// None of it is state.
 #[derive(Default)]
 pub struct Lean {
     pub crew: Crew,
-    /// Kept between waves for its allocation.
-    wave: Vec<Vetted>,
+    /// Kept between waves for its allocations.
+    scratch: Option<Box<Scratch>>,
     /// How many entries it has decided: in all, and by the start of this commit.
     decided: [u64; 2],
+}
+
+#[derive(Default)]
+struct Scratch {
+    wave: Vec<Vetted>,
+    since: Since,
+    piece: Piece,
 }
 
 impl Lean {
@@ -79,11 +88,13 @@ impl Engine {
         let (grains, pieces) = if self.lean.crew.threads() > 1 { SHAPE_SHARED } else { SHAPE_ALONE };
         let size = grains * self.lean.crew.grain();
         self.lean.crew.expect(reader.bytes() / ENTRY_BYTES / size);
-        let mut storage = mem::take(&mut self.lean.wave);
-        let wave = self.vet(reader, (size, pieces), &mut storage);
-        let (entries, mut rest, mut since) = (wave.len(), wave, Since::new(self.markets.len()));
+        let mut scratch = self.lean.scratch.take().unwrap_or_default();
+        let Scratch { wave, since, piece } = &mut *scratch;
+        let mut rest = self.vet(reader, (size, pieces), wave);
+        let entries = rest.len();
+        since.begin(self.markets.len());
         while !rest.is_empty() {
-            let decided = self.decide(rest, size, &mut since, notify);
+            let decided = self.decide(rest, size, (since, piece), notify);
             self.lean.decided[0] += decided as u64;
             // Where many entries need the full rules, they are best loaded together.
             let in_full = if decided < self.least_wave() / 2 { 2 * self.least_wave() } else { 1 };
@@ -93,7 +104,7 @@ impl Engine {
             done[decided..].iter().for_each(|entry| since.follow_full_rules(entry, &self.books));
             rest = later;
         }
-        self.lean.wave = storage;
+        self.lean.scratch = Some(scratch);
         entries
     }
 
@@ -104,28 +115,34 @@ impl Engine {
         (size, pieces): (usize, usize),
         storage: &'a mut Vec<Vetted>,
     ) -> &'a [Vetted] {
-        let (crew, mut starts, mut entries) = (&self.lean.crew, Vec::new(), 0);
-        while starts.len() < pieces && entries == starts.len() * size {
-            starts.push(*reader);
-            entries += reader.skip(size);
+        let (crew, most, mut starts, mut entries) = (&self.lean.crew, size * pieces, Vec::new(), 0);
+        storage.resize_with(storage.len().max(most), Vetted::default);
+        let ahead = most.min(reader.bytes() / LEAST_ENTRY_BYTES) - 1;
+        let (vetter, is_alone) = (self.vetter(ahead), crew.threads() == 1);
+        for piece in storage[..most].chunks_mut(size) {
+            // A piece can be shared only once it is known where it begins.
+            starts.extend((!is_alone).then_some(*reader));
+            let read = if is_alone { vetter.vet(reader, piece) } else { reader.skip(size) };
+            entries += read;
+            if read < size {
+                break;
+            }
         }
-        storage.resize_with(storage.len().max(entries), Vetted::default);
         let wave = &mut storage[..entries];
-        let vetter = self.vetter(entries);
-        crew.each(wave.chunks_mut(size).zip(starts), |(piece, start)| vetter.vet(start, piece));
+        crew.each(wave.chunks_mut(size).zip(starts), |(piece, start)| vetter.vet_shared(start, piece));
 
         // Appraising an account changes its cache, which the vetting could not.
         let pieces = wave.chunks_mut(size).filter(|piece| piece[0].is_any_unknown);
         let unknown = Vec::from_iter(pieces.flatten().filter(|entry| entry.part == Part::UNKNOWN));
         let accounts = Vec::from_iter(unknown.iter().map(|entry| entry.plain.order().account));
         pipeline(&mut self.accounts, &accounts, |all, _, &it, ()| _ = all.standing(&self.markets, it.into()));
-        unknown.into_iter().for_each(|entry| self.vetter(entries).vet_order(entry));
+        unknown.into_iter().for_each(|entry| self.vetter(ahead).vet_order(entry));
         wave
     }
 
-    fn vetter(&self, entries: usize) -> Vetter<'_> {
+    fn vetter(&self, ahead: usize) -> Vetter<'_> {
         let Self { clock, controls, keys, fences, .. } = self;
-        Vetter { loader: self.loader(), clock, controls, keys, fences, ahead: entries as u32 - 1 }
+        Vetter { loader: self.loader(), clock, controls, keys, fences, ahead: ahead as u32 }
     }
 
     /// Runs the first of these entries, up to one that needs the full rules. Returns how many.
@@ -133,7 +150,7 @@ impl Engine {
         &mut self,
         entries: &[Vetted],
         size: usize,
-        since: &mut Since,
+        (since, spare): (&mut Since, &mut Piece),
         notify: &mut (impl FnMut(GatewayId, Notice) + Send),
     ) -> usize {
         let Self { clock, block, policy, shares, keys, access, fences, queues, refusals, .. } = self;
@@ -159,9 +176,9 @@ impl Engine {
                 let most = entries.len().div_ceil(size);
                 crew.relay(most, [stakes, &mut scribe, levels, sums], |hand_out| {
                     for end in (1..=most).map(|pieces| entries.len().min(pieces * size)) {
-                        let piece = decider.decide(&entries[decided..end]);
+                        let piece = decider.decide(&entries[decided..end], mem::take(spare));
                         decided += piece.len();
-                        hand_out(piece);
+                        *spare = hand_out(piece).unwrap_or_default();
                         if decided < end {
                             break;
                         }

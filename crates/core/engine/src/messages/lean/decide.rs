@@ -9,8 +9,9 @@ use tidewater_types::{Class, Effect, Fate, Order, Outcome, Rejection, Size};
 
 use super::scribe::{Deed, Ending, Piece};
 use super::since::Since;
-use super::vet::{Vetted, places_where};
-use crate::books::{Location, Moves, OrderRows, Priority, Resting};
+use super::vet::{Places, Vetted};
+use crate::books::{Location, OrderRows, Priority, Resting};
+use crate::crew::PerEntry;
 use crate::keys::Probe;
 use crate::messages::cancels::cancelled;
 use crate::messages::claim::{Claim, Phase};
@@ -33,17 +34,18 @@ impl<'a> Decider<'a> {
         Self { desk, rows, since, piece: Piece::default() }
     }
 
-    /// Decides these entries, or those before one that needs the full rules.
+    /// Decides these entries, or those before one that needs the full rules. It uses the memory of `spare`.
     #[inline(never)]
-    pub fn decide(&mut self, entries: &[Vetted]) -> Piece {
+    pub fn decide(&mut self, entries: &[Vetted], spare: Piece) -> Piece {
         // That bug is planted in the full rules.
         if Bug::RunWhatWasRefused.is_planted() {
             return Piece::default();
         }
-        let guesses = self.load(entries);
-        (self.piece.deeds, self.piece.moves) =
-            (Vec::with_capacity(entries.len()), Moves::with_capacity(entries.len()));
-        for (entry, slot) in entries.iter().zip(guesses) {
+        let guesses = &mut PerEntry::from_iter(entries.iter().map(|_| NONE));
+        self.load(entries, guesses);
+        self.piece = spare;
+        self.piece.begin(entries.len());
+        for (entry, &slot) in entries.iter().zip(&*guesses) {
             let named = Sighting { slot, hash: entry.old_hash };
             let deed = match entry.plain.kind {
                 _ if !entry.is_ordinary || self.rows.stops.awaits(entry.name()) => None,
@@ -58,9 +60,9 @@ impl<'a> Decider<'a> {
         mem::take(&mut self.piece)
     }
 
-    /// Starts loading all that the entries will touch. Returns where the order that each names most likely is, or `NONE`.
+    /// Starts loading all that the entries will touch. Notes where the order that each names most likely is.
     #[inline(never)]
-    fn load(&self, entries: &[Vetted]) -> Vec<Slot> {
+    fn load(&self, entries: &[Vetted], guesses: &mut [Slot]) {
         let Desk { keys, clock, shares, access, .. } = &self.desk;
         (0..size_of_val(entries)).step_by(64).for_each(|at| prefetch(entries.as_ptr().wrapping_byte_add(at)));
         let load_shares = |stage| {
@@ -71,26 +73,30 @@ impl<'a> Decider<'a> {
             }
         };
         load_shares(0);
-        let naming = places_where(entries, |entry| entry.plain.kind != PlainKind::Place);
-        let found = self.rows.guess_all(&Vec::from_iter(naming.iter().map(|&at| entries[at].old_hash)));
+        let own = |entry: &Vetted| Probe::new(entry.plain.key(), entry.hash);
+        let naming = Places::of(entries, |entry| entry.plain.kind != PlainKind::Place);
+        let hashes = &PerEntry::from_iter(naming.iter().map(|at| entries[at].old_hash));
+        self.rows.prefetch_look_ups(hashes);
+        keys.prefetch_each(entries.iter().map(own));
+        load_shares(1);
+        let found = &self.rows.guess_each(hashes);
+        let placing = Places::of(entries, |entry| entry.is_post_only);
+        self.rows.prefetch_puts(placing.iter().map(|at| entries[at].hash));
 
         // An order that is not resting is looked for among the keys, as is a key that may be a retry.
-        let (mut guesses, mut sought) = (vec![NONE; entries.len()], Vec::new());
-        for (&at, slot) in naming.iter().zip(found) {
+        let mut sought = PerEntry::new();
+        for (at, &slot) in naming.iter().zip(found) {
             guesses[at] = slot;
-            sought
-                .extend((slot == NONE).then(|| Probe::new(entries[at].plain.named(), entries[at].old_hash)));
+            if slot == NONE {
+                sought.push(Probe::new(entries[at].plain.named(), entries[at].old_hash));
+                access.grants().prefetch_agents(entries[at].plain.sender());
+            }
         }
-        let own = || entries.iter().map(|entry| Probe::new(entry.plain.key(), entry.hash));
-        sought.extend(own().filter(|probe| probe.created + FRESH_MS < clock.now()));
         sought.iter().for_each(|&probe| keys.prefetch(probe));
-        keys.prefetch_each(own());
-        load_shares(1);
-        let placing = places_where(entries, |entry| entry.is_post_only);
-        self.rows.prefetch_puts(&Vec::from_iter(placing.iter().map(|&at| entries[at].hash)));
-        sought.iter().for_each(|&probe| keys.prefetch_row(probe));
         load_shares(2);
-        guesses
+        let stale = entries.iter().map(own).filter(|probe| probe.created + FRESH_MS < clock.now());
+        stale.for_each(|probe| keys.prefetch_row(probe));
+        sought.iter().for_each(|&probe| keys.prefetch_row(probe));
     }
 
     /// A cancel or a post-only order. `kind` is the entry's, and is known when this is compiled.

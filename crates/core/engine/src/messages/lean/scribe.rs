@@ -54,6 +54,14 @@ impl AsRef<Moves> for Piece {
 }
 
 impl Piece {
+    /// Empties it, and makes room for so many entries.
+    pub fn begin(&mut self, entries: usize) {
+        self.deeds.clear();
+        self.deeds.reserve(entries);
+        self.endings.clear();
+        self.moves.begin(entries);
+    }
+
     pub fn len(&self) -> usize {
         self.deeds.len()
     }

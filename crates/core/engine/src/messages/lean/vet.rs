@@ -8,6 +8,7 @@ use tidewater_types::{Order, SenderId, TimeInForce};
 use crate::books::{Loader, Part, order_id};
 use crate::clock::{Clock, KEY_LEAD_MS};
 use crate::controls::Controls;
+use crate::crew::MOST_IN_PIECE;
 use crate::fences::{Candidate, Fences};
 use crate::keys::Keys;
 use crate::messages::intake::Reader;
@@ -57,16 +58,29 @@ impl Vetted {
     }
 }
 
-/// Kinds come in no order that a processor could predict, so this has no branch on them.
-#[inline(always)]
-pub fn places_where(entries: &[Vetted], is_in: impl Fn(&Vetted) -> bool) -> Vec<usize> {
-    let (mut places, mut count) = (vec![0; entries.len()], 0);
-    for (at, entry) in entries.iter().enumerate() {
-        places[count] = at;
-        count += usize::from(is_in(entry));
+/// Some of a piece's entries.
+pub struct Places {
+    places: [u8; MOST_IN_PIECE],
+    count: usize,
+}
+
+impl Places {
+    /// Kinds come in no order that a processor could predict, so this has no branch on them.
+    #[inline(always)]
+    pub fn of(piece: &[Vetted], is_in: impl Fn(&Vetted) -> bool) -> Self {
+        const { assert!(MOST_IN_PIECE <= 1 << u8::BITS) };
+        let (mut places, mut count) = ([0; MOST_IN_PIECE], 0);
+        for (at, entry) in piece.iter().enumerate() {
+            places[count] = at as u8;
+            count += usize::from(is_in(entry));
+        }
+        Self { places, count }
     }
-    places.truncate(count);
-    places
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = usize> + Clone {
+        self.places[..self.count].iter().map(|&at| at.into())
+    }
 }
 
 /// Of what this reads, a plain entry can change only what [`Since`](super::since::Since) follows, and the owners' cancels.
@@ -81,28 +95,26 @@ pub struct Vetter<'a> {
 }
 
 impl Vetter<'_> {
-    /// Each pass loads what the next one reads.
+    /// Fills as much of the piece as there are plain entries, and returns how many. Each pass loads what the next one reads.
     #[inline(never)]
-    pub(super) fn vet(&self, mut reader: Reader, piece: &mut [Vetted]) {
-        reader.prefetch();
-        (0..size_of_val(piece))
-            .step_by(64)
-            .for_each(|at| prefetch_to_write(piece.as_ptr().wrapping_byte_add(at)));
-        piece.iter_mut().for_each(|entry| assert!(reader.read(&mut entry.plain), "it was read before"));
-        let naming = &places_where(piece, |entry| entry.plain.kind != PlainKind::Place);
-        let placing = &places_where(piece, |entry| entry.plain.kind != PlainKind::Cancel);
+    pub(super) fn vet(&self, reader: &mut Reader, piece: &mut [Vetted]) -> usize {
+        let read = reader.read_each(piece.iter_mut().map(|entry| &mut entry.plain));
+        let piece = &mut piece[..read];
+        let naming = &Places::of(piece, |entry| entry.plain.kind != PlainKind::Place);
+        let placing = &Places::of(piece, |entry| entry.plain.kind != PlainKind::Cancel);
         let is_quiet = !self.loader.access.any_overdue();
         for entry in &mut *piece {
             entry.hash = hash_of(order_id(entry.plain.sender(), entry.plain.key()));
+            self.loader.accounts.prefetch_owns_any(entry.plain.sender());
             entry.is_ordinary = is_quiet && self.is_ordinary(entry.name());
             (entry.is_post_only, entry.is_authorised, entry.part) = (false, false, Part::TOO_MUCH);
         }
-        for &at in placing {
+        for at in placing.iter() {
             let Vetted { plain, content, .. } = &mut piece[at];
             self.loader.prefetch_vetting(plain.sender(), &plain.order(), 0);
             *content = plain.fingerprint(PlainKind::Place);
         }
-        for &at in naming {
+        for at in naming.iter() {
             let Vetted { plain, old_hash, content, is_owner, .. } = &mut piece[at];
             *old_hash = hash_of(order_id(plain.sender(), plain.named()));
             *is_owner = self.loader.accounts.owns_any(plain.sender());
@@ -111,15 +123,25 @@ impl Vetter<'_> {
                 _ => plain.fingerprint(PlainKind::Replace),
             };
         }
-        for &at in placing {
+        for at in placing.iter() {
             self.loader.prefetch_vetting(piece[at].plain.sender(), &piece[at].plain.order(), 1);
         }
         let mut is_any_unknown = false;
-        for &at in placing {
+        for at in placing.iter() {
             self.vet_order(&mut piece[at]);
             is_any_unknown |= piece[at].part == Part::UNKNOWN;
         }
-        piece[0].is_any_unknown = is_any_unknown;
+        piece.first_mut().into_iter().for_each(|first| first.is_any_unknown = is_any_unknown);
+        read
+    }
+
+    /// For a piece whose bytes and storage may be in another thread's cache.
+    pub(super) fn vet_shared(&self, mut reader: Reader, piece: &mut [Vetted]) {
+        reader.prefetch();
+        (0..size_of_val(piece))
+            .step_by(64)
+            .for_each(|at| prefetch_to_write(piece.as_ptr().wrapping_byte_add(at)));
+        assert_eq!(self.vet(&mut reader, piece), piece.len(), "they were read before");
     }
 
     #[inline(always)]
