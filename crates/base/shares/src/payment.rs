@@ -4,6 +4,7 @@
 //! what the venue admits, however many holders there are.
 
 use tidewater_types::Class;
+use tidewater_types::cache::prefetch;
 
 use crate::census::Period;
 use crate::history::MEMORY_MS;
@@ -32,6 +33,8 @@ const CHEAP_EXCESS_MS: i64 = 200;
 const MOST_EXCESS_MS: i64 = 1_200;
 /// A row that has not been seen for so many periods has nothing left that a verdict could read.
 const IDLE_PERIODS: u64 = 4;
+/// So many rows are loaded before any is read, so that their cache misses overlap.
+const DEBTORS_TOGETHER: usize = 128;
 
 /// What a holder owes for each unit of its weight, and that weight.
 pub type Debt = (Amount, i64);
@@ -122,9 +125,11 @@ impl Ledger {
         let Self { venue, holders, scratch: debts, .. } = self;
         let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
         debts.clear();
-        debts.extend(
-            debtors.iter().map(|&place| (holders[place].debt(figures), holders[place].weight.into())),
-        );
+        for places in debtors.chunks(DEBTORS_TOGETHER) {
+            let rows = places.iter().map(|&place| &holders[place]);
+            rows.clone().for_each(|row| _ = (prefetch(&row.due), prefetch(&row.weight)));
+            debts.extend(rows.map(|row| (row.debt(figures), row.weight.into())));
+        }
         let first = venue.quiet_owed[class as usize].min(supply);
         venue.quiet_owed[class as usize] -= first;
         venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
@@ -148,10 +153,9 @@ impl Ledger {
         let (mut debts, mut owed) = (debts.iter(), venue.quiet_owed[class as usize]);
         debtors.retain(|&place| {
             let &(mut debt, weight) = debts.next().expect("each debtor has a debt");
-            if debt > kept {
-                let row = &holders[place];
-                let overdraft =
-                    price(2 + OWNERS_STEPS as u32, row.weight) + row.large_debt(venue.now_ms, figures);
+            let least_overdraft = || price(2 + OWNERS_STEPS as u32, weight as u32);
+            if debt > kept && debt > kept + least_overdraft() {
+                let overdraft = least_overdraft() + holders[place].large_debt(venue.now_ms, figures);
                 if debt > kept + overdraft {
                     debt = kept + overdraft;
                     holders[place].due = figures.paid.wrapping_add(debt - each);

@@ -6,7 +6,7 @@ use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis}
 
 use crate::clock::Timers;
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
-use crate::store::{Keyed, Numbered, Row, Table};
+use crate::store::{Bits, Keyed, Numbered, Row, Table};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sender {
@@ -36,16 +36,21 @@ pub struct Senders {
     pub switches: Timers<SenderId>,
     /// How many of them are minted keys.
     minted: usize,
+    /// Which are. Any other is its own holder, and its row need not be read for that.
+    minted_keys: Bits,
 }
 
 impl Senders {
     pub fn restore(table: Table<Sender>) -> Self {
-        let mut switches = Timers::default();
+        let (mut switches, mut minted_keys) = (Timers::default(), Bits::default());
         for Sender { identity, dead_man, .. } in table.iter() {
             dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, identity.sender));
+            if identity.holder.0 != identity.sender.0 {
+                minted_keys.insert(identity.sender.0);
+            }
         }
         let minted = table.iter().map(|sender| sender.minted as usize).sum();
-        Self { table, switches, minted }
+        Self { table, switches, minted, minted_keys }
     }
 
     pub fn len(&self) -> usize {
@@ -65,8 +70,19 @@ impl Senders {
         self.table.get(sender.0).map(|row| row.public_key)
     }
 
+    #[inline]
     pub fn holder(&self, sender: SenderId) -> Option<HolderId> {
-        self.table.get(sender.0).map(|row| row.identity.holder)
+        match self.minted_keys.contains(sender.0) {
+            true => Some(self.table[sender.0].identity.holder),
+            false => self.check(sender).ok().map(|()| HolderId(sender.0)),
+        }
+    }
+
+    #[inline(always)]
+    pub fn prefetch_holder(&self, sender: SenderId) {
+        if self.minted_keys.contains(sender.0) {
+            self.table.prefetch_row(sender.0);
+        }
     }
 
     pub fn is_holder(&self, holder: HolderId) -> bool {
@@ -92,6 +108,7 @@ impl Senders {
         let sender = self.register(public_key, HolderId(minter.0))?;
         self.table.update(minter.0, |row| row.minted += 1);
         self.minted += 1;
+        self.minted_keys.insert(sender.0);
         Ok(sender)
     }
 

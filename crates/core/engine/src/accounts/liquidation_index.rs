@@ -11,9 +11,8 @@ use crate::limits::sized;
 use crate::markets::{Leverage, Market};
 use crate::store::{Heap, Places, Slot, Tally, prefetch};
 
-/// Changes between one step of loading a change's memory and the next.
-const AHEAD: usize = 3;
-const STEPS: usize = 4;
+/// So many changes are followed together, in steps that each load what the next one reads.
+const CHANGES_TOGETHER: usize = sized(64, 3);
 /// That of the sizes of 300,000 positions.
 const DEPTH: usize = 4;
 const RESIZED_TOGETHER: usize = sized(128, 3);
@@ -31,7 +30,6 @@ struct Holders {
     sizes: Box<Tally>,
     /// Sizes that have yet to be set. Only deleveraging reads them, and many together cost little more than one.
     resized: Vec<(u32, u64)>,
-    lots: u64,
 }
 
 impl Holders {
@@ -83,7 +81,11 @@ struct Change {
 pub struct LiquidationIndex {
     /// Cancels wait for a seal's fills, so the heaps follow afterwards, and at the latest when they are read.
     changes: VecDeque<Change>,
+    /// How many of them may be followed by now.
+    due: usize,
     markets: Vec<[Holders; 2]>,
+    /// By market and side. Every order reads these, so they lie close together.
+    lots: Vec<[u64; 2]>,
     /// By position.
     price_places: Places,
 }
@@ -91,14 +93,15 @@ pub struct LiquidationIndex {
 impl LiquidationIndex {
     pub(super) fn add_market(&mut self) {
         self.markets.push(Default::default());
+        self.lots.push([0; 2]);
     }
 
     /// Follows a change in one position.
     pub(super) fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
-        let sides = &mut self.markets[usize::from(market.id.0)];
+        let sides = &mut self.lots[usize::from(market.id.0)];
         for side in [Side::Buy, Side::Sell] {
             let [before, after] = [before, after].map(|it| closable(it.lots, side.opposite()));
-            sides[side as usize].lots = sides[side as usize].lots - before + after;
+            sides[side as usize] = sides[side as usize] - before + after;
         }
         let has_turned = before.side() != after.side();
         let guards = [before, after].map(|it| (it.guard, it.tier));
@@ -120,12 +123,25 @@ impl LiquidationIndex {
         });
     }
 
-    /// Carries up to `most` changes into the heaps.
+    /// Carries about `more` changes into the heaps. A few wait for a later call, unless that is `usize::MAX`.
     #[inline]
-    pub fn catch_up(&mut self, most: usize) {
-        for _ in 0..most {
-            let Some(change) = self.changes.pop_front() else { return };
-            self.prefetch();
+    pub fn catch_up(&mut self, more: usize) {
+        self.due = self.due.saturating_add(more).min(self.changes.len());
+        while let count @ 1.. = self.changes.len().min(CHANGES_TOGETHER)
+            && self.due >= count
+        {
+            self.due -= count;
+            self.follow_next(count);
+        }
+    }
+
+    #[inline(never)]
+    fn follow_next(&mut self, count: usize) {
+        for step in (0..2).take_while(|_| count > 1) {
+            self.changes.range(..count).for_each(|change| self.prefetch(change, step));
+        }
+        for _ in 0..count {
+            let change = self.changes.pop_front().expect("there are so many");
             self.follow(change);
         }
     }
@@ -150,31 +166,29 @@ impl LiquidationIndex {
         }
     }
 
-    fn prefetch(&self) {
-        for step in 0..STEPS {
-            let Some(change) = self.changes.get((STEPS - step) * AHEAD) else { continue };
-            let Change { position, market, before, after, .. } = *change;
-            for side in [before, after.filter(|_| after != before)].into_iter().flatten() {
-                let holders = self.holders(market, side);
-                let heap = &holders.by_price[Guard::Maintenance as usize];
-                match step {
-                    0 => prefetch_all(holders),
-                    3 => prefetch(holders.resized.as_ptr_range().end),
-                    _ if change.liquidation_price.is_none() => {}
-                    1 => self.price_places.prefetch(position),
-                    2 => heap.prefetch(&self.price_places, position),
-                    _ => {}
-                }
+    #[inline(always)]
+    fn prefetch(&self, change @ &Change { position, market, before, after, .. }: &Change, step: usize) {
+        for side in [before, after.filter(|_| after != before)].into_iter().flatten() {
+            let holders = self.holders(market, side);
+            match step {
+                0 => prefetch_all(holders),
+                _ => prefetch(holders.resized.as_ptr_range().end),
+            }
+            match step {
+                _ if change.liquidation_price.is_none() => {}
+                0 => self.price_places.prefetch(position),
+                _ => holders.by_price[Guard::Maintenance as usize].prefetch(&self.price_places, position),
             }
         }
     }
 
     pub(super) fn is_balanced(&self) -> bool {
-        self.markets.iter().all(|[one, other]| one.lots == other.lots)
+        self.lots.iter().all(|[long, short]| long == short)
     }
 
+    #[inline(always)]
     pub fn open_interest(&self, market: MarketId) -> u64 {
-        self.holders(market, Side::Buy).lots
+        self.lots[usize::from(market.0)][Side::Buy as usize]
     }
 
     /// An account whose liquidation price on `side` the market has passed: a distressed one, or else the one whose

@@ -25,6 +25,7 @@ mod treasury;
 use std::collections::BTreeSet;
 use std::ops::Index;
 
+use smallvec::SmallVec;
 use tidewater_types::balance::FillKind;
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
@@ -41,7 +42,7 @@ use self::settings::Setting;
 use self::treasury::Treasury;
 use crate::markets::{MILLION, Market, Markets};
 use crate::pipeline::Prefetch;
-use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, prefetch, prefetch_to_write};
+use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, make_room, prefetch, prefetch_to_write};
 
 /// A pool's equity in millionths of its maintenance margin, and the pool. The worst sort first.
 pub type Rank = (i32, Pool);
@@ -55,7 +56,7 @@ struct Holdings {
     /// The margin of its isolated positions.
     set_aside: i128,
     /// In order of market. Some may be blank.
-    positions: Vec<(MarketId, Slot)>,
+    positions: SmallVec<[(MarketId, Slot); 3]>,
 }
 
 #[derive(Default)]
@@ -225,6 +226,7 @@ impl Accounts {
         self.positions.find((account, market)).unwrap_or_else(|| {
             let slot = self.positions.insert(self.blank(account, market));
             let held = &mut self.holdings[account.0].positions;
+            make_room(held);
             held.insert(held.partition_point(|&(other, _)| other < market), (market, slot));
             slot
         })
@@ -241,7 +243,7 @@ impl Accounts {
         idle.iter().for_each(|&(_, (account, _))| self.prefetch_appraisal(account, 2));
         for (slot, (account, _)) in idle {
             self.positions.remove(slot);
-            self.holdings[account.0].positions.retain(|&(_, held)| held != slot);
+            self.holdings[account.0].positions.retain(|&mut (_, held)| held != slot);
         }
     }
 

@@ -218,7 +218,7 @@ impl Books {
 
 /// Starts loading the cells of the index for these ids, and returns their hashes.
 #[inline(always)]
-pub(super) fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>) -> PerEntry<u32> {
+fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>) -> PerEntry<u32> {
     let hashes = PerEntry::from_iter(ids.map(|id| slab.hash(id)));
     hashes.iter().for_each(|&hash| slab.prefetch_index(hash));
     hashes
@@ -226,7 +226,7 @@ pub(super) fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T
 
 /// Then starts loading the rows that most likely have them, and returns their slots or `NONE`.
 #[inline(always)]
-pub(super) fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32]) -> PerEntry<Slot> {
+fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32]) -> PerEntry<Slot> {
     let mut slots = PerEntry::from_iter(hashes.iter().map(|&hash| slab.glance(hash)));
     slots.iter().for_each(|&slot| slab.prefetch_row(slot));
     for (slot, &hash) in slots.iter_mut().zip(hashes).filter(|it| *it.0 == NONE) {

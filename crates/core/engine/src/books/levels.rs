@@ -168,7 +168,8 @@ impl Levels {
     #[inline]
     fn stragglers(&self, level: &Level) -> impl Iterator<Item = (Priority, Slot)> {
         let range = (level.id, Priority(0))..=(level.id, Priority(u64::MAX));
-        self.stragglers.range(range).map(|(&(_, priority), &slot)| (priority, slot))
+        let mut found = (!self.stragglers.is_empty()).then(|| self.stragglers.range(range));
+        iter::from_fn(move || found.as_mut()?.next()).map(|(&(_, priority), &slot)| (priority, slot))
     }
 
     /// Sorts the level's orders from this priority on. They are at its back.
@@ -217,14 +218,24 @@ impl Levels {
         self.ladders[usize::from(market.0)][side as usize].best
     }
 
-    /// Starts loading the way to the first orders on these sides.
-    pub fn prefetch_fronts(&self, books: impl Iterator<Item = (MarketId, Side)>) {
-        let ladders =
-            books.filter_map(|(market, side)| Some(&self.ladders.get(usize::from(market.0))?[side as usize]));
-        let fronts = Vec::from_iter(ladders.flat_map(|ladder| ladder.by_rank.values().copied().take(2)));
-        fronts.iter().for_each(|&level| self.slab.prefetch_row(level));
-        for depth in 0..2 {
-            fronts.iter().for_each(|&level| self.queues.prefetch_front(self.slab[level].orders, depth));
+    /// Starts loading the way to the first orders on this side, in steps 0 to 2.
+    pub fn prefetch_front(&self, (market, side): (MarketId, Side), step: usize) {
+        for &level in self.ladders[usize::from(market.0)][side as usize].by_rank.values().take(2) {
+            match step {
+                0 => self.slab.prefetch_row(level),
+                _ => self.queues.prefetch_front(self.slab[level].orders, step - 1),
+            }
+            if step == 1 {
+                self.queues.prefetch_end(self.slab[level].orders);
+            }
+        }
+    }
+
+    /// Then starts loading the first of those that must be read to put its best level in order.
+    pub fn prefetch_unsorted(&self, orders: &Table<Resting>, (market, side): (MarketId, Side)) {
+        if let Some((_, level)) = self.levels(market, side).next().filter(|(_, it)| it.unsorted > 0) {
+            let last = self.queues.runs_backwards(level.orders).take(1).flatten();
+            last.take(level.unsorted as usize + 2).for_each(|(_, slot)| orders.prefetch_row(slot));
         }
     }
 

@@ -94,21 +94,26 @@ impl Loader<'_> {
     /// Starts loading what those two and the check of authority read, in steps 0 and 1.
     #[inline(always)]
     pub fn prefetch_vetting(self, sender: SenderId, &Order { account, market, .. }: &Order, step: usize) {
-        let (grants, positions) = (self.access.grants(), self.accounts.positions());
-        let has_tiers = usize::from(market.0) < self.markets.len()
-            && self.markets.terms(market).plain_lots < MAX_POSITION_LOTS as i64;
+        self.prefetch_grant_of(sender, account, step);
         if step == 0 {
-            grants.prefetch_unrestricted(account);
+            self.markets.prefetch(market);
             self.accounts.prefetch_margin(account);
             self.books.stakes.prefetch_counts(account, sender);
             self.books.levels.prefetch_sides(market);
-            has_tiers.then(|| look_up(positions, (account, market)));
-        } else {
-            if !grants.is_surely_unrestricted(account, sender) {
-                look_up(&grants.table, (account, sender));
-                self.accounts.prefetch_owner(account);
-            }
-            has_tiers.then(|| guess(positions, positions.hash((account, market))));
         }
+    }
+
+    /// Likewise the position, which is read where the market has tiers. Its steps 0 and 1 follow that step 0.
+    #[inline(always)]
+    pub fn prefetch_tiered(self, &Order { account, market, .. }: &Order, step: usize) -> bool {
+        let positions = self.accounts.positions();
+        let has_tiers = usize::from(market.0) < self.markets.len()
+            && self.markets.terms(market).plain_lots < MAX_POSITION_LOTS as i64;
+        match step {
+            _ if !has_tiers => {}
+            0 => _ = look_up(positions, (account, market)),
+            _ => _ = guess(positions, positions.hash((account, market))),
+        }
+        has_tiers
     }
 }

@@ -9,13 +9,11 @@ use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::Access;
 use crate::accounts::Accounts;
+use crate::incoming::may_rest;
 use crate::keys::{Keys, Probe};
 use crate::markets::Markets;
-use crate::pipeline::{GAP, Prefetch, STAGES};
+use crate::pipeline::{GAP, Prefetch};
 use crate::store::{Keyed, NONE, Sighting, Slab, Slot};
-
-/// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
-const MAKERS: [usize; STAGES] = [0, 4, 2, 2];
 
 /// What one stage leaves for the next.
 #[derive(Clone, Copy)]
@@ -70,12 +68,13 @@ pub struct Placing {
     level: LevelId,
     /// Of its name.
     hash: u32,
+    may_rest: bool,
 }
 
 impl Placing {
     #[inline(always)]
-    pub fn new(sender: SenderId, &Order { account, market, side, price, .. }: &Order, hash: u32) -> Self {
-        Self { account, sender, market, level: level_id(market, side, price), hash }
+    pub fn new(sender: SenderId, order @ &Order { account, market, side, price, .. }: &Order, hash: u32) -> Self {
+        Self { account, sender, market, level: level_id(market, side, price), hash, may_rest: may_rest(order) }
     }
 }
 
@@ -94,11 +93,6 @@ impl Books {
         {
             stake.orders.prefetch(order.location.cell);
         }
-    }
-
-    /// For orders that are about to take. The stages would otherwise wait on their way to the makers.
-    pub fn prefetch_fronts<'a>(&self, takes: impl Iterator<Item = &'a Order>) {
-        self.levels.prefetch_fronts(takes.map(|order| (order.market, order.side.opposite())));
     }
 
     /// For an order that is about to rest.
@@ -169,12 +163,15 @@ impl Loader<'_> {
         match stage {
             0 => {
                 stake.hash = look_up(&stakes.slab, (account, sender, market));
-                level.hash = look_up(&levels.slab, order.level);
+                if order.may_rest {
+                    level.hash = look_up(&levels.slab, order.level);
+                }
                 stakes.prefetch_counts(account, sender);
                 return self.accounts.prefetch_margin(account);
             }
             1 => {
-                (stake.slot, level.slot) = (guess(&stakes.slab, stake.hash), guess(&levels.slab, level.hash));
+                stake.slot = guess(&stakes.slab, stake.hash);
+                level.slot = if order.may_rest { guess(&levels.slab, level.hash) } else { NONE };
                 *is_stale = self.accounts.is_stale(self.markets, account);
                 *grant_steps = (stake.slot == NONE).into();
             }
@@ -188,7 +185,9 @@ impl Loader<'_> {
                 orders.prefetch_free(2 * GAP);
             }
             _ => {
-                orders.prefetch_insertion_at(order.hash);
+                if order.may_rest {
+                    orders.prefetch_insertion_at(order.hash);
+                }
                 self.markets.prefetch(market);
                 if let Some(level) = levels.slab.get(level.slot) {
                     levels.queues.prefetch_end(level.orders);
@@ -207,18 +206,12 @@ impl Loader<'_> {
     /// Loads what is read for a stake that is new, or whose authority must be checked again.
     #[inline(never)]
     fn prefetch_grant(self, &Placing { account, sender, market, .. }: &Placing, step: u8) {
-        let (grants, positions) = (&self.access.grants().table, self.accounts.positions());
-        if step == 1 {
-            look_up(grants, (account, sender));
-            positions.prefetch_insertion((account, market));
-            self.books.stakes.slab.prefetch_insertion((account, sender, market));
-            self.books.stakes.scopes.prefetch(account, sender, false);
-            self.accounts.prefetch_account(account);
-        } else if step == 2 && self.accounts.owner(account).is_ok() {
-            guess(grants, grants.hash((account, sender)));
-            guess(positions, positions.hash((account, market)));
-            self.books.stakes.scopes.prefetch(account, sender, true);
-            self.accounts.prefetch_appraisal(account, 2);
+        let grants = self.access.grants();
+        if step <= 2 {
+            self.prefetch_grant_of(sender, account, usize::from(step) - 1);
+            self.books.stakes.prefetch_opening(self.accounts, (account, sender, market), usize::from(step) - 1);
+        } else if !grants.is_surely_unrestricted(account, sender) {
+            guess(&grants.table, grants.table.hash((account, sender)));
         }
     }
 
@@ -239,33 +232,15 @@ impl Loader<'_> {
         }
     }
 
-    /// Loads what fills would change, for the taker and for the front of the book.
+    /// Starts loading what a check of authority reads if it has no stake to go by, in steps 0 and 1.
     #[inline(always)]
-    pub fn prefetch_take(self, order: &Order, stage: usize, Notes { stake, .. }: &Notes) {
-        if stage == 0 || self.markets.get(order.market).is_err() {
-            return;
-        }
-        if stage == 2
-            && let Some(stake) = self.books.stakes.slab.get(stake.slot)
-        {
-            self.accounts.prefetch_account(stake.account);
-        }
-        for slot in
-            self.books.levels.orders(order.market, order.side.opposite(), order.price).take(MAKERS[stage])
-        {
-            if stage == 1 {
-                self.books.orders.prefetch_row(slot);
-                continue;
-            }
-            let maker = &self.books.orders[slot];
-            if stage == 2 {
-                self.books.prefetch_removal(self.accounts, maker, 0);
-                self.accounts.prefetch_account(maker.account);
-            } else {
-                self.books.prefetch_removal(self.accounts, maker, 1);
-                look_up(&self.books.orders, maker.id());
-                look_up(&self.books.notes, maker.name());
-            }
+    pub fn prefetch_grant_of(self, sender: SenderId, account: AccountId, step: usize) {
+        let grants = self.access.grants();
+        if step == 0 {
+            grants.prefetch_unrestricted(account);
+        } else if !grants.is_surely_unrestricted(account, sender) {
+            look_up(&grants.table, (account, sender));
+            self.accounts.prefetch_owner(account);
         }
     }
 }

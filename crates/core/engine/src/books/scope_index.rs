@@ -9,12 +9,13 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use foldhash::HashMap;
+use smallvec::SmallVec;
 use tidewater_types::{AccountId, MarketId, SenderId};
 
 use super::stakes::Stake;
 use crate::limits::sized;
 use crate::scope::Scope;
-use crate::store::{Beside, Pages, Slab, Slot, note_reads, prefetch};
+use crate::store::{Beside, Pages, Slab, Slot, make_room, note_reads, prefetch};
 
 const BY_ACCOUNT: usize = 0;
 const BY_SENDER: usize = 1;
@@ -61,7 +62,7 @@ impl Trees {
 
 #[derive(Default)]
 pub struct ScopeIndex {
-    arrays: [Pages<Vec<Member>>; 2],
+    arrays: [Pages<SmallVec<[Member; 4]>>; 2],
     trees: [HashMap<u32, Trees>; 2],
     /// Where each stake is in its two arrays.
     places: Beside<[u32; 2]>,
@@ -70,7 +71,7 @@ pub struct ScopeIndex {
 impl ScopeIndex {
     pub fn grow(&mut self, senders: usize, accounts: usize) {
         for (arrays, count) in self.arrays.iter_mut().zip([accounts, senders]) {
-            (arrays.len()..count).for_each(|_| _ = arrays.push(Vec::new()));
+            (arrays.len()..count).for_each(|_| _ = arrays.push(SmallVec::new()));
         }
     }
 
@@ -81,6 +82,7 @@ impl ScopeIndex {
         let places = [BY_ACCOUNT, BY_SENDER].map(|by| {
             let entries = &mut self.arrays[by][names[by]];
             let member = Member { stake: slot, other: names[1 - by], market: stake.market };
+            make_room(entries);
             entries.push(member);
             self.trees[by].get_mut(&names[by]).into_iter().for_each(|trees| trees.insert(member));
             entries.len() as u32 - 1
@@ -107,8 +109,8 @@ impl ScopeIndex {
                 its[by] = places[by];
                 self.places.set(moved.stake, its);
             }
-            if 4 * entries.len() < entries.capacity() {
-                entries.shrink_to(2 * entries.len());
+            if entries.spilled() && 8 * entries.len() < entries.capacity() {
+                entries.grow(2 * entries.len());
             }
         }
     }
@@ -154,7 +156,7 @@ impl ScopeIndex {
         for (by, name) in [account.0, sender.0].into_iter().enumerate() {
             let entries = &self.arrays[by][name];
             match step {
-                0 => prefetch(entries),
+                0 => self.arrays[by].prefetch(name),
                 1 => [self.places.get(slot)[by] as usize, entries.len() - 1]
                     .into_iter()
                     .for_each(|at| prefetch(&entries[at])),
@@ -164,11 +166,13 @@ impl ScopeIndex {
     }
 
     /// Starts loading both arrays, or if they are `on_their_way` then their ends.
+    #[inline(always)]
     pub fn prefetch(&self, account: AccountId, sender: SenderId, on_their_way: bool) {
-        for entries in
-            self.arrays.iter().zip([account.0, sender.0]).filter_map(|(arrays, name)| arrays.get(name))
-        {
-            if on_their_way { prefetch(entries.as_ptr_range().end) } else { prefetch(entries) }
+        for (arrays, name) in self.arrays.iter().zip([account.0, sender.0]) {
+            match on_their_way {
+                true => _ = arrays.get(name).inspect(|entries| prefetch(entries.as_ptr_range().end)),
+                false => arrays.prefetch(name),
+            }
         }
     }
 }

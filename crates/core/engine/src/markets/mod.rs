@@ -108,6 +108,12 @@ impl Markets {
         prefetch(self.terms.as_ptr().wrapping_add(market.0.into()));
     }
 
+    /// For an order that goes through the full rules.
+    #[inline(always)]
+    pub fn prefetch_whole(&self, market: MarketId) {
+        self.table.prefetch_row(u32::from(market.0));
+    }
+
     /// The market, unless it is unknown or delisted.
     pub fn listed(&self, market: MarketId) -> Result<&Market, Rejection> {
         self.get(market)

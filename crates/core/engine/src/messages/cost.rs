@@ -63,7 +63,7 @@ pub(super) fn prefetch_share(
     let (ledger, senders) = (&shares.ledger, access.senders());
     match stage {
         _ if !ledger.is_awake() => {}
-        0 => senders.table.prefetch_row(sender.0),
+        0 => senders.prefetch_holder(sender),
         1 if let Some(holder) = senders.holder(sender) => ledger.prefetch_place(holder, class),
         2 if let Some(holder) = senders.holder(sender) => ledger.prefetch_row(holder, class),
         _ => {}

@@ -3,7 +3,7 @@
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::Predecessor;
-use tidewater_types::{Action, Entry};
+use tidewater_types::{Action, Class, Entry};
 
 use super::claim::Claim;
 use super::cost::prefetch_share;
@@ -16,7 +16,7 @@ use crate::store::{Sighting, hash_of};
 
 impl Engine {
     #[inline(always)]
-    pub(super) fn loader(&self) -> Loader<'_> {
+    pub(crate) fn loader(&self) -> Loader<'_> {
         Loader { markets: &self.markets, accounts: &self.accounts, access: &self.access, books: &self.books }
     }
 }
@@ -78,7 +78,10 @@ impl Prefetch<Engine> for (Entry, Claim) {
             notes,
         );
         if !order.is_post_only() {
-            engine.loader().prefetch_take(order.terms, stage, notes);
+            prefetch_share((&engine.shares, &engine.access), entry.sender, Class::Take, stage);
+            if stage == 0 {
+                engine.accounts.prefetch_account(order.terms.account);
+            }
         }
     }
 }

@@ -76,12 +76,13 @@ impl<Rank: Copy + Ord> Heap<Rank> {
         }
     }
 
-    /// Starts loading the slot's cell, its parent and its children.
+    /// Starts loading the slot's cell, or the one that it would get, and those that it is most likely to move to.
     pub fn prefetch(&self, places: &Places, slot: Slot) {
-        if let Some(at) = places.of(slot) {
-            for cell in [at, at / 2, 2 * at + 1, 2 * at + 2].into_iter().filter_map(|at| self.cells.get(at)) {
-                prefetch(cell);
-            }
+        let (end, first) = (self.cells.len(), self.cells.as_ptr());
+        let at = places.of(slot).unwrap_or(end);
+        let ancestors = [1, 2, 3].map(|up| ((at + 1) >> up).saturating_sub(1));
+        for cell in [at, end.saturating_sub(1), 2 * at + 1, 2 * at + 2].into_iter().chain(ancestors) {
+            prefetch(first.wrapping_add(cell.min(end)));
         }
     }
 

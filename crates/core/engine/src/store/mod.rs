@@ -29,6 +29,15 @@ pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tally::Tally;
 pub use tidewater_types::cache::{prefetch, prefetch_to_write};
 
+/// Makes room for one more in a list of an account's or a sender's. To move a list misses the cache several times, so a short
+/// one grows fourfold.
+#[inline(always)]
+pub fn make_room<A: smallvec::Array>(list: &mut smallvec::SmallVec<A>) {
+    if list.len() == list.capacity() && list.len() < 64 {
+        list.grow(4 * list.len().next_power_of_two());
+    }
+}
+
 #[inline(always)]
 pub fn pair(high: u32, low: u32) -> u64 {
     u64::from(high) << 32 | u64::from(low)

@@ -118,7 +118,7 @@ impl<T, const N: usize> Pages<T, N> {
             let shared = || std::ptr::without_provenance(self.addresses[place as usize / N]);
             let item =
                 own.as_ref().map_or_else(shared, |page| page.as_ptr()).wrapping_add(place as usize % N);
-            prefetch(item);
+            (0..size_of::<T>()).step_by(64).for_each(|at| prefetch(item.wrapping_byte_add(at)));
             // It may end in another cache line.
             if !size_of::<T>().is_power_of_two() {
                 prefetch(item.wrapping_add(1).wrapping_byte_sub(1));

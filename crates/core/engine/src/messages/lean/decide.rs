@@ -1,5 +1,6 @@
 //! The one part of a wave that runs in order. It changes nothing for an entry until it knows that it can decide it.
 
+use std::hint::select_unpredictable;
 use std::mem;
 
 use tidewater_policy::planted::Bug;
@@ -65,12 +66,12 @@ impl<'a> Decider<'a> {
     fn load(&self, entries: &[Vetted], guesses: &mut [Slot]) {
         let Desk { keys, clock, shares, access, .. } = &self.desk;
         (0..size_of_val(entries)).step_by(64).for_each(|at| prefetch(entries.as_ptr().wrapping_byte_add(at)));
+        let judged = &PerEntry::from_iter(entries.iter().take_while(|_| shares.ledger.is_awake()).map(|it| {
+            let of_order = select_unpredictable(it.is_post_only, Class::Make, Class::Take);
+            (it.plain.sender(), select_unpredictable(it.plain.kind == PlainKind::Cancel, Class::Cancel, of_order))
+        }));
         let load_shares = |stage| {
-            for Vetted { plain, .. } in entries.iter().take_while(|_| shares.ledger.is_awake()) {
-                let class =
-                    if plain.kind == PlainKind::Cancel { Class::Cancel } else { plain.order().class() };
-                prefetch_share((shares, access), plain.sender(), class, stage);
-            }
+            judged.iter().for_each(|&(sender, class)| prefetch_share((shares, access), sender, class, stage));
         };
         load_shares(0);
         let own = |entry: &Vetted| Probe::new(entry.plain.key(), entry.hash);

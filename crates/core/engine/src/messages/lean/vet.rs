@@ -123,8 +123,13 @@ impl Vetter<'_> {
                 _ => plain.fingerprint(PlainKind::Replace),
             };
         }
-        for at in placing.iter() {
-            self.loader.prefetch_vetting(piece[at].plain.sender(), &piece[at].plain.order(), 1);
+        let mut has_tiers = false;
+        for Vetted { plain, .. } in placing.iter().map(|at| &piece[at]) {
+            self.loader.prefetch_vetting(plain.sender(), &plain.order(), 1);
+            has_tiers |= self.loader.prefetch_tiered(&plain.order(), 0);
+        }
+        for at in placing.iter().take_while(|_| has_tiers) {
+            self.loader.prefetch_tiered(&piece[at].plain.order(), 1);
         }
         let mut is_any_unknown = false;
         for at in placing.iter() {

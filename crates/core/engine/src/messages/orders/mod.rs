@@ -92,8 +92,22 @@ impl Engine {
         claim: Claim,
         ticket: Option<Ticket>,
     ) -> Result<Slot, Rejection> {
+        let &Order { account, market, .. } = order.terms;
+        let stake = self.trading().authorise(order.name.sender, account, market, claim.guesses.stake)?;
+        self.check_unstopped(order, claim, ticket).map(|()| stake)
+    }
+
+    /// Whether a queued order would pass that check. It neither reads nor opens a stake.
+    pub(crate) fn has_standing(&self, order: &Incoming, claim: Claim) -> bool {
+        let &Order { account, market, .. } = order.terms;
+        self.access.authorise(&self.accounts, order.name.sender, account, market).is_ok()
+            && usize::from(market.0) < self.markets.len()
+            && self.check_unstopped(order, claim, Some(claim.ticket)).is_ok()
+    }
+
+    #[inline(always)]
+    fn check_unstopped(&self, order: &Incoming, claim: Claim, ticket: Option<Ticket>) -> Result<(), Rejection> {
         let (name, &Order { account, market, .. }, now) = (order.name, order.terms, self.clock.now());
-        let stake = self.trading().authorise(name.sender, account, market, claim.guesses.stake)?;
         claim.veto.map_or(Ok(()), Err)?;
         self.check_uncancelled(Candidate { ticket, ..claim.candidate(name, account, market) })?;
         if order.is_post_only() {
@@ -101,7 +115,7 @@ impl Engine {
         }
         let is_late = [order.deadline, order.expires].into_iter().flatten().any(|&time| time < now)
             || name.key.is_of_link_order() && self.access.links().has_expired(name, now);
-        if is_late { Err(Rejection::Late) } else { Ok(stake) }
+        if is_late { Err(Rejection::Late) } else { Ok(()) }
     }
 
     #[inline(always)]
