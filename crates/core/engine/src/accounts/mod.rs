@@ -42,7 +42,9 @@ use self::settings::Setting;
 use self::treasury::Treasury;
 use crate::markets::{MILLION, Market, Markets};
 use crate::pipeline::Prefetch;
-use crate::store::{Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, make_room, prefetch, prefetch_to_write};
+use crate::store::{
+    Bits, FrozenTable, Keyed, Pages, Slot, Table, Visit, Whole, make_room, prefetch, prefetch_to_write,
+};
 
 /// A pool's equity in millionths of its maintenance margin, and the pool. The worst sort first.
 pub type Rank = (i32, Pool);

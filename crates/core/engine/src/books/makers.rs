@@ -60,7 +60,9 @@ impl<'a> Makers<'a> {
                 for demand in demands {
                     let ((market, side), before) = (demand.book, orders.len());
                     let furthest = Price(if side == Side::Buy { 0 } else { u32::MAX });
-                    orders.extend(books.levels.orders(market, side, furthest).take(demand.orders + ORDERS_PER_TAKE));
+                    orders.extend(
+                        books.levels.orders(market, side, furthest).take(demand.orders + ORDERS_PER_TAKE),
+                    );
                     demand.orders = orders.len() - before;
                     books.levels.prefetch_unsorted(&books.orders, demand.book);
                 }

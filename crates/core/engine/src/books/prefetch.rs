@@ -73,8 +73,19 @@ pub struct Placing {
 
 impl Placing {
     #[inline(always)]
-    pub fn new(sender: SenderId, order @ &Order { account, market, side, price, .. }: &Order, hash: u32) -> Self {
-        Self { account, sender, market, level: level_id(market, side, price), hash, may_rest: may_rest(order) }
+    pub fn new(
+        sender: SenderId,
+        order @ &Order { account, market, side, price, .. }: &Order,
+        hash: u32,
+    ) -> Self {
+        Self {
+            account,
+            sender,
+            market,
+            level: level_id(market, side, price),
+            hash,
+            may_rest: may_rest(order),
+        }
     }
 }
 
@@ -209,7 +220,11 @@ impl Loader<'_> {
         let grants = self.access.grants();
         if step <= 2 {
             self.prefetch_grant_of(sender, account, usize::from(step) - 1);
-            self.books.stakes.prefetch_opening(self.accounts, (account, sender, market), usize::from(step) - 1);
+            self.books.stakes.prefetch_opening(
+                self.accounts,
+                (account, sender, market),
+                usize::from(step) - 1,
+            );
         } else if !grants.is_surely_unrestricted(account, sender) {
             guess(&grants.table, grants.table.hash((account, sender)));
         }

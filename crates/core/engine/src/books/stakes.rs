@@ -253,7 +253,12 @@ impl Stakes {
 
     /// Starts loading what the first order of a stake touches, in steps 0 and 1. Its cell of the index has been loaded.
     #[inline(always)]
-    pub fn prefetch_opening(&self, accounts: &Accounts, id @ (account, sender, market): StakeId, step: usize) {
+    pub fn prefetch_opening(
+        &self,
+        accounts: &Accounts,
+        id @ (account, sender, market): StakeId,
+        step: usize,
+    ) {
         if step == 0 {
             self.slab.prefetch_insertion(id);
         }

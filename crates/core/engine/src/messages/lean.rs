@@ -17,8 +17,8 @@ mod vet;
 
 use std::mem;
 
-use tidewater_types::{GatewayId, Key, SenderId};
 use tidewater_types::peer::Notice;
+use tidewater_types::{GatewayId, Key, SenderId};
 
 use self::decide::Decider;
 use self::scribe::Piece;

@@ -8,6 +8,9 @@
 
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
+use std::{mem, ptr};
+
+use tidewater_types::cache::prefetch_all;
 
 use super::{Bits, prefetch, prefetch_beyond};
 
@@ -18,8 +21,13 @@ pub struct Pages<T, const N: usize = 1024> {
     /// `None` for a page that is in `shared`. Every message reads dozens of items, so this is kept plain.
     own: Vec<Option<Page<T, N>>>,
     shared: Vec<Option<Shared<T, N>>>,
-    /// Where each page was when it was last shared. Only for prefetching.
-    addresses: Vec<usize>,
+    /// Where each page was when it was last shared, and the pointer to it. Only for prefetching.
+    addresses: Vec<[usize; 2]>,
+    /// Each item's place among its page's patches, as far as the last page that has had any. It lies apart from the pages, so
+    /// that all that a read needs can be loaded at once.
+    patch_of: Vec<u8>,
+    /// Each [`Frozen`] has a clone.
+    readers: Arc<()>,
     len: usize,
     /// `None` unless the pages are watched.
     overwritten: Option<(Bits, Overwritten<T>)>,
@@ -35,46 +43,32 @@ struct Shared<T, const N: usize> {
     base: Arc<Page<T, N>>,
     /// Items written since the page was shared.
     patches: Vec<T>,
-    /// Each item's place in `patches`. Empty until the first write.
-    patch_of: Vec<u8>,
     writes_left: u8,
 }
 
-impl<T, const N: usize> Shared<T, N> {
-    fn new(page: Page<T, N>, writes_left: u8) -> Self {
-        Self { base: Arc::new(page), patches: Vec::new(), patch_of: Vec::new(), writes_left }
-    }
-
-    fn get(&self, at: usize) -> &T {
-        match self.patch_of.get(at) {
-            None | Some(&UNPATCHED) => &self.base[at],
-            Some(&patch) => &self.patches[usize::from(patch)],
-        }
-    }
-}
-
 impl<T: Clone, const N: usize> Shared<T, N> {
-    fn is_worn(&self) -> bool {
-        self.writes_left == 0 || Arc::strong_count(&self.base) == 1
-    }
-
-    fn patch(&mut self, at: usize) -> &mut T {
-        self.writes_left -= 1;
-        self.patch_of.resize(N, UNPATCHED);
-        if self.patch_of[at] == UNPATCHED {
-            self.patch_of[at] = self.patches.len() as u8;
-            self.patches.push(self.base[at].clone());
-        }
-        &mut self.patches[usize::from(self.patch_of[at])]
-    }
-
-    /// Copies the page if a snapshot still has it.
-    fn into_page(self) -> Page<T, N> {
+    /// Copies the page if a snapshot still has it. `patch_of` is that of all pages, and forgets this one's patches.
+    fn into_page(self, number: usize, patch_of: &mut [u8]) -> Page<T, N> {
         let mut page = Arc::try_unwrap(self.base).unwrap_or_else(|base| boxed(base.to_vec()));
-        for (item, &patch) in page.iter_mut().zip(&self.patch_of).filter(|&(_, &patch)| patch != UNPATCHED) {
-            item.clone_from(&self.patches[usize::from(patch)]);
+        if !self.patches.is_empty() {
+            for (item, patch) in
+                page.iter_mut().zip(&mut patch_of[number * N..]).filter(|it| *it.1 != UNPATCHED)
+            {
+                item.clone_from(&self.patches[usize::from(mem::replace(patch, UNPATCHED))]);
+            }
         }
         page
+    }
+
+    fn patch(&mut self, place: usize, patch_of: &mut Vec<u8>) -> &mut T {
+        patch_of.resize(patch_of.len().max(place + 1), UNPATCHED);
+        if patch_of[place] == UNPATCHED {
+            patch_of[place] = self.patches.len() as u8;
+            self.patches.reserve_exact(self.writes_left.into());
+            self.patches.push(self.base[place % N].clone());
+        }
+        self.writes_left -= 1;
+        &mut self.patches[usize::from(patch_of[place])]
     }
 }
 
@@ -85,7 +79,8 @@ fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
 
 impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
-        Self { own: Vec::new(), shared: Vec::new(), addresses: Vec::new(), len: 0, overwritten: None }
+        let (own, shared, addresses, patch_of, readers) = Default::default();
+        Self { own, shared, addresses, patch_of, readers, len: 0, overwritten: None }
     }
 }
 
@@ -104,7 +99,12 @@ impl<T, const N: usize> Pages<T, N> {
 
     #[cold]
     fn get_shared(&self, place: u32) -> &T {
-        self.shared[place as usize / N].as_ref().expect("the page is shared").get(place as usize % N)
+        let Shared { base, patches, .. } =
+            self.shared[place as usize / N].as_ref().expect("the page is shared");
+        match self.patch_of.get(place as usize).filter(|_| !patches.is_empty()) {
+            None | Some(&UNPATCHED) => &base[place as usize % N],
+            Some(&patch) => &patches[usize::from(patch)],
+        }
     }
 
     #[inline(always)]
@@ -115,15 +115,24 @@ impl<T, const N: usize> Pages<T, N> {
     #[inline(always)]
     pub fn prefetch_by(&self, place: u32, prefetch: impl Fn(*const T)) {
         if let Some(own) = self.own.get(place as usize / N) {
-            let shared = || std::ptr::without_provenance(self.addresses[place as usize / N]);
-            let item =
-                own.as_ref().map_or_else(shared, |page| page.as_ptr()).wrapping_add(place as usize % N);
+            let page = own.as_ref().map_or_else(|| self.prefetch_way_to(place), |page| page.as_ptr());
+            let item = page.wrapping_add(place as usize % N);
             (0..size_of::<T>()).step_by(64).for_each(|at| prefetch(item.wrapping_byte_add(at)));
             // It may end in another cache line.
             if !size_of::<T>().is_power_of_two() {
                 prefetch(item.wrapping_add(1).wrapping_byte_sub(1));
             }
         }
+    }
+
+    /// For an item of a shared page. Returns where that page is.
+    #[cold]
+    fn prefetch_way_to(&self, place: u32) -> *const T {
+        let [page, pointer] = self.addresses[place as usize / N].map(ptr::without_provenance);
+        prefetch(pointer);
+        prefetch_all(&self.shared[place as usize / N]);
+        self.patch_of.get(place as usize).inspect(|&patch| prefetch(patch));
+        page
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
@@ -162,25 +171,29 @@ impl<T: Clone, const N: usize> Pages<T, N> {
         if self.overwritten.is_some() {
             return self.get_watched_mut(place);
         }
-        match self.shared[number].take_if(|shared| shared.is_worn()) {
-            Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
-            None => self.shared[number].as_mut().expect("the page is shared").patch(at),
+        let is_unread = Arc::strong_count(&self.readers) == 1;
+        match self.shared[number].take_if(|it| it.writes_left == 0 || is_unread) {
+            Some(worn) => &mut self.own[number].insert(worn.into_page(number, &mut self.patch_of))[at],
+            None => {
+                let shared = self.shared[number].as_mut().expect("the page is shared");
+                shared.patch(place as usize, &mut self.patch_of)
+            }
         }
     }
 
     fn get_watched_mut(&mut self, place: u32) -> &mut T {
         let (number, at) = (place as usize / N, place as usize % N);
-        let needs_a_page =
-            |it: &mut Shared<T, N>| it.writes_left == 0 || it.is_worn() && !it.patches.is_empty();
+        let needs_a_page = |it: &mut Shared<T, N>| {
+            it.writes_left == 0 || Arc::strong_count(&it.base) == 1 && !it.patches.is_empty()
+        };
         if let Some(worn) = self.shared[number].take_if(needs_a_page) {
-            let page = worn.into_page();
-            self.addresses[number] = page.as_ptr().addr();
-            self.shared[number] = Some(Shared::new(page, u8::MAX));
+            let page = worn.into_page(number, &mut self.patch_of);
+            self.put_shared(number, page, u8::MAX);
         }
         let shared = self.shared[number].as_mut().expect("the page is shared");
         let item = match Arc::strong_count(&shared.base) == 1 && shared.patches.is_empty() {
             true => &mut Arc::get_mut(&mut shared.base).expect("no snapshot has the page")[at],
-            false => shared.patch(at),
+            false => shared.patch(place as usize, &mut self.patch_of),
         };
         let (written, overwritten) = self.overwritten.as_mut().expect("it is watched");
         if !written.contains(place) {
@@ -190,23 +203,30 @@ impl<T: Clone, const N: usize> Pages<T, N> {
         item
     }
 
+    fn put_shared(&mut self, number: usize, page: Page<T, N>, writes_left: u8) {
+        let base = Arc::new(page);
+        self.addresses[number] = [base[..].as_ptr().addr(), Arc::as_ptr(&base).addr()];
+        self.shared[number] = Some(Shared { base, patches: Vec::new(), writes_left });
+    }
+
     /// Returns the page with all its patches.
     fn share(&mut self, number: usize) -> Arc<Page<T, N>> {
         self.shared.resize_with(self.own.len(), || None);
-        self.addresses.resize(self.own.len(), 0);
+        self.addresses.resize(self.own.len(), [0; 2]);
         let (own, shared) = (&mut self.own[number], &mut self.shared[number]);
         let patched = shared.take_if(|shared| !shared.patches.is_empty());
-        if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
-            self.addresses[number] = page.as_ptr().addr();
+        if let Some(page) = own.take().or_else(|| patched.map(|it| it.into_page(number, &mut self.patch_of)))
+        {
             // An odd step visits every value of a byte.
-            *shared = Some(Shared::new(page, (number * 159) as u8));
+            self.put_shared(number, page, (number * 159) as u8);
         }
-        Arc::clone(&shared.as_ref().expect("the page is shared").base)
+        Arc::clone(&self.shared[number].as_ref().expect("the page is shared").base)
     }
 
     /// The items as they are now, at a cost per page rather than per item.
     pub fn freeze(&mut self) -> Frozen<T, N> {
-        Frozen { pages: (0..self.own.len()).map(|number| self.share(number)).collect(), len: self.len }
+        let pages = (0..self.own.len()).map(|number| self.share(number)).collect();
+        Frozen { pages, len: self.len, _reader: self.readers.clone() }
     }
 
     /// Begins to note what is overwritten from now on, or ends that.
@@ -246,6 +266,7 @@ impl<T: Clone, const N: usize> IndexMut<u32> for Pages<T, N> {
 pub struct Frozen<T, const N: usize = 1024> {
     pages: Vec<Arc<Page<T, N>>>,
     len: usize,
+    _reader: Arc<()>,
 }
 
 impl<T, const N: usize> Frozen<T, N> {

@@ -1,6 +1,7 @@
 //! What a gateway was told of its recent keys, or would have been, and no look-up in the engine finds.
 //!
-//! Gateways ask when executors are slow, so an answer costs the same however much is kept.
+//! Gateways ask when executors are slow, so no answer searches what is kept. But most executors are never asked by
+//! most gateways, so an item is indexed only by the first answer after it.
 
 use std::{iter, mem};
 
@@ -16,8 +17,9 @@ const KEPT_MS: u64 = ANSWER_TIMEOUT_US / 1_000 + 1_000;
 const MOST_PER_KEY: usize = 128;
 
 struct Generation<T> {
-    /// Each with the place of the one before it that has its key.
-    items: Vec<(T, Option<u32>)>,
+    items: Vec<((SenderId, Key), T)>,
+    /// For each that is indexed, the place of the one before it that has its key.
+    before: Vec<Option<u32>>,
     /// The place of each key's last item, and the first link on which the key has not been asked for.
     newest: HashMap<(SenderId, Key), (u32, u32)>,
 }
@@ -32,7 +34,7 @@ pub struct Kept<T> {
 
 impl<T> Default for Kept<T> {
     fn default() -> Self {
-        let empty = |()| Generation { items: Vec::new(), newest: HashMap::default() };
+        let empty = |()| Generation { items: Vec::new(), before: Vec::new(), newest: HashMap::default() };
         Self { generations: [(); 2].map(empty), turned: 0, link: 0 }
     }
 }
@@ -43,11 +45,11 @@ impl<T: Copy> Kept<T> {
         if young.items.len() == LEAST_KEPT || time > self.turned + KEPT_MS {
             mem::swap(young, old);
             young.items.clear();
+            young.before.clear();
             young.newest.clear();
             self.turned = time;
         }
-        let before = young.newest.insert(name, (young.items.len() as u32, 0)).map(|it| it.0);
-        young.items.push((item, before));
+        young.items.push((name, item));
     }
 
     /// What was told on it may be lost.
@@ -58,14 +60,17 @@ impl<T: Copy> Kept<T> {
     /// The items of these keys, unless this link has had them as an answer. Those of one key keep their order.
     pub fn answer(&mut self, names: &[(SenderId, Key)]) -> Vec<T> {
         let mut found = Vec::new();
-        for Generation { items, newest } in &mut self.generations {
+        for Generation { items, before, newest } in &mut self.generations {
+            for (place, &(name, _)) in items.iter().enumerate().skip(before.len()) {
+                before.push(newest.insert(name, (place as u32, 0)).map(|it| it.0));
+            }
             for name in names.iter().rev() {
                 let Some((last, link)) = newest.get_mut(name).filter(|it| it.1 <= self.link) else {
                     continue;
                 };
                 *link = self.link + 1;
-                let places = iter::successors(Some(*last), |&place| items[place as usize].1);
-                found.extend(places.take(MOST_PER_KEY).map(|place| items[place as usize].0));
+                let places = iter::successors(Some(*last), |&place| before[place as usize]);
+                found.extend(places.take(MOST_PER_KEY).map(|place| items[place as usize].1));
             }
         }
         found.reverse();

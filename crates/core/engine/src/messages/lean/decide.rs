@@ -66,10 +66,14 @@ impl<'a> Decider<'a> {
     fn load(&self, entries: &[Vetted], guesses: &mut [Slot]) {
         let Desk { keys, clock, shares, access, .. } = &self.desk;
         (0..size_of_val(entries)).step_by(64).for_each(|at| prefetch(entries.as_ptr().wrapping_byte_add(at)));
-        let judged = &PerEntry::from_iter(entries.iter().take_while(|_| shares.ledger.is_awake()).map(|it| {
-            let of_order = select_unpredictable(it.is_post_only, Class::Make, Class::Take);
-            (it.plain.sender(), select_unpredictable(it.plain.kind == PlainKind::Cancel, Class::Cancel, of_order))
-        }));
+        let judged =
+            &PerEntry::from_iter(entries.iter().take_while(|_| shares.ledger.is_awake()).map(|it| {
+                let of_order = select_unpredictable(it.is_post_only, Class::Make, Class::Take);
+                (
+                    it.plain.sender(),
+                    select_unpredictable(it.plain.kind == PlainKind::Cancel, Class::Cancel, of_order),
+                )
+            }));
         let load_shares = |stage| {
             judged.iter().for_each(|&(sender, class)| prefetch_share((shares, access), sender, class, stage));
         };

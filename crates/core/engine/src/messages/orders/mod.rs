@@ -106,7 +106,12 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn check_unstopped(&self, order: &Incoming, claim: Claim, ticket: Option<Ticket>) -> Result<(), Rejection> {
+    fn check_unstopped(
+        &self,
+        order: &Incoming,
+        claim: Claim,
+        ticket: Option<Ticket>,
+    ) -> Result<(), Rejection> {
         let (name, &Order { account, market, .. }, now) = (order.name, order.terms, self.clock.now());
         claim.veto.map_or(Ok(()), Err)?;
         self.check_uncancelled(Candidate { ticket, ..claim.candidate(name, account, market) })?;
