@@ -4,6 +4,8 @@
 //! could have while every market stays within its bounds, which lasts until one leaves them. A check that
 //! passes with that figure passes with the exact one, and one that fails is made again, so it decides nothing.
 
+use std::hint::select_unpredictable;
+
 use super::account::{Position, Standing};
 use crate::markets::Markets;
 
@@ -87,9 +89,9 @@ impl MarginCache {
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, position: &Position, lots: i64) {
         let terms = markets.terms(position.market);
-        if self.version == markets.version() {
-            self.standing.initial += i128::from(lots) * i128::from(terms.initial);
-        }
+        // Which accounts have been appraised since the last price is nothing that a processor could predict.
+        let counted = select_unpredictable(self.version == markets.version(), lots, 0);
+        self.standing.initial += i128::from(counted) * i128::from(terms.initial);
         match lots.checked_mul(terms.bounds.most_margin).and_then(|more| self.least_free.checked_sub(more)) {
             Some(left) => self.least_free = left,
             None => self.add_free(i128::from(-lots) * i128::from(terms.bounds.most_margin)),

@@ -133,10 +133,10 @@ impl OrderRows<'_> {
         hashes.iter().for_each(|&hash| self.orders.prefetch_index(hash));
     }
 
-    /// Then starts loading their orders, and returns where each most likely is, or `NONE`.
+    /// Then starts loading their orders, and lists where each most likely is, or `NONE`.
     #[inline(always)]
-    pub fn guess_each(&self, hashes: &[u32]) -> PerEntry<Slot> {
-        guess_each(self.orders, hashes)
+    pub fn guess_each(&self, hashes: &[u32], slots: &mut PerEntry<Slot>) {
+        guess_each(self.orders, hashes, slots);
     }
 
     /// Starts loading what a `put` with each of these hashes will touch.
@@ -216,23 +216,21 @@ impl Books {
 
 // Each pass over a piece loads what a later one reads. Misses overlap best where little else lies between them.
 
-/// Starts loading the cells of the index for these ids, and returns their hashes.
+/// Starts loading the cells of the index for these ids, and lists their hashes.
 #[inline(always)]
-fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>) -> PerEntry<u32> {
-    let hashes = PerEntry::from_iter(ids.map(|id| slab.hash(id)));
+fn look_up_each<T: Keyed>(slab: &Slab<T>, ids: impl Iterator<Item = T::Id>, hashes: &mut PerEntry<u32>) {
+    hashes.extend(ids.map(|id| slab.hash(id)));
     hashes.iter().for_each(|&hash| slab.prefetch_index(hash));
-    hashes
 }
 
-/// Then starts loading the rows that most likely have them, and returns their slots or `NONE`.
+/// Then starts loading the rows that most likely have them, and lists their slots or `NONE`.
 #[inline(always)]
-fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32]) -> PerEntry<Slot> {
-    let mut slots = PerEntry::from_iter(hashes.iter().map(|&hash| slab.glance(hash)));
+fn guess_each<T: Keyed>(slab: &Slab<T>, hashes: &[u32], slots: &mut PerEntry<Slot>) {
+    slots.extend(hashes.iter().map(|&hash| slab.glance(hash)));
     slots.iter().for_each(|&slot| slab.prefetch_row(slot));
     for (slot, &hash) in slots.iter_mut().zip(hashes).filter(|it| *it.0 == NONE) {
         *slot = guess(slab, hash);
     }
-    slots
 }
 
 impl Stakes {
@@ -240,13 +238,14 @@ impl Stakes {
     #[inline(never)]
     fn follow(&mut self, (accounts, markets): (&mut Accounts, &Markets), moves: &Moves, staked: &mut Staked) {
         let Moves { joined, slots, left } = moves;
-        let hashes = &look_up_each(&self.slab, joined.iter().map(Resting::stake_id));
+        let (hashes, guesses, new) = (&mut PerEntry::new(), &mut PerEntry::new(), &mut PerEntry::new());
+        look_up_each(&self.slab, joined.iter().map(Resting::stake_id), hashes);
         for order in left {
             self.slab.prefetch_row(order.stake());
             accounts.positions().prefetch_row(order.position());
         }
-        let guesses = &guess_each(&self.slab, hashes);
-        let new = &PerEntry::from_iter(joined.iter().zip(guesses).filter(|it| *it.1 == NONE).map(|it| it.0));
+        guess_each(&self.slab, hashes, guesses);
+        new.extend(joined.iter().zip(&*guesses).filter(|it| *it.1 == NONE).map(|it| it.0));
         new.iter().for_each(|order| self.prefetch_opening(accounts, order.stake_id(), 0));
         for order in left.iter().chain(joined) {
             self.prefetch_counts_by(order.account, order.sender, prefetch_to_write);
@@ -265,7 +264,7 @@ impl Stakes {
             staked.loose.extend(self.remove(order).then_some(order.stake()));
             accounts.expose(markets, order.position(), order.side, -i64::from(order.remaining.0));
         }
-        for ((order, &slot), &guess) in joined.iter().zip(slots).zip(guesses) {
+        for ((order, &slot), &guess) in joined.iter().zip(slots).zip(&*guesses) {
             let found = self.slab.find_near(order.stake_id(), guess).map(|(at, stake)| (at, stake.position));
             let (stake, mut position) = found.unwrap_or_else(|| (self.open(order.stake_id()), NONE));
             if accounts.positions().get(position).is_none_or(|it| it.id() != (order.account, order.market)) {
@@ -286,14 +285,15 @@ impl Levels {
     #[inline(never)]
     fn follow(&mut self, Moves { joined, slots, left }: &Moves, Queued(queued): &mut Queued) {
         let ids = joined.iter().map(|it| level_id(it.market, it.side, it.price));
-        let hashes = &look_up_each(&self.slab, ids);
+        let (hashes, guesses) = (&mut PerEntry::new(), &mut PerEntry::new());
+        look_up_each(&self.slab, ids, hashes);
         left.iter().for_each(|order| self.prefetch_removal(order));
-        let guesses = &guess_each(&self.slab, hashes);
+        guess_each(&self.slab, hashes, guesses);
         let guessed = guesses.iter().filter_map(|&guess| self.slab.get(guess));
         guessed.for_each(|level| self.queues.prefetch_end(level.orders));
 
         left.iter().for_each(|order| self.remove(order));
-        let each = joined.iter().zip(slots).zip(guesses);
+        let each = joined.iter().zip(slots).zip(&*guesses);
         queued.extend(each.map(|((order, &slot), &guess)| (slot, self.add(order, slot, guess))));
     }
 }

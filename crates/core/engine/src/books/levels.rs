@@ -60,6 +60,7 @@ pub struct Level {
     unsorted: u32,
     /// It is in `Levels::changed`.
     changed: bool,
+    has_had_stragglers: bool,
 }
 
 const _: () = assert!(size_of::<Level>() == 64);
@@ -168,7 +169,7 @@ impl Levels {
     #[inline]
     fn stragglers(&self, level: &Level) -> impl Iterator<Item = (Priority, Slot)> {
         let range = (level.id, Priority(0))..=(level.id, Priority(u64::MAX));
-        let mut found = (!self.stragglers.is_empty()).then(|| self.stragglers.range(range));
+        let mut found = level.has_had_stragglers.then(|| self.stragglers.range(range));
         iter::from_fn(move || found.as_mut()?.next()).map(|(&(_, priority), &slot)| (priority, slot))
     }
 
@@ -196,6 +197,7 @@ impl Levels {
             if Some(priority) < unmoved {
                 self.queues.leave(&mut level.orders, place);
                 self.stragglers.insert((level.id, priority), slot);
+                level.has_had_stragglers = true;
                 orders.derived_mut(slot).move_to(QueuePlace::APART);
             } else if slot != before {
                 self.queues.set_place(place, slot);
@@ -340,6 +342,7 @@ impl Levels {
             unsorted_from: IN_ORDER,
             unsorted: 0,
             changed: false,
+            has_had_stragglers: false,
         });
         self.set_rung(id, Some(slot));
         slot
@@ -366,16 +369,19 @@ impl Levels {
     pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
         self.changed.sort_unstable_by_key(|&(id, _)| id);
         self.changed.dedup_by_key(|&mut (id, _)| id);
-        self.changed.iter().for_each(|&(_, slot)| self.slab.prefetch_row(slot));
-        self.changed.drain(..).map(|(id, slot)| {
-            let is_unmoved = self.slab.get(slot).is_some_and(|level| level.id == id);
-            let size = is_unmoved.then_some(slot).or_else(|| self.slab.find(id)).map_or(0, |slot| {
-                let level = &mut self.slab[slot];
+        self.changed.iter().take(LOADED_AHEAD).for_each(|&(_, slot)| self.slab.prefetch_row(slot));
+        let (mut changed, slab) = (self.changed.drain(..), &mut self.slab);
+        iter::from_fn(move || {
+            changed.as_slice().get(LOADED_AHEAD).inspect(|&&(_, slot)| slab.prefetch_row(slot));
+            let (id, slot) = changed.next()?;
+            let is_unmoved = slab.get(slot).is_some_and(|level| level.id == id);
+            let size = is_unmoved.then_some(slot).or_else(|| slab.find(id)).map_or(0, |slot| {
+                let level = &mut slab[slot];
                 level.changed = false;
                 level.lots
             });
             let (market, side, price) = id.parts();
-            Record::Level { market, side, price, size }
+            Some(Record::Level { market, side, price, size })
         })
     }
 }

@@ -14,9 +14,11 @@ const MOST_ROWS: usize = 1 << ROW_BITS;
 const LEAST_ROWS: usize = sized(64, 2);
 /// Of eight cells. At this load one group in fourteen overflows.
 const ROWS_PER_GROUP: usize = 5;
-/// How much larger each table is than the one before. A burst brings twenty times the usual keys, and each
+/// How much larger each table is than the one before. A burst brings sixty times the usual keys, and each
 /// table that a bucket has costs each of them a cache miss.
-const GROWTH: usize = 16;
+const GROWTH: usize = 64;
+/// Beyond this a table only doubles. It holds a burst of six million a second.
+const BURST_ROWS: usize = 200_000;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]
@@ -128,7 +130,8 @@ impl KeyIndex {
     #[cold]
     fn add_table(&mut self) {
         let Table { first, end, .. } = self.newest;
-        let larger = Table::new(end, GROWTH * (end - first) as usize);
+        let rows = (end - first) as usize;
+        let larger = Table::new(end, BURST_ROWS.clamp(2 * rows, GROWTH * rows));
         self.full.push(std::mem::replace(&mut self.newest, larger));
     }
 }

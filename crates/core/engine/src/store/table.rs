@@ -5,7 +5,7 @@ use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
-use xxhash_rust::xxh3::xxh3_128;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use super::{Address, Frozen, Keyed, NONE, Pages, Sighting, Slab, Slot, or_hash_of};
 
@@ -33,7 +33,7 @@ pub trait Extended: Row {
     fn derived_mut(&mut self) -> &mut Self::Derived;
 }
 
-/// The sum of the XXH3-128 hashes of a set of values. It does not depend on their order, and a change
+/// The sum of the XXH3 hashes of a set of values. It does not depend on their order, and a change
 /// costs two hashes. It detects faults; it would not withstand a replica that lies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
 pub struct Sum(u128);
@@ -45,10 +45,11 @@ impl Sum {
     }
 
     /// For the rows that every message changes. Whole words go from registers to the hash, where the
-    /// small fields of an encoding would stall the processor on their way through memory.
+    /// small fields of an encoding would stall the processor on their way through memory. It has 64 bits,
+    /// which take a third of the instructions of 128.
     #[inline(always)]
     pub fn of_words<const N: usize>(words: [u64; N]) -> Self {
-        Self(xxh3_128(words.map(u64::to_le_bytes).as_flattened()))
+        Self(xxh3_64(words.map(u64::to_le_bytes).as_flattened()).into())
     }
 
     #[inline(always)]

@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "807e4759402ae2877f0918d863896722ef9125850a6124122b4439eeb5030896"
+        "39a592ff4d3c0bcdf04b373ab6b144ceeeec14a5f2cbbd9b26e73baccf803dd6"
     );
 }
 

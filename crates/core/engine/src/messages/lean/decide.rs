@@ -12,7 +12,7 @@ use super::scribe::{Deed, Ending, Piece};
 use super::since::Since;
 use super::vet::{Places, Vetted};
 use crate::books::{Location, OrderRows, Priority, Resting};
-use crate::crew::PerEntry;
+use crate::crew::{MOST_IN_PIECE, PerEntry};
 use crate::keys::Probe;
 use crate::messages::cancels::cancelled;
 use crate::messages::claim::{Claim, Phase};
@@ -42,7 +42,7 @@ impl<'a> Decider<'a> {
         if Bug::RunWhatWasRefused.is_planted() {
             return Piece::default();
         }
-        let guesses = &mut PerEntry::from_iter(entries.iter().map(|_| NONE));
+        let guesses = &mut [NONE; MOST_IN_PIECE];
         self.load(entries, guesses);
         self.piece = spare;
         self.piece.begin(entries.len());
@@ -66,31 +66,32 @@ impl<'a> Decider<'a> {
     fn load(&self, entries: &[Vetted], guesses: &mut [Slot]) {
         let Desk { keys, clock, shares, access, .. } = &self.desk;
         (0..size_of_val(entries)).step_by(64).for_each(|at| prefetch(entries.as_ptr().wrapping_byte_add(at)));
-        let judged =
-            &PerEntry::from_iter(entries.iter().take_while(|_| shares.ledger.is_awake()).map(|it| {
-                let of_order = select_unpredictable(it.is_post_only, Class::Make, Class::Take);
-                (
-                    it.plain.sender(),
-                    select_unpredictable(it.plain.kind == PlainKind::Cancel, Class::Cancel, of_order),
-                )
-            }));
+        let judged = &mut PerEntry::new();
+        judged.extend(entries.iter().take_while(|_| shares.ledger.is_awake()).map(|it| {
+            let of_order = select_unpredictable(it.is_post_only, Class::Make, Class::Take);
+            (
+                it.plain.sender(),
+                select_unpredictable(it.plain.kind == PlainKind::Cancel, Class::Cancel, of_order),
+            )
+        }));
         let load_shares = |stage| {
             judged.iter().for_each(|&(sender, class)| prefetch_share((shares, access), sender, class, stage));
         };
         load_shares(0);
         let own = |entry: &Vetted| Probe::new(entry.plain.key(), entry.hash);
         let naming = Places::of(entries, |entry| entry.plain.kind != PlainKind::Place);
-        let hashes = &PerEntry::from_iter(naming.iter().map(|at| entries[at].old_hash));
+        let (hashes, found) = (&mut PerEntry::new(), &mut PerEntry::new());
+        hashes.extend(naming.iter().map(|at| entries[at].old_hash));
         self.rows.prefetch_look_ups(hashes);
         keys.prefetch_each(entries.iter().map(own));
         load_shares(1);
-        let found = &self.rows.guess_each(hashes);
+        self.rows.guess_each(hashes, found);
         let placing = Places::of(entries, |entry| entry.is_post_only);
         self.rows.prefetch_puts(placing.iter().map(|at| entries[at].hash));
 
         // An order that is not resting is looked for among the keys, as is a key that may be a retry.
         let mut sought = PerEntry::new();
-        for (at, &slot) in naming.iter().zip(found) {
+        for (at, &slot) in naming.iter().zip(&*found) {
             guesses[at] = slot;
             if slot == NONE {
                 sought.push(Probe::new(entries[at].plain.named(), entries[at].old_hash));

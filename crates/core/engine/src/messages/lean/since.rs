@@ -2,7 +2,9 @@
 //!
 //! Nothing is given back for an order that leaves, which can only send a later one through the full rules.
 
-use tidewater_types::{MarketId, Order, Price, Side};
+use std::hint::select_unpredictable;
+
+use tidewater_types::{Order, Price, Side};
 
 use super::vet::Vetted;
 use crate::books::{Books, OrderRows, Part};
@@ -12,48 +14,42 @@ use crate::store::{NONE, Slot};
 
 const CELLS: usize = sized(4096, 4);
 
-/// One market's book.
-#[derive(Clone, Default)]
-struct Fronts {
-    /// By side: the best price that an order of the wave has rested at, and where that order was.
-    best: [Option<(Price, Slot)>; 2],
-    /// Those count the older orders too.
-    is_whole: bool,
+/// The best order that has rested on one side of a book.
+#[derive(Clone, Copy, Default)]
+struct Front {
+    /// See [`merit`]. It is 0 if there is no order.
+    merit: u32,
+    /// Where the order was.
+    slot: Slot,
+}
+
+/// It is the greater, the better the price is for its side. No order that rests has a price of 0, or this.
+#[inline(always)]
+fn merit(side: Side, Price(price): Price) -> u32 {
+    select_unpredictable(side == Side::Buy, price, price.wrapping_neg())
 }
 
 #[derive(Default)]
 pub struct Since {
     /// Accounts that share a cell have their parts added up, which seldom makes a whole.
     taken: Vec<Part>,
-    /// By market: where it is in `fronts`. Those that the wave has yet to touch share the first, which stays blank.
-    places: Vec<u16>,
-    fronts: Vec<Fronts>,
+    /// Of the wave's orders, by market and side.
+    fronts: Vec<[Front; 2]>,
+    /// By market: those count the older orders too.
+    is_whole: Vec<bool>,
+}
+
+fn blank<T: Clone + Default>(list: &mut Vec<T>, len: usize) {
+    list.clear();
+    list.resize(len, T::default());
 }
 
 impl Since {
     /// For a new wave.
     pub fn begin(&mut self, markets: usize) {
-        let Self { taken, places, fronts } = self;
-        taken.clear();
-        taken.resize(CELLS, Part::default());
-        places.clear();
-        places.resize(markets, 0);
-        fronts.resize(1, Fronts::default());
-    }
-
-    #[inline(always)]
-    fn fronts(&self, market: MarketId) -> &Fronts {
-        &self.fronts[usize::from(self.places[usize::from(market.0)])]
-    }
-
-    #[inline(always)]
-    fn fronts_mut(&mut self, market: MarketId) -> &mut Fronts {
-        let place = &mut self.places[usize::from(market.0)];
-        if *place == 0 {
-            *place = self.fronts.len() as u16;
-            self.fronts.push(Fronts::default());
-        }
-        &mut self.fronts[usize::from(*place)]
+        blank(&mut self.taken, CELLS);
+        blank(&mut self.fronts, markets);
+        blank(&mut self.is_whole, markets);
     }
 
     /// Counts a post-only order as resting, and says whether it then passes every check but that against the book.
@@ -68,16 +64,16 @@ impl Since {
     #[inline(always)]
     pub fn is_clear(&self, entry: &Vetted) -> bool {
         let Order { market, side, price, .. } = entry.plain.order();
-        let Fronts { best, is_whole } = self.fronts(market);
-        (entry.obstacle == NONE || *is_whole)
-            && !best[side.opposite() as usize].is_some_and(|(best, _)| reaches(side, price, best))
+        let (market, other) = (usize::from(market.0), side.opposite());
+        (entry.obstacle == NONE || self.is_whole[market])
+            && self.fronts[market][other as usize].merit < merit(other, price)
     }
 
     /// Whether it is sure to meet one.
     pub fn is_blocked(&self, entry: &Vetted, replaced: Slot, rows: &OrderRows) -> bool {
         let Order { market, side, price, .. } = entry.plain.order();
-        let best = self.fronts(market).best[side.opposite() as usize];
-        let slots = best.map(|it| it.1).into_iter().chain([entry.obstacle]);
+        let slots =
+            [self.fronts[usize::from(market.0)][side.opposite() as usize].slot, entry.obstacle].into_iter();
         // The order that it replaces leaves first.
         let mut orders = slots.filter(|&slot| slot != replaced).filter_map(|slot| rows.alive(slot));
         orders.any(|it| it.market == market && it.side != side && reaches(side, price, it.price))
@@ -85,10 +81,11 @@ impl Since {
 
     #[inline(always)]
     pub fn note_resting(&mut self, &Order { market, side, price, .. }: &Order, slot: Slot) {
-        let best = &mut self.fronts_mut(market).best[side as usize];
-        if best.is_none_or(|(best, _)| reaches(side, price, best)) {
-            *best = Some((price, slot));
-        }
+        let (best, new) = (
+            &mut self.fronts[usize::from(market.0)][side as usize],
+            Front { merit: merit(side, price), slot },
+        );
+        *best = select_unpredictable(new.merit >= best.merit, new, *best);
     }
 
     /// Call for each entry that has gone the long way.
@@ -96,8 +93,12 @@ impl Since {
         if entry.is_authorised {
             self.take_room(entry);
             let market = entry.plain.order().market;
-            let best = [Side::Buy, Side::Sell].map(|side| books.front(market, side));
-            *self.fronts_mut(market) = Fronts { best, is_whole: true };
+            self.is_whole[usize::from(market.0)] = true;
+            self.fronts[usize::from(market.0)] = [Side::Buy, Side::Sell].map(|side| {
+                let best =
+                    books.front(market, side).map(|(price, slot)| Front { merit: merit(side, price), slot });
+                best.unwrap_or_default()
+            });
         }
     }
 }
