@@ -109,6 +109,9 @@ impl Chain {
     fn balance(&mut self, change: &BalanceChange) {
         self.money.book(change, &mut self.found);
         self.isolated.book(change, &mut self.found);
+        if change.cause == Cause::Penalty {
+            self.stops.penalise(change.account, &mut self.found);
+        }
     }
 
     fn fill(&mut self, fill: &Fill) {
@@ -128,7 +131,7 @@ impl Chain {
         if let Some(maker) = &fill.maker.order {
             self.books.fill(maker.name(), fill, found);
             if fill.taker.order.is_none() {
-                self.stops.before_liquidating(fill, &self.marks, found);
+                self.stops.before_liquidating(fill, &self.marks);
             }
             self.stops.trade(maker.name(), fill.market);
         }

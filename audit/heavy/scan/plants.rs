@@ -159,6 +159,36 @@ const IN_BLOCKS: &[InBlocks] = &[
     },
     Plant {
         check: "stop_missed",
+        what: "a position is liquidated while its stop waits",
+        spoil: |records, _, _| {
+            let Fill { market, taker_side: side, taker: Party { account, .. }, .. } =
+                first!(records, Record::Fill(it) => { it.taker.order = None; it.clone() })?;
+            let price = if side == Side::Sell { Price::MAX } else { 1 };
+            let trigger =
+                Trigger { kind: TriggerKind::Stop, price, entry: None, pair: None, whole_position: true };
+            let (time_in_force, self_trade) = (TimeInForce::Market, SelfTrade::CancelResting);
+            let order = Order {
+                account,
+                market,
+                side,
+                time_in_force,
+                reduce_only: true,
+                self_trade,
+                price: 1,
+                size: 0,
+            };
+            let stop = Stop { order, trigger, replaces: None, deadline: None, label: None, expires: None };
+            records.push(Record::Balance(BalanceChange {
+                account,
+                amount: -1,
+                balance: 0,
+                cause: Cause::Penalty,
+            }));
+            forge(records, 0, Action::PlaceStop(stop), Effect::Done)
+        },
+    },
+    Plant {
+        check: "stop_missed",
         what: "stops do not fire",
         spoil: |records, _, chain| {
             let is_it = |it: &Record| {

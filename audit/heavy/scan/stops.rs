@@ -29,6 +29,8 @@ pub struct Stops {
     traded: Table<Name, ()>,
     /// The markets in which an order has filled in this block, so that stops could fire there.
     trading: Table<MarketId, ()>,
+    /// The accounts that this block has liquidated at a price that one of their stops would have taken.
+    passed_over: Table<AccountId, String>,
 }
 
 impl Waiting {
@@ -124,7 +126,7 @@ impl Stops {
         }
     }
 
-    pub fn before_liquidating(&self, fill: &Fill, marks: &[Mark], found: &mut Findings) {
+    pub fn before_liquidating(&mut self, fill: &Fill, marks: &[Mark]) {
         for (name, waiting) in &self.waiting {
             let Order { account, market, ref side, .. } = waiting.stop.order;
             let would_fill =
@@ -133,11 +135,20 @@ impl Stops {
                 == (fill.taker.account, fill.market, &fill.taker_side)
                 && waiting.is_due(name.0, &self.traded, marks)
                 && waiting.closing(0, marks).is_some_and(would_fill);
-            found.require(!is_passed_over, "stop_missed", || format!("{fill:?} came before {waiting:?}"));
+            if is_passed_over {
+                self.passed_over.insert(account, format!("{fill:?} came before {waiting:?}"));
+            }
         }
     }
 
+    /// A bankrupt account's margin allows its stops nothing. A penalty shows that it was solvent.
+    pub fn penalise(&self, account: AccountId, found: &mut Findings) {
+        let how = self.passed_over.get(&account);
+        found.require(how.is_none(), "stop_missed", || format!("{how:?}"));
+    }
+
     pub fn seal(&mut self, books: &Books, marks: &[Mark], money: &Ledgers, now: Time, found: &mut Findings) {
+        self.passed_over.clear();
         let trading = std::mem::take(&mut self.trading);
         for (name, waiting) in &mut self.waiting {
             let Order { account, market, reduce_only, ref side, .. } = waiting.stop.order;
