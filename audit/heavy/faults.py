@@ -70,6 +70,7 @@ class MoreFaults(Faults):
     async def upgrade_cold(self, binary: Path) -> None:
         """An earlier release is killed under load, and this one starts on its folders."""
         self._venue.binary = binary
+        self._venue.shorten_spans()
         await self.cold_start()
         await self.remember_disks()
 
@@ -128,7 +129,6 @@ async def fail_relays(venue: Continent, recorder: Recorder, random: Random) -> N
 
 
 async def fail_store(venue: Continent, recorder: Recorder, random: Random) -> None:
-    assert venue.store
     await asyncio.sleep(random.uniform(5, 15))
     way, span_s = random.choice(["kill", "pause"]), random.choice([0.5, 3, 8])
     recorder.write("store failed", way=way, span_s=span_s)

@@ -48,7 +48,7 @@ class Run:
     def __init__(self, builds: Builds, folder: Path, scene: Scene, seed: int) -> None:
         self._builds, self._folder, self._scene, self._seed = builds, folder, scene, seed
         self._first = (scene.name == "upgrade" and builds.previous) or builds.tested
-        self._venue = Continent(self._first, folder, scene)
+        self._venue = Continent(self._first, folder, scene, self._first != builds.tested)
         self._recorder = Recorder(folder / "record.jsonl")
         self._processes = ProcessPoolExecutor(9, multiprocessing.get_context("spawn"))
         self._group = asyncio.TaskGroup()
@@ -70,8 +70,7 @@ class Run:
                 self._last.write_text("0")
                 self._venue.stop()
                 self._processes.shutdown()
-                if self._venue.store:
-                    asyncio.run(self._venue.store.kill())
+                asyncio.run(self._venue.store.kill())
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         self._tasks.append(self._group.create_task(work))
@@ -211,7 +210,7 @@ class Run:
 
     async def _beside(self, fail: Callable[[Continent, Recorder, Random], Awaitable[None]]) -> None:
         random = self._random(fail.__name__)
-        while self._scene.has_relays_and_store and time.time() < self._end_s - 25:
+        while time.time() < self._end_s - 25:
             await fail(self._venue, self._recorder, random)
 
     async def _trade(self, faults: MoreFaults) -> None:
@@ -224,7 +223,10 @@ class Run:
         load.append(self._spawn(self._speculators.run(PLAYS_PER_S)))
         load.append(self._spawn(readers.pry(self._stranger, self._cast, self._random("pry"))))
         await asyncio.sleep(5)
-        beside = [self._spawn(self._beside(fail)) for fail in (fail_relays, fail_store)]
+        beside = [
+            self._spawn(self._beside(fail))
+            for fail in [fail_store] + [fail_relays] * bool(self._venue.relays)
+        ]
         rests = self._random("rests")
         for fault in itertools.takewhile(
             lambda _: time.time() < self._end_s - 6, self._script(faults)
@@ -274,10 +276,9 @@ class Run:
             self._recorder.write("served", gateway=gateway, reached=reached, asked=heights.stop)
 
     async def _verify(self) -> None:
-        """Replays the follower's archive, and the store's or else a replica's."""
+        """Replays the follower's archive, and the store's."""
         self._venue.stop()
         store, nodes = self._venue.store, self._folder / "nodes"
-        other = store.settings["url"] if store else f"{nodes}/primary-0/data/executor-0"
         release, pipe = self._venue.release_of(self._venue.nodes[0]), asyncio.subprocess.PIPE
 
         async def verify(source: str) -> None:
@@ -288,4 +289,6 @@ class Run:
                 "verified", node=Path(source).name, code=command.returncode, said=said
             )
 
-        await asyncio.gather(verify(f"{nodes}/follower-0/data/follower-0"), verify(other))
+        await asyncio.gather(
+            verify(f"{nodes}/follower-0/data/follower-0"), verify(store.settings["url"])
+        )

@@ -18,11 +18,11 @@ class Scene:
     """What a run has to have been through. Otherwise it proves nothing of it, and fails."""
     shards: int = 1
     capacity: int | None = None
-    has_relays_and_store: bool = True
 
 
 _TRADING = ("stops that filled", "isolated fills that were forced", "moves of margin")
-_EDGE = ("relay_streams", "archive_spans_made_total", "archive_store_reads_total")
+_STORE = ("archive_spans_made_total", "archive_store_reads_total")
+_EDGE = ("relay_streams", *_STORE)
 _ADMISSION = ("refused_by_engine_total", "takes that were cut", "closing orders of over 4 fills")
 _FAST = ("seconds over 300,000", "replicas whose helpers worked")
 
@@ -31,7 +31,7 @@ SCENES = {
     for scene in [
         Scene("faults", 30_000, 170, 8000, _TRADING + _EDGE + _ADMISSION, 2, capacity=45_000),
         Scene("struck", 30_000, 170, 8000, (*_TRADING, *_EDGE, "struck"), capacity=45_000),
-        Scene("upgrade", 20_000, 170, 8000, (*_TRADING, "finalized"), has_relays_and_store=False),
+        Scene("upgrade", 20_000, 170, 8000, (*_TRADING, *_STORE, "finalized")),
         Scene("peak", 400_000, 50, 4000, (*_FAST, *_EDGE, "struck", "stops fired")),
     ]
 }

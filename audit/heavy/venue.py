@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 from collections import Counter
 from pathlib import Path
 
@@ -19,22 +20,20 @@ RELAY_REGIONS = [0, 0, 0, 1, 2]
 
 
 class Continent(Venue):
-    def __init__(self, binary: Path, folder: Path, scene: Scene) -> None:
+    def __init__(self, binary: Path, folder: Path, scene: Scene, is_previous: bool) -> None:
         hosts = host_list(scene.pace_us) | {
             "shards": scene.shards,
             "round_trips_ms": [[0, 16, 20], [16, 0, 24], [20, 24, 0]],
         }
-        self.store = None
-        if scene.has_relays_and_store:
-            self.store = Store(folder / "store", 61_000 + 8 * (os.getpid() % 500))
-            os.environ.update(self.store.environment)
-            hosts["store"] = self.store.settings
+        self.store = Store(folder / "store", 61_000 + 8 * (os.getpid() % 500))
+        os.environ.update(self.store.environment)
+        hosts |= {"store": self.store.settings, "history": {"snapshot_every_ms": 7000}}
+        if not is_previous:
             hosts["relay"] = [{"region": region, "host": HOST} for region in RELAY_REGIONS]
-            hosts["history"] = {"snapshot_every_ms": 7000, "span_blocks": 256, "cache_mb": 100}
         super().__init__(binary, folder, hosts, [])
-        for node in self.nodes:
-            file = node.folder / "cluster.toml"
-            file.write_text("emulate = true\n" + file.read_text())
+        self._add_settings("version = 1", "emulate = true")
+        if not is_previous:
+            self.shorten_spans()
         self._firewall = Firewall(self.nodes)
         self.cuttable = list(range(REPLICAS))
         self.relays = [node for node in self.nodes if node.name.startswith("relay")]
@@ -42,6 +41,16 @@ class Continent(Venue):
         self.nodes = [node for node in self.nodes if node not in self.relays]
         self.upgraded: dict[str, Path] = {}
         """The nodes that start as the next release, and the binary that plays it."""
+
+    def _add_settings(self, after: str, lines: str) -> None:
+        for file in self.folder.glob("nodes/*/cluster.toml"):
+            file.write_text(
+                re.sub(f"(?m)^{re.escape(after)}$", f"{after}\n{lines}", file.read_text())
+            )
+
+    def shorten_spans(self) -> None:
+        """So that blocks leave the disks within seconds. The previous release has no such keys."""
+        self._add_settings("[history]", "span_blocks = 256\ncache_mb = 100")
 
     def _program(self, node: Node) -> list[str | Path]:
         threads = 1 if node.replica is None else THREADS[node.replica]
