@@ -82,6 +82,10 @@ impl Stops {
         self.waiting.contains_key(&name)
     }
 
+    pub fn has_traded(&self, name: Name) -> bool {
+        self.traded.contains_key(&name)
+    }
+
     pub fn holds(&mut self, sender: SenderId, account: Option<AccountId>) -> bool {
         let Some(keys) = self.by_sender.get_mut(&sender) else { return false };
         keys.retain(|key| self.waiting.contains_key(&(sender, *key)));

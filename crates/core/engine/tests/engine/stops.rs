@@ -252,6 +252,17 @@ fn a_stop_whose_entry_came_to_nothing_does_not_close_an_older_position() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: the stop was accepted")]
+fn known_issue_a_stop_that_comes_after_its_cancelled_entry_is_rejected() {
+    let (mut venue, ann, _) = long();
+    let entry = venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 1, 9_000)));
+    venue.run(ann.0, Action::Cancel { order: entry });
+    let mut stop = stop_loss(ann, 1, 8_900);
+    stop.trigger.entry = Some(entry);
+    assert_ne!(venue.run(ann.0, stop.into()), Effect::Done, "known issue: the stop was accepted");
+}
+
+#[test]
 fn an_agent_that_may_place_no_order_may_place_no_stop() {
     let (mut venue, ann, _) = long();
     let agent = venue.onboard();
