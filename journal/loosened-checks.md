@@ -302,6 +302,19 @@ It ran nothing.
 | The planted `RunWhatWasRefused` turns the lean path off | Yes: that path went around the plant | Yes, though the plant proves nothing of the lean path |
 | `is_multiple_of` in `spans.rs`; the command line is unoptimised in tests | No check changed | Yes |
 
+## Flaky tests, a stop that its grant cut, and the simulator's executors
+
+**Judged by** a model that had written none of these changes, from their diffs. It ran nothing.
+
+| change | was the old one wrong? | is the new one as strict? |
+|---|---|---|
+| `b326c4a5`: a modify that misses now always has the smaller of two nonces | Yes: their order depended on whether signing took a millisecond, and the last assertion needs this one | Yes. No assertion changed, and both nonces are still older than the order, which is its subject |
+| `b326c4a5`, `6f59a82c`: generators get 60 s to be ready, not 8 and 6 | Yes: that timed the machine, and no promise | Yes |
+| `41376e62`: after an upgrade, a sale that gets `Reopening` is tried again | Yes: any gap of over 1 s begins a new reopening | Nearly. It would now pass if `reopen` did nothing after an upgrade, provided that the reopening ran out before the test's patience |
+| `2f2dcbe9`: the checker adds `withheld` to what a stop has left | Yes: it failed a right cancel | Yes for a stop with a size, which still bounds it. For a whole position it takes `withheld` at the engine's word, as it took the size. The planted test fails a wrong cancel of both kinds |
+| `3202f92b`: a simulated executor's messages leave when its work ends | Yes: they spoke of work that was not done | Stricter, and the same where work is free |
+| `3202f92b`: the witness acknowledges a block of over 256 KiB at once | No check changed | Yes: it only reads sooner |
+
 ## Still too loose
 
 - After any loss of a quorum, the checker allows a reopening about 2.25 s longer than the outage. It used to allow only the gap
