@@ -140,7 +140,8 @@ async fn customers_are_enrolled_and_credited_once() {
     let proposal = ok("operator proposals --as ben");
     assert_says(&proposal, "by ann");
     assert_says(run(venue.path(), &format!("operator approve {proposal:.64} --as ann"), 1), "second key");
-    ok(&format!("operator approve {proposal:.64} --as ben"));
+    let approved = ok(&format!("operator approve {proposal:.64} --as ben"));
+    assert_says(ok(&format!("operator approve {proposal:.64} --as ben --key {}", key_of(&approved))), "done");
     assert_says(run(venue.path(), &format!("operator drop-proposal {proposal:.64}"), 1), "no proposal");
     assert_says(ok(&format!("account --as guard --account {account}")), " 120.5\n");
     ok("operator replace-key ann");

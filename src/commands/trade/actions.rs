@@ -381,7 +381,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             crate::commands::table::remark(format_args!(
                 "Your orders last until {seconds} s after this program ends."
             ));
-            return std::future::pending().await;
+            anyhow::bail!("the switch can no longer be renewed: {}", session.sender.renewal_refused().await);
         }
         Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
         Command::Grant { agent, on, supervisor: true, .. } => {

@@ -11,23 +11,26 @@ use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{self, MissedTickBehavior};
 
+use crate::fate::may_pass;
 use crate::{Failure, Sender};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
 const MOST_TIMEOUT: Duration = Duration::from_secs(86_400);
 const RENEWALS_PER_TIMEOUT: u32 = 4;
 
+/// Keys from before this time may be sent. With no switch, all may. An error is the last renewal's, which no retry cures.
+type Covers = Arc<watch::Sender<Result<UnixMillis, Refusal>>>;
+
 /// What the clones of a sender share.
 pub(crate) struct Switch {
-    /// Keys from before this may be sent. With no switch, all may.
-    covers: Arc<watch::Sender<UnixMillis>>,
+    covers: Covers,
     /// At most one, which ends when this is dropped.
     renewer: Mutex<JoinSet<()>>,
 }
 
 impl Default for Switch {
     fn default() -> Self {
-        Self { covers: Arc::new(watch::Sender::new(UnixMillis::MAX)), renewer: Mutex::default() }
+        Self { covers: Arc::new(watch::Sender::new(Ok(UnixMillis::MAX))), renewer: Mutex::default() }
     }
 }
 
@@ -51,23 +54,30 @@ impl Sender {
         }
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
-        self.switch.covers.send_replace(0);
+        _ = self.switch.covers.send_replace(Ok(0));
         // Not a clone, which would keep itself alive.
         let twin = Self::new(self.client().clone(), self.identity());
         renewer.spawn(twin.renew(timeout, self.switch.covers.clone()));
         drop(renewer);
-        self.covered_key(None).await.map(drop).ok_or(Refusal::Unavailable)
+        self.covered_key(None).await.map(drop)
+    }
+
+    /// Waits until the venue refuses to renew the switch for a lasting cause, as when this sender's key was replaced.
+    pub async fn renewal_refused(&self) -> Refusal {
+        let mut renewals = self.switch.covers.subscribe();
+        let refused = renewals.wait_for(Result::is_err).await.expect("this sender keeps the channel open");
+        refused.clone().expect_err("it waited for one")
     }
 
     /// Undoes [`Self::cancel_on_disconnect`], by disarming the switch.
     pub async fn keep_on_disconnect(&self) -> Result<Outcome, Failure> {
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
-        self.switch.covers.send_replace(UnixMillis::MAX);
+        _ = self.switch.covers.send_replace(Ok(UnixMillis::MAX));
         self.execute(Action::DeadMan { at: None }).await
     }
 
-    async fn renew(self, timeout: Duration, covers: Arc<watch::Sender<UnixMillis>>) {
+    async fn renew(self, timeout: Duration, covers: Covers) {
         let mut turns = time::interval(timeout / RENEWALS_PER_TIMEOUT);
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -76,23 +86,26 @@ impl Sender {
             let key = self.client().fresh_key();
             let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
             let pending = self.submit_under(key, Action::DeadMan { at: Some(at) }).await;
-            if pending.await.is_ok_and(|outcome| outcome.effect == Effect::Done) {
-                covers.send_replace(at);
-            }
+            _ = covers.send_replace(match pending.await {
+                Ok(Outcome { effect: Effect::Done, .. }) => Ok(at),
+                Err(Failure::Refused(refusal)) if !may_pass(&refusal) => Err(refusal),
+                _ => continue,
+            });
         }
     }
 
-    /// The `given` key or a fresh one, once the switch covers it. `None` if the client's patience runs out first.
-    pub(crate) async fn covered_key(&self, given: Option<Key>) -> Option<Key> {
-        let if_covered = |until: UnixMillis| {
-            Some(given.unwrap_or_else(|| self.client().fresh_key())).filter(|key| key.created() < until)
+    /// The `given` key or a fresh one, once the switch covers it. It waits for as long as the client's patience.
+    pub(crate) async fn covered_key(&self, given: Option<Key>) -> Result<Key, Refusal> {
+        let if_covered = |covers: &Result<UnixMillis, Refusal>| {
+            let key = given.unwrap_or_else(|| self.client().fresh_key());
+            if key.created() < covers.clone()? { Ok(key) } else { Err(Refusal::Unavailable) }
         };
-        let mut key = if_covered(*self.switch.covers.borrow());
-        if key.is_none() {
+        let mut key = if_covered(&self.switch.covers.borrow());
+        if key == Err(Refusal::Unavailable) {
             let mut renewals = self.switch.covers.subscribe();
-            let renewed = renewals.wait_for(|&until| {
-                key = if_covered(until);
-                key.is_some()
+            let renewed = renewals.wait_for(|covers| {
+                key = if_covered(covers);
+                key != Err(Refusal::Unavailable)
             });
             _ = Box::pin(time::timeout(self.client().link.options.patience, renewed)).await;
         }

@@ -101,11 +101,11 @@ impl Sender {
         let room = self.client.shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
         let any_key = || key.unwrap_or_else(|| self.client.fresh_key());
-        let Some(key) = (if needs_cover { self.covered_key(key).await } else { Some(any_key()) }) else {
-            return Pending {
-                key: any_key(),
-                task: tokio::spawn(async { Err(Failure::Refused(Refusal::Unavailable)) }),
-            };
+        let key = match if needs_cover { self.covered_key(key).await } else { Ok(any_key()) } {
+            Ok(key) => key,
+            Err(why) => {
+                return Pending { key: any_key(), task: tokio::spawn(async { Err(Failure::Refused(why)) }) };
+            }
         };
         let shared = self.client.shared.clone();
         let is_stop = action.stop().is_some();

@@ -7,10 +7,11 @@ import asyncio
 from collections.abc import Awaitable, Callable
 from uuid import UUID
 
+from ._fate import may_pass
 from ._time import Clock, created_ms
 from .actions import Action, Amend, DeadMan, Place, Replace, traffic_class
-from .errors import Failure
-from .outcomes import Done, Outcome
+from .errors import Failure, Refused
+from .outcomes import Done, Outcome, Problem
 
 _RENEWALS_PER_TIMEOUT = 4
 _NEVER_RESTS = ("immediate_or_cancel", "ioc", "fill_or_kill", "fok", "market")
@@ -30,7 +31,7 @@ class Switch:
         self, clock: Clock, timeout_s: float, send: Callable[[Action], Awaitable[Outcome | Failure]]
     ) -> None:
         self._clock = clock
-        self._covers_ms: float = 0
+        self._covers_ms: float | Problem = 0
         self._changed = asyncio.Event()
         self.renewer = asyncio.create_task(self._renew(timeout_s, send))
 
@@ -38,13 +39,15 @@ class Switch:
         self.renewer.cancel()
         self._cover(float("inf"))
 
-    async def covered_key(self) -> UUID:
-        """A fresh key, once the switch covers one."""
-        while created_ms(key := self._clock.fresh_key()) >= self._covers_ms:
+    async def covered_key(self) -> UUID | Problem:
+        """A fresh key once the switch covers one, or else a refusal of the switch that no retry cures."""
+        while not isinstance(self._covers_ms, Problem):
+            if created_ms(key := self._clock.fresh_key()) < self._covers_ms:
+                return key
             await self._changed.wait()
-        return key
+        return self._covers_ms
 
-    def _cover(self, until_ms: float) -> None:
+    def _cover(self, until_ms: float | Problem) -> None:
         self._covers_ms = until_ms
         self._changed.set()
         self._changed.clear()
@@ -58,4 +61,6 @@ class Switch:
             fate = await send(DeadMan(at_ms))
             if isinstance(fate, Outcome) and isinstance(fate.effect, Done):
                 self._cover(at_ms)
+            elif isinstance(fate, Refused) and not may_pass(fate):
+                self._cover(fate.problem)
             await asyncio.sleep(next_s - loop.time())

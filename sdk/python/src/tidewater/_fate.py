@@ -66,7 +66,7 @@ def _verdict_of(reply: wire.Reply | None) -> wire.Verdict:
     return reply.verdict if isinstance(reply, wire.Copy) else _IN_DOUBT
 
 
-def _may_pass(fate: Outcome | Failure) -> bool:
+def may_pass(fate: Outcome | Failure) -> bool:
     """Whether the same action may fare better under a new key."""
     return fate.problem.code in _WORTH_RETRYING if isinstance(fate, Refused) else isinstance(fate, Failure)
 
@@ -156,7 +156,7 @@ class Tracker:
             left = [fate for fate in others if not is_gone(fate.result())]
             if not left:
                 break
-            if self._loop.time() >= give_up_s or not all(_may_pass(fate.result()) for fate in left):
+            if self._loop.time() >= give_up_s or not all(may_pass(fate.result()) for fate in left):
                 return FateUnknown(self.key)
             await asyncio.sleep(backoff.next_wait_s())
             others = {self._cancel(others[fate]).fate: others[fate] for fate in left}

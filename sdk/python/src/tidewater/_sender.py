@@ -83,9 +83,11 @@ class Sender(Reader):
         try:
             # The key is made after the wait, which would otherwise use up its lifetime.
             fresh = None
-            if self._switch and key is None and may_rest(action) and not (fresh := await self._covered_key()):
+            if self._switch and key is None and may_rest(action):
+                fresh = await self._covered_key()
+            if isinstance(fresh, Problem):
                 window.release()
-                return self._refuse(_NOT_COVERED)
+                return self._refuse(fresh)
             tracker = Tracker(self._link, self, self._shared, self._pauses, action, key, window, fresh)
         except BaseException:
             window.release()
@@ -106,8 +108,10 @@ class Sender(Reader):
             return await (await self.submit(action)).fate()
 
         self._set_switch(Switch(self._link.clock, timeout_s, send))
-        if not await self._covered_key():
+        if (covered := await self._covered_key()) is _NOT_COVERED:
             raise Unreachable(_NOT_COVERED.message)
+        if isinstance(covered, Problem):
+            raise Refused(self._link.clock.fresh_key(), covered)
 
     async def keep_on_disconnect(self) -> Outcome:
         """Undoes `cancel_on_disconnect`, by disarming the switch."""
@@ -122,7 +126,7 @@ class Sender(Reader):
             self._shared.tasks.add(switch.renewer)
             switch.renewer.add_done_callback(self._shared.tasks.discard)
 
-    async def _covered_key(self) -> UUID | None:
+    async def _covered_key(self) -> UUID | Problem:
         try:
             async with asyncio.timeout(self._link.options.patience_s):
                 while switch := self._switch:
@@ -130,7 +134,7 @@ class Sender(Reader):
                     if switch is self._switch:
                         return key
         except TimeoutError:
-            return None
+            return _NOT_COVERED
         return self._link.clock.fresh_key()
 
     def _refuse(self, problem: Problem) -> Pending:

@@ -45,3 +45,13 @@ async def test_the_switch_is_renewed_until_it_is_disarmed(tmp_path: Path) -> Non
         await asyncio.sleep(0.15)
         await sender.submit(QUOTE)
         assert (await peer.judge(DONE))["action"]["type"] == "place"
+
+
+async def test_a_lasting_refusal_of_the_switch_is_raised_with_its_cause(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+        await peer.judge({"type": "refused", "error": {"code": "invalid", "message": "not this key"}})
+        for attempt in (arming, sender.execute(QUOTE)):
+            with pytest.raises(tw.Refused, match="not this key"):
+                await attempt

@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewater_json::{self as json, Action, Admin, Decimal, Hex, Role};
 use tidewater_types::label::Label;
 use tidewater_types::operators::OperatorKeyView;
-use tidewater_types::{Key, Rejection, SenderId};
+use tidewater_types::{Fate, Key, Rejection, SenderId};
 
 use crate::commands::table::{print, remark, table};
 use crate::commands::trade::history::utc;
@@ -81,6 +81,13 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> Resul
         Command::Proposals => return list_proposals(session).await.map(|()| ExitCode::SUCCESS),
         Command::Approve { id } => {
             let proposal = proposals(session).await?.into_iter().find(|it| it.id == id);
+            // An earlier try of this same line may be what ended it.
+            if let (None, Some(key)) = (&proposal, key)
+                && let Fate::Ran { outcome, .. } = session.sender.fate(key).await?
+            {
+                session.announce_key(key);
+                return Ok(session.report(key, Ok((outcome, Vec::new())), &[]).await);
+            }
             let action = proposal.ok_or(Rejection::UnknownProposal)?.action;
             remark(format_args!("approving {}", json!(action)));
             action

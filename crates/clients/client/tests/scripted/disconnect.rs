@@ -70,3 +70,13 @@ async fn renewals_do_not_keep_a_dropped_client_alive() {
     drop(sender);
     peer.left().await;
 }
+
+#[tokio::test]
+async fn a_lasting_refusal_of_the_switch_is_reported_with_its_cause() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let why = Refusal::Invalid("no".into());
+    let refusing = peer.judge(client::Verdict::Refused(why.clone()));
+    assert_eq!(tokio::join!(sender.cancel_on_disconnect(HOUR), refusing).0, Err(why.clone()));
+    assert_eq!(sender.renewal_refused().await, why);
+    assert_eq!(sender.execute(quote()).await, Err(Failure::Refused(why)));
+}
