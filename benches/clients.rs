@@ -39,6 +39,7 @@ struct Table(Vec<(String, Vec<String>)>);
 
 impl Table {
     fn add(&mut self, name: &str, figure: String) {
+        eprintln!("{name}: {figure}");
         match self.0.iter_mut().find(|row| row.0 == name) {
             Some(row) => row.1.push(figure),
             None => self.0.push((name.into(), vec![figure])),
@@ -229,6 +230,8 @@ async fn http(table: &mut Table, venue: &Venue, sender: u32) {
             .map(|mut http| tokio::spawn(async move { cancel(&mut http, share, batch).await }));
         table.rate(venue, batch, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
     }
+    // The first connection may have been closed as idle meanwhile.
+    let http = &mut Http::login(venue, "alice").await;
     let mut get = async |path: &str| -> Answer {
         serde_json::from_slice(http.send("GET", path, String::new()).await.body()).unwrap()
     };
