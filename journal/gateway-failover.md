@@ -118,4 +118,5 @@ prompt pings clear a gateway, so two such defeats a second apart were enough.
 | **Ten times as late, or silent for 0.5 s, or shown by its own answer to ail or lack blocks** | Of 100 scripted clients with two busy gateways none leaves, where 98 did. All still leave for one that is not busy |
 
 A first version also left when the second showed three more blocks than the first's *last* answer, which is only the older reading: 70 to 98 left.
-Traffic is diverted as before, so no message waits longer for a gateway that has failed.
+In 16 s of `peak-hour`, once each on one host, moves fell from 1,450 to 592. The last five seconds ran 636,000 messages a second against 598,000, which one pair does not prove.
+The moves that are left were, in the few that I read, from pings 35 ms late to pings 2 ms late. Traffic is diverted as before, so no message waits longer for a gateway that has failed.
