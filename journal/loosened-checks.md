@@ -331,3 +331,9 @@ It ran nothing.
   worker on trial, or those that a probe or another executor's late notice settles.
 - A client may keep a limping gateway as its spare, so the tests accept 2.7 s of trading without it in place of a hang-up.
 - The simulator allows a reopening after any gap of over 1 s, [as above](#a-cold-starts-blocks).
+
+## The audit's limit of an outage
+
+Read by a model that did not write the change. The audit now lets a gap pass if it is within four round trips, as the contract does,
+so the old rule was wrong. It is as strict on an idle machine. On a loaded one it is looser than the contract, since a block's way to a
+client also holds the client's own delay.

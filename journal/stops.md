@@ -48,3 +48,16 @@ So a block's messages now use up its time for stops, down to 256 a seal. That ha
 - A sweep removes stops at once, and not [lazily](lazy-sweeps.md). A holder of weight 100 could make that 80 ms.
 - Others' stops can fill a winner's resting order before it is deleveraged.
 - Hyperliquid's open orders show a fired stop-limit as a plain limit order, since the engine drops its trigger.
+
+## A stop that comes after its entry
+
+The audit under load saw one stop in 25,000 arrive after its entry had rested and been cancelled. It was armed, and closed an older
+position. The engine keeps only the outcome of an order that has gone, which does not say whether it filled after it rested.
+
+| option | why, or why not |
+|---|---|
+| Arm it, as at first | It can close a position that it was never meant for, and nobody is told |
+| Keep a bit for each key that fills | It is exact, but costs a write to the table of keys on every maker's fill. Not built |
+| **Reject it with `NotLinkable`** | Its sender is told. One whose entry rested and then filled must send it again without `entry` |
+
+A stop that is sent first never meets this, and Hyperliquid's brackets are sent that way.

@@ -241,25 +241,11 @@ fn a_stop_whose_entry_came_to_nothing_does_not_close_an_older_position() {
         venue.send(ann.0, Action::Place(Order { time_in_force: TimeInForce::ImmediateOrCancel, ..bid(1) }));
     let cancelled = venue.send(ann.0, Action::Place(bid(1)));
     venue.run(ann.0, Action::Cancel { order: cancelled });
-    for (entry, why) in [
-        (rejected, Rejection::NotLinkable),
-        (lapsed, Rejection::NotLinkable),
-        (cancelled, Rejection::TriggerReached),
-    ] {
-        let trigger = Trigger { entry: Some(entry), ..Trigger::take_profit(Price(9_500)) };
-        assert_eq!(venue.run(ann.0, Stop { trigger, ..stop_loss(ann, 1, 0) }.into()), Effect::Rejected(why));
+    for entry in [rejected, lapsed, cancelled] {
+        let mut stop = stop_loss(ann, 1, 8_900);
+        stop.trigger.entry = Some(entry);
+        assert_eq!(venue.run(ann.0, stop.into()), Effect::Rejected(Rejection::NotLinkable));
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: the stop was accepted")]
-fn known_issue_a_stop_that_comes_after_its_cancelled_entry_is_rejected() {
-    let (mut venue, ann, _) = long();
-    let entry = venue.send(ann.0, Action::Place(post_only(ann.1, Buy, 1, 9_000)));
-    venue.run(ann.0, Action::Cancel { order: entry });
-    let mut stop = stop_loss(ann, 1, 8_900);
-    stop.trigger.entry = Some(entry);
-    assert_ne!(venue.run(ann.0, stop.into()), Effect::Done, "known issue: the stop was accepted");
 }
 
 #[test]

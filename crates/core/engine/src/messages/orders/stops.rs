@@ -61,8 +61,7 @@ impl Engine {
         let old = stop.replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..name })).copied();
         let mut waiting = Waiting::new(name, holder, stop.order, stop.trigger, Stage::Armed);
         self.link(&mut waiting, stop.replaces)?;
-        let follows_entry = waiting.trigger.entry.is_some()
-            || stop.trigger.entry.is_some_and(|key| self.has_filled(&waiting, key) == Some(true));
+        let follows_entry = stop.trigger.entry.is_some();
         old.inspect(|old| self.inherit_links(&mut waiting, old));
         // The timers that have just fired may have closed the stake.
         let stake = self.check_standing(order, claim, Some(claim.ticket))?;
@@ -107,10 +106,8 @@ impl Engine {
                 Linked::Live(entry) if entry.side == stop.order.side => return Err(Rejection::NotLinkable),
                 Linked::Live(_) if has_opened => {}
                 Linked::Live(_) | Linked::OnItsWay => stop.stage = Stage::AwaitsEntry,
-                Linked::Ended if self.has_filled(stop, key) == Some(false) => {
-                    return Err(Rejection::NotLinkable);
-                }
-                Linked::Ended => stop.trigger.entry = None,
+                Linked::Ended if self.filled_on_arrival(stop, key) => stop.trigger.entry = None,
+                Linked::Ended => return Err(Rejection::NotLinkable),
             }
         }
         if let Some(key) = stop.trigger.pair {
@@ -124,17 +121,10 @@ impl Engine {
         Ok(())
     }
 
-    /// Whether an entry that has ended filled at all. Its outcome does not say, if it only rested.
-    fn has_filled(&self, stop: &Waiting, key: Key) -> Option<bool> {
-        match self.fate(stop.name.sender, key) {
-            Fate::Ran { outcome, .. } => match outcome.effect {
-                Effect::Rejected(_) | Effect::Placed { filled: Size(0), resting: Size(0), .. } => Some(false),
-                Effect::Placed { filled: Size(1..), .. } => Some(true),
-                _ => None,
-            },
-            Fate::TooOld => None,
-            _ => Some(false),
-        }
+    /// Only its outcome is left of an entry that has ended, so one that only rested may never have filled.
+    fn filled_on_arrival(&self, stop: &Waiting, key: Key) -> bool {
+        let Fate::Ran { outcome, .. } = self.fate(stop.name.sender, key) else { return false };
+        matches!(outcome.effect, Effect::Placed { filled: Size(1..), .. })
     }
 
     fn is_open(&self, stop: &Waiting, key: Key) -> bool {

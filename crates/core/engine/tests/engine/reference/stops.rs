@@ -276,19 +276,12 @@ impl Reference {
             ensure(orders.all(|it| position(&it.order) == position(&order)), NotLinkable)?;
         }
         new.trigger.entry = trigger.entry.filter(|&key| is_open(key));
-        let mut follows_entry = new.trigger.entry.is_some();
-        match trigger.entry.filter(|_| !follows_entry).map(|key| self.fate(other(key))) {
-            Some(Fate::Ran {
-                outcome: Outcome { effect: Effect::Placed { filled, resting, .. }, .. },
-                ..
-            }) => {
-                ensure(filled.0 > 0 || resting.0 > 0, NotLinkable)?;
-                follows_entry = filled.0 > 0;
+        let follows_entry = trigger.entry.is_some();
+        match trigger.entry.filter(|&key| !is_open(key)).map(|key| self.fate(other(key))) {
+            Some(Fate::Ran { outcome: Outcome { effect: Effect::Placed { filled, .. }, .. }, .. }) => {
+                ensure(filled.0 > 0, NotLinkable)?
             }
-            Some(Fate::Ran { outcome, .. }) => {
-                ensure(!matches!(outcome.effect, Effect::Rejected(_)), NotLinkable)?
-            }
-            fate => ensure(matches!(fate, None | Some(Fate::TooOld)), NotLinkable)?,
+            fate => ensure(fate.is_none(), NotLinkable)?,
         }
         if let Some(key) = new.trigger.entry {
             let entry = exchange.find(other(key));
