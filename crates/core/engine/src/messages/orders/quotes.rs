@@ -26,8 +26,8 @@ impl Engine {
         in_range(!ladder.is_too_long())?;
         let stake = self.trading().authorise(sender, account, market, NONE)?;
         self.fences.claim_ladder(name_of(entry), account, market)?;
-        let mut wanted: BTreeMap<_, _> =
-            ladder.quotes().map(|(slot, price, size)| (slot, (price, size))).collect();
+        let quotes = ladder.quotes().take_while(|_| !ladder.cancels_only);
+        let mut wanted: BTreeMap<_, _> = quotes.map(|(slot, price, size)| (slot, (price, size))).collect();
         let verdict = match ladder.cancels_only {
             true => Err(Rejection::CancelsOnly),
             false => self.check_uncancelled(claim.candidate(name_of(entry), account, market)),
