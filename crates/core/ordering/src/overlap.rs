@@ -16,7 +16,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewater_dag::{Linked, certified};
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Cut;
-use tidewater_types::peer::Receipt;
+use tidewater_types::peer::{BYTES_PER_PART, Receipt};
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Height, Micros, QUORUM};
 
@@ -28,6 +28,13 @@ use crate::view::View;
 const FULL_US: u32 = 20_000;
 /// The most work that full executors are given at once for a seal's sake. More would stall the blocks.
 const OVERDUE_US: f64 = 60_000.0;
+
+/// How long the executors need for these batches alone. The pacer's speed is less while their time goes on takes' steps, and
+/// a few cancels would then seem too many to send ahead of those takes.
+fn work_us(bytes: u64, pressure: Pressure) -> f64 {
+    let with_steps = f64::from(pressure.cost_per_ms) * f64::from(BYTES_PER_PART) / 1e3;
+    bytes as f64 / bytes_per_us(pressure).max(with_steps)
+}
 
 #[derive(Default)]
 struct Lane {
@@ -85,7 +92,7 @@ impl Overlap {
             .values()
             .flat_map(|lane| lane.waiting.iter().take_while(|(_, it)| it.tip.seq <= lane.limit));
         let bytes: u64 = held.map(|(_, it)| u64::from(it.bytes)).sum();
-        (bytes as f64 / bytes_per_us(pressure)) as Micros
+        work_us(bytes, pressure) as Micros
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -126,7 +133,7 @@ impl Overlap {
 
         self.is_overloaded |= view.load.is_throttling();
         self.is_full |= pressure.executor_us > FULL_US;
-        let fits = |watermark| self.heavy_bytes(watermark) as f64 <= OVERDUE_US * bytes_per_us(pressure);
+        let fits = |watermark| work_us(self.heavy_bytes(watermark), pressure) <= OVERDUE_US;
         let overdue = overdue.filter(|&watermark| !self.is_overloaded && (!self.is_full || fits(watermark)));
         self.pacer.refill(now_us, pressure, view.chain.committed().id.index, view.chain.tip().id.index + 1);
 

@@ -114,6 +114,12 @@ fn full_executors_are_given_only_a_little_at_once_for_a_seals_sake() {
 }
 
 #[test]
+fn executors_whose_time_goes_on_steps_are_not_taken_to_be_as_slow_with_what_a_seal_needs() {
+    let filling = Pressure { bytes_per_10_us: FULL.bytes_per_10_us / 5, ..FULL };
+    assert_eq!(Rig::new(40, 40, filling).proposed(Some(Height(1))), 40);
+}
+
+#[test]
 fn seals_wait_longer_for_a_trailing_worker_while_the_executors_are_full_and_after_a_takeover_then() {
     let Timers { lane_patience_us, full_patience_us, .. } = Timers::new(PACE_US, 0);
     let mut calm = Rig::new(0, 0, Pressure::default());
