@@ -85,7 +85,9 @@ Each column had another host, and the machines' speed was raised meanwhile in ot
 - Where the floor is the share, costly takes get 1.16 floors. A holder whose link stalls by 50 ms sends 1.15 within the promise.
 - A stall on the holders' own links looks like a silence and then a burst. At most 200 ms of it may be made up, so one of over 400 ms leaves under 90% used.
 
-## What is left, in order
+## What was left, in order
+
+[A later entry](the-first-second.md) takes these up.
 
 1. `costly`. Clearing four million orders makes blocks last over 200 ms. The first window to fail then had 111 and 116% of the capacity in two runs, and 0.88
    shares in the third. Clear dead orders between seals, and out of the capacity.
