@@ -6,7 +6,7 @@ use tidewater_types::block::OrderRef;
 
 use super::Books;
 use super::order::{Resting, order_id};
-use crate::store::{Keyed, Row};
+use crate::store::{Keyed, Row, Sum, pair};
 
 /// Of an order that rests, or of an amendment that is queued.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -36,7 +36,14 @@ impl Keyed for Note {
     }
 }
 
-impl Row for Note {}
+impl Row for Note {
+    #[inline]
+    fn sum(&self) -> Sum {
+        let Self { order: OrderRef { sender, key }, filled, is_cut } = *self;
+        let key = u128::from_le_bytes(key.0);
+        Sum::of_words([key as u64, (key >> 64) as u64, pair(sender.0, filled.0), is_cut.into()])
+    }
+}
 
 impl Books {
     /// What the order and those that it amends have filled.

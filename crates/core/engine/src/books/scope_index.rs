@@ -79,14 +79,15 @@ impl ScopeIndex {
     pub fn insert(&mut self, stake: &mut Stake, slot: Slot) {
         let names = [stake.account.0, stake.sender.0];
         stake.is_listed = true;
-        let places = [BY_ACCOUNT, BY_SENDER].map(|by| {
+        let mut places = [0; 2];
+        for by in [BY_ACCOUNT, BY_SENDER] {
             let entries = &mut self.arrays[by][names[by]];
             let member = Member { stake: slot, other: names[1 - by], market: stake.market };
+            places[by] = entries.len() as u32;
             make_room(entries);
             entries.push(member);
             self.trees[by].get_mut(&names[by]).into_iter().for_each(|trees| trees.insert(member));
-            entries.len() as u32 - 1
-        });
+        }
         self.places.set(slot, places);
     }
 

@@ -106,7 +106,7 @@ fn traded() -> Venue {
 fn the_state_hash_is_pinned() {
     assert_eq!(
         traded().engine.header().state.to_string(),
-        "39a592ff4d3c0bcdf04b373ab6b144ceeeec14a5f2cbbd9b26e73baccf803dd6"
+        "2c8918b1ecc4524fc7edbf9fe11b1756001e6840e90d33100b4bf209dc58a5f5"
     );
 }
 
