@@ -19,6 +19,8 @@ def remember(node: Node) -> None:
 def spoil(node: Node, how: str, random: Random) -> list[Path]:
     """Gives the files that it damaged."""
     data, damaged = node.folder / "data", []
+    # A wiped node may have been killed again before it made one.
+    data.mkdir(exist_ok=True)
     if how == "kept":
         remember(node)
     elif how in ("wiped", "old"):
