@@ -22,8 +22,8 @@ if [ "${1:-}" = all ]; then
     for scene in peak faults struck upgrade; do
         play $scene "$@" &
         jobs[$scene]=$!
-        # The peak has the machine to itself until its load is over.
-        while kill -0 "${jobs[peak]}" 2>/dev/null && ! grep -q '^peak: .* drained' "$log"; do sleep 1; done
+        # The peak has the machine to itself until its blocks have been read again.
+        while kill -0 "${jobs[peak]}" 2>/dev/null && ! grep -q '^peak: .* reread' "$log"; do sleep 1; done
     done
     for scene in "${!jobs[@]}"; do wait "${jobs[$scene]}" || failed+=("$scene"); done
     echo "After $SECONDS s, the scenes that failed: ${failed[*]:-none}"

@@ -204,8 +204,6 @@ class Run:
         if self._scene.name == "struck":
             others = faults.shuffled([faults.cold_start, faults.cut_then_spoil, faults.flap])
             yield from itertools.chain.from_iterable((faults.leave_four, it) for it in others)
-        if self._scene.name == "upgrade" and self._builds.next:
-            yield from faults.live_upgrade(self._builds.next)
         yield from faults.shuffled([*faults.every_kind(), faults.limp, faults.pause_three])
 
     async def _beside(self, fail: Callable[[Continent, Recorder, Random], Awaitable[None]]) -> None:
@@ -228,9 +226,10 @@ class Run:
             for fail in [fail_store] + [fail_relays] * bool(self._venue.relays)
         ]
         rests = self._random("rests")
-        for fault in itertools.takewhile(
-            lambda _: time.time() < self._end_s - 6, self._script(faults)
-        ):
+        # An upgrade is seen through, even if a busy machine makes it outlast the generator.
+        later = self._builds.next if self._scene.name == "upgrade" else None
+        drawn = itertools.takewhile(lambda _: time.time() < self._end_s - 6, self._script(faults))
+        for fault in itertools.chain(faults.live_upgrade(later) if later else (), drawn):
             await fault()
             await asyncio.sleep(rests.choice([0.2, 2, 5]))
         await asyncio.gather(*beside, asyncio.sleep(self._end_s - time.time()))

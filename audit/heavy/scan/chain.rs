@@ -17,7 +17,6 @@ pub struct Truth {
     pub has_run: bool,
     pub is_cancelled: bool,
     pub is_cut: bool,
-    pub has_rested: bool,
     pub content: u32,
     pub outcome: u32,
     /// 0 for its list price.
@@ -158,7 +157,6 @@ impl Chain {
         found.count("keys that ran", true);
         (truth.has_run, truth.is_cut, truth.cost) = (true, self.work.is_cut, self.work.cost);
         (truth.content, truth.outcome) = (entry.action.content(), fingerprint((found.height, effect)));
-        truth.has_rested = matches!(effect, Effect::Placed { resting: 1.., .. });
         self.trader_ran(entry, effect);
         if !matches!(effect, Effect::Rejected(_)) {
             self.setting(entry);

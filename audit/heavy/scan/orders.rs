@@ -78,16 +78,7 @@ impl Chain {
             }
             (Action::PlaceStop(stop), _) => {
                 self.require_allowed(name, &stop.order);
-                // A known issue: the engine cannot tell whether such an entry filled, and arms its stop.
-                let is_forgotten = |key: &mut Key| {
-                    self.keys.get(&(sender, *key)).is_some_and(|it| it.has_rested)
-                        && !self.books.living.contains_key(&(sender, *key))
-                        && !self.stops.has_traded((sender, *key))
-                };
-                let mut stop = stop.clone();
-                let lost_its_entry = stop.trigger.entry.take_if(is_forgotten).is_some();
-                self.found.count("stops armed by no fill, a known issue", lost_its_entry);
-                self.stops.place(name, &stop, &self.marks, &mut self.found);
+                self.stops.place(name, stop, &self.marks, &mut self.found);
             }
             (action, &Effect::Placed { filled, resting, .. }) => {
                 let order = action.order().expect("only an order is placed");

@@ -15,6 +15,8 @@ struct Waiting {
     stop: Stop,
     left: Size,
     has_fired: bool,
+    /// A stop whose turn is put off fires wherever the mark has gone since.
+    may_be_triggered: bool,
     has_protected: bool,
     /// It has had no position since its entry first filled, and so may await another fill.
     may_be_disarmed: bool,
@@ -71,6 +73,7 @@ impl Stops {
                 stop: stop.clone(),
                 left,
                 has_fired: false,
+                may_be_triggered: false,
                 has_protected: false,
                 may_be_disarmed: false,
                 due_since: None,
@@ -80,10 +83,6 @@ impl Stops {
 
     pub fn has(&self, name: Name) -> bool {
         self.waiting.contains_key(&name)
-    }
-
-    pub fn has_traded(&self, name: Name) -> bool {
-        self.traded.contains_key(&name)
     }
 
     pub fn holds(&mut self, sender: SenderId, account: Option<AccountId>) -> bool {
@@ -113,7 +112,7 @@ impl Stops {
         let (Stop { order, trigger, expires, .. }, mark) =
             (&waiting.stop, &marks[usize::from(fired.order.market)]);
         let terms = |it: &Order| (it.account, it.market, it.side.sign(), it.reduce_only);
-        let is_right = mark.reaches(&order.side, trigger).0
+        let is_right = (waiting.may_be_triggered || mark.reaches(&order.side, trigger).0)
             && waiting.is_armed(name.0, &self.traded)
             && terms(order) == terms(&fired.order)
             && expires.is_none_or(|it| now <= it)
@@ -156,6 +155,7 @@ impl Stops {
         let trading = std::mem::take(&mut self.trading);
         for (name, waiting) in &mut self.waiting {
             let Order { account, market, reduce_only, ref side, .. } = waiting.stop.order;
+            waiting.may_be_triggered |= marks[usize::from(market)].reaches(side, &waiting.stop.trigger).0;
             if !trading.contains_key(&market) {
                 continue;
             }
