@@ -133,6 +133,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | A message's cost and delay outside the engine | [outside-the-engine](outside-the-engine.md) |
 | Compressing batches | [packed-batches](packed-batches.md) |
 | Several threads for the engine, with no change of rules | [a-table-to-a-thread](a-table-to-a-thread.md) |
+| What the executor's thread spends its time on | [the-executors-thread](the-executors-thread.md) |
 | What collapses at ten times the venue | [peak-hour](peak-hour.md) |
 | Seven replicas on one machine, at full load | [sharing-one-machine](sharing-one-machine.md) |
 | The archive, memory and waits beside the executors | [beside-the-executors](beside-the-executors.md) |

@@ -83,7 +83,7 @@ half of the simulator's seeds failed at once. The test of twins missed the secon
 
 ## What is left, in order
 
-1. Find that loss in a burst. Passes that only prefetch overlap with no other work, and batches now run 160 KiB at a time, not 24.
+1. That loss in a burst has since been [made up](the-executors-thread.md).
 2. The seal is a third of `peak-hour`, at 3 to 4 µs a take, and no thread helps with it. `crash`'s longest takes 33 ms.
 3. Only plain entries are shared. A label, a deadline, a mass quote or a signatory ends a wave. So, for one entry, do limits on a grant, a chosen
    leverage, and a replace of an order from the same commit. Such traffic runs on one thread.
