@@ -79,12 +79,12 @@ class MoreFaults(Faults):
         replicas = self._random.sample(range(REPLICAS), REPLICAS)
         steps = [self._with_gateways([replica]) for replica in replicas]
         steps.append([node for node in self._venue.nodes if not any(node in it for it in steps)])
-        yield from (partial(self._roll, nodes, later) for nodes in steps[:4])
-        yield from (self.spoil_replicas, self.cut_replicas, partial(self._roll, steps[3], None))
-        yield from (partial(self._roll, nodes, later) for nodes in steps[3:])
+        yield from (partial(self.roll, nodes, later) for nodes in steps[:4])
+        yield from (self.spoil_replicas, self.cut_replicas, partial(self.roll, steps[3], None))
+        yield from (partial(self.roll, nodes, later) for nodes in steps[3:])
         yield self._finalize
 
-    async def _roll(self, nodes: list[Node], later: Path | None) -> None:
+    async def roll(self, nodes: list[Node], later: Path | None) -> None:
         for node in nodes:
             self._venue.upgraded.pop(node.name, None)
             self._venue.upgraded |= {node.name: later} if later else {}

@@ -221,13 +221,15 @@ class Run:
         load.append(self._spawn(self._speculators.run(PLAYS_PER_S)))
         load.append(self._spawn(readers.pry(self._stranger, self._cast, self._random("pry"))))
         await asyncio.sleep(5)
+        later = self._builds.next if self._scene.name == "upgrade" else None
+        if later and self._venue.relays:
+            await faults.roll(self._venue.relays, later)
         beside = [
             self._spawn(self._beside(fail))
             for fail in [fail_store] + [fail_relays] * bool(self._venue.relays)
         ]
         rests = self._random("rests")
         # An upgrade is seen through, even if a busy machine makes it outlast the generator.
-        later = self._builds.next if self._scene.name == "upgrade" else None
         drawn = itertools.takewhile(lambda _: time.time() < self._end_s - 6, self._script(faults))
         for fault in itertools.chain(faults.live_upgrade(later) if later else (), drawn):
             await fault()
