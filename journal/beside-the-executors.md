@@ -72,6 +72,23 @@ One key in 256 was stamped at each hop, as on the branch `wire-box`. These are m
 
 No stage stands out any more. A take spends 20 ms of its 55 waiting for its seal, and the slowest spend 35.
 
+### Taking those waits out gained nothing that showed
+
+Commit c927d376 ran in turn with variants of it, on a third host, where the floor had a p99 of 24. These runs had under 2% stolen, both
+in all and in their second burst. Three with more had 41 to 58.
+
+| each with those above it | p99 of two bursts | stolen, % | mean wait at the generator; the gateway | cores a replica |
+|---|---|---|---|---|
+| The courier takes the links after a busy 100 ms | 36.9, 36.7 | 0.2 | 0.8; 0.9 | 1.2 |
+| **After 10 ms** | 56.2, 38.0 | 1.2 | 1.0; 1.5 | 1.2 |
+| Turns are drawn out to 1.5 times their work, and not 3 | 37.4, 38.3 | 0.6 | 0.5; 0.8 | 1.2 |
+| Nothing else runs on a gateway's core | 45.2, 36.6; 41.0, 34.8 | 1.5; 1.4 | 0.6; 0.6 to 0.7 | 1.2 |
+| A pace of 1 ms | 35.4, 37.0 | 0.6 | 0.6; 0.4 | 1.6 |
+
+What one stage gained, the syncs and the executor lost. The earlier courier stays, by reasoning alone: a burst was half over before it came.
+The next two are on the branch `shorter-turns`. With both, `sustained` had 948 to 973 in seconds 4 to 7, against 667 to 916 without. But `peak-hour` was
+throttled from its fourth second, and not its sixth. With both, a whole `calm` took 1.03 cores and 735 MB a replica.
+
 ## What failed, or was not built
 
 | option | result |

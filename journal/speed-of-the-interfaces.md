@@ -61,6 +61,32 @@ the venue's own gain explains at most 1.3.
 The floor of 1.2 ms for a query is the rest that the gateway's and the executor's loops take between turns
 ([wake-ups.md](wake-ups.md)). HTTP's rate is its 256 connections divided by the time of one cancel.
 
+## A million cancels
+
+Commit c927d376, in one run on 32 idle EPYC cores. Times are in ms. The benchmark had stopped printing, since it asked Hyperliquid's API
+for more open orders than that lists.
+
+| | Rust | WebSocket | HTTP | Python | Hyperliquid |
+|---|---|---|---|---|---|
+| One cancel | 3.5 | 3.0 | 3.2 | 4.3 | 3.6 |
+| A million, one to a message, a second | 151,000 | 191,000 | 39,000 | 26,000 | 18,500 |
+| Gateways' CPU for each, µs | 3.6 | 6.8 | 64 | | 177 |
+| A million, 200 to a message, a second | 1,291,000 | 523,000 | 595,000 | 259,000 | 379,000 |
+| A book of 1,000 levels | 1.2 | 1.8 | 2.1 | 2.4 | |
+| 20,000 open orders | 38 | 88 | 87 | 95 | |
+
+The cancels name orders that never were. HTTP and Hyperliquid's API have one request in flight on each of 256 connections, and the latter signs each.
+
+Failover had given each of Python's messages a timer again. These are µs of its CPU for a cancel, in turn on a busy machine:
+
+| | |
+|---|---|
+| Before | 71, 67 |
+| One timer for all that await their first review, and an outcome settles its message with no future between | 44, 43 |
+| That, with fewer checks of types, and `execute_all` lets each 128 leave while it makes the rest | 36, 35 |
+
+Its rate there rose from 12,700 to 24,000. The old code was not timed on the idle host.
+
 ## Left
 
 A JSON feed costs about 2.7 µs a record, writing and reading together, ten times the binary one. Each decimal
