@@ -224,6 +224,7 @@ class Run:
         later = self._builds.next if self._scene.name == "upgrade" else None
         if later and self._venue.relays:
             await faults.roll(self._venue.relays, later)
+            await self._venue.until_ready(self._venue.relays)
         beside = [
             self._spawn(self._beside(fail))
             for fail in [fail_store] + [fail_relays] * bool(self._venue.relays)
