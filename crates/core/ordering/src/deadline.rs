@@ -16,17 +16,25 @@ pub struct Deadline {
     needed_at_age_us: Option<Micros>,
     /// How old it was when the executors were last seen to lack that one.
     unmade_at_age_us: Micros,
+    /// How old it was when the seal that began it committed.
+    shown_at_age_us: Option<Micros>,
 }
 
 impl Deadline {
     /// For a block that begins now.
     pub fn new(view: &View) -> Self {
-        Self { round_trip_us: view.timers.round_trip_us, needed_at_age_us: None, unmade_at_age_us: 0 }
+        Self {
+            round_trip_us: view.timers.round_trip_us,
+            needed_at_age_us: None,
+            unmade_at_age_us: 0,
+            shown_at_age_us: None,
+        }
     }
 
     /// For the block that a new leader finds open. Its age at the takeover is no time that its watermarks lacked.
     pub fn inherited(view: &View) -> Self {
-        Self { needed_at_age_us: has_needed_block(view).then_some(0), ..Self::new(view) }
+        let shown_at_age_us = Some(view.timers.round_trip_us);
+        Self { needed_at_age_us: has_needed_block(view).then_some(0), shown_at_age_us, ..Self::new(view) }
     }
 
     pub fn longest_block_us(&mut self, age_us: Micros, is_full: bool, view: &View) -> Micros {
@@ -34,10 +42,20 @@ impl Deadline {
         // The gap is the block's length, and what commits have slowed by since the last seal.
         let slowed_us = round_trip_us.saturating_sub(self.round_trip_us) * 5 / 2;
         let limit_us = if !is_full && awaits_a_stuck_worker(view) {
-            timers.stuck_block_us()
+            // A sound worker's watermark waits for disks too.
+            let sound_us =
+                self.needed_at_age_us.unwrap_or(age_us) + 2 * (round_trip_us + view.unheeded_syncs_us);
+            timers.stuck_block_us().max(sound_us).min(timers.longest_block_us)
         } else {
             timers.longest_block_us
         };
+        if view.chain.committed().height == view.chain.tip().height {
+            self.shown_at_age_us.get_or_insert(age_us);
+        }
+        // A seal that slow disks took less than their usual time for has begun the gap that much sooner.
+        let shown_us = self.shown_at_age_us.filter(|_| view.spares_the_disks());
+        let limit_us =
+            limit_us - shown_us.map_or(0, |it| self.round_trip_us.min(round_trip_us).saturating_sub(it));
         let longest_us = limit_us.min(timers.stall_us() - slowed_us);
         // While earlier seals wait to commit, one more would close no gap, and no watermark for it can exist.
         if has_needed_block(view) {

@@ -204,12 +204,14 @@ impl Leader {
         let is_in_the_way = !self.has_proposed() && view.spares_the_disks();
         let longest_block_us =
             deadline_us.saturating_sub(if is_in_the_way { timers.round_trip_us } else { 0 });
+        // A seal waits for two syncs. A block that is shorter than those only makes the next one longer.
+        let even_us = 2 * view.unheeded_syncs_us;
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
             lane_patience_us: if is_full { timers.full_patience_us } else { timers.lane_patience_us },
-            shortest_block_us: added_us + timers.shortest_block_us.min(longest_block_us),
-            idle_block_us: added_us + timers.idle_block_us.min(longest_block_us),
+            shortest_block_us: added_us + timers.shortest_block_us.max(even_us).min(longest_block_us),
+            idle_block_us: added_us + timers.idle_block_us.max(even_us).min(longest_block_us),
             longest_block_us: added_us + longest_block_us,
             outage_us: view.outage_us,
         };

@@ -39,6 +39,8 @@ pub struct View {
     pub outage_us: Micros,
     pub outage: Outage,
     pub stuck: StuckWorkers,
+    /// What a quorum's syncs take, while that is too little to set the timers.
+    pub unheeded_syncs_us: Micros,
     pub losses: Losses,
     pub commits: Commits,
     pub stalls: Stalls,
@@ -77,6 +79,7 @@ impl View {
             outage_us: timers.stall_us(),
             outage: Outage::default(),
             stuck: StuckWorkers::default(),
+            unheeded_syncs_us: 0,
             losses: Losses::default(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
@@ -153,6 +156,7 @@ impl View {
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         self.timers = self.commits.timers(&self.layout, votes_us, syncs_us).with_slow_links(slow_us);
+        self.unheeded_syncs_us = if self.waits_for_disks { 0 } else { syncs_us };
         if self.waits_for_disks {
             self.timers = self.timers.with_syncs(syncs_us);
         }
