@@ -73,7 +73,7 @@ With editions ignored, so that any cut block passes for any topic, the checker f
 
 ## What is left, in order
 
-1. Repeat the table of ages on a quiet machine, with `relays = 6` under `[venue]`.
+1. Books are too old in a burst: [hundreds-of-gateways.md](hundreds-of-gateways.md#the-relays-tree) has their ages on separate machines.
 2. Hyperliquid's `l2Book`, `bbo` and polled channels query an executor from each gateway. `l2Book` needs counts of orders, which no
    block has. A relay could share one answer among its readers, as it does for tickers.
 3. A gateway's API takes 8,192 connections, and a busy one lets newcomers in slowly.
