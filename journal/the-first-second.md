@@ -27,7 +27,7 @@ Figures are from one seed, and are quiet cancels' p99 in the first second unless
 | A queue that has emptied within two blocks is no backlog | With seals of 80 ms in every 90, the figure never rose. A longer span would have delayed the onset too |
 | Pulls beyond the floor are heavy | On real processes 200,000 a second fitted the cancels' guarantee, and so were never paced. On different hosts, 549 ms and then 379 |
 | Commits clear dead orders | In `costly` a slice grew with its block, and the block with its slice, until seals took over 100 ms each |
-| Takes' steps count in the speed at which held batches could run | In `crash-closers` the leader took its backlog for 380 ms, and sealed without the makers' last cancels. The takes behind those were late. Not measured since |
+| Takes' steps count in the speed at which held batches could run | In `crash-closers` the leader took its backlog for 380 ms, and sealed without the makers' last cancels. The takes behind those were late. One short run has passed since, on a faster engine too |
 
 | simulated flood; 26 ms when calm | first second | the next three | promises |
 |---|---|---|---|
@@ -54,8 +54,20 @@ They lack the two rules on pulls and steps.
 | `crash-closers`, twice | | 9,678 and 75 late |
 | `big-burst` | | None throttled, 545,000 late, a p99 of 680 ms |
 
-On another machine, with pulls paced, a short `tenfold` had 662 late and no wrong throttle or stall. A short `saturated` had 17 late throttles
-there, while its executors stood still. All three of its last full runs had passed, so that may be a loss. The pair that would have told was spoiled by other load.
+On another machine, with pulls paced, a short `tenfold` had 662 late and no wrong throttle or stall.
+
+A short `saturated` fails there with the old rules and the new, though its last three full runs had passed elsewhere. Executors carry the whole flood for
+up to a second, and then stand still at times. The new build also has a faster engine and a smaller reserve of memory.
+
+| short `saturated` | late | `wrongly_throttled` | `unfair` | executed in its last second |
+|---|---|---|---|---|
+| New rules, but for that on steps | 0 | 17 | 0 | 551,000 |
+| New rules | 199 | 704 | 0 | 610,000 |
+| Old rules, straight after | 1,504 | 469 | 3 | 420,000 |
+| New rules, beside a whole test suite | 8,263 | 68,155 | 1,039 | 218,000 |
+| Again beside other load | 2,481 | 1,622 | 1,595 | 48,000 |
+
+The old rules were not run on so busy a host, so that last fall is unexplained. The deeper cut in capacity may add to it.
 
 ## Wrong guesses
 
