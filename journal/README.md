@@ -137,6 +137,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What collapses at ten times the venue | [peak-hour](peak-hour.md) |
 | Seven replicas on one machine, at full load | [sharing-one-machine](sharing-one-machine.md) |
 | The archive, memory and waits beside the executors | [beside-the-executors](beside-the-executors.md) |
+| What each workload did before 0.4.0 | [every-workload](every-workload.md) |
 | What had to change on many machines | [separate-machines](separate-machines.md) |
 | What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
 | A venue with hundreds of gateways | [hundreds-of-gateways](hundreds-of-gateways.md) |
