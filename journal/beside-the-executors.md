@@ -56,7 +56,7 @@ Another run of the new build had 40 in both bursts, with the background threads 
 
 ## Where a cancel of the burst waits
 
-One key in 256 was stamped at each hop, as on the branch `wire-box`. These are ms beyond the wire: the mean, and that of the slowest 3%.
+One key in 256 was stamped at each hop. These are ms beyond the wire: the mean, and that of the slowest 3%.
 
 | stage | in the burst | outside |
 |---|---|---|
@@ -86,7 +86,7 @@ in all and in their second burst. Three with more had 41 to 58.
 | A pace of 1 ms | 35.4, 37.0 | 0.6 | 0.6; 0.4 | 1.6 |
 
 What one stage gained, the syncs and the executor lost. The earlier courier stays, by reasoning alone: a burst was half over before it came.
-The next two are on the branch `shorter-turns`. With both, `sustained` had 948 to 973 in seconds 4 to 7, against 667 to 916 without. But `peak-hour` was
+The next two are in [a patch](shorter-turns.patch). With both, `sustained` had 948 to 973 in seconds 4 to 7, against 667 to 916 without. But `peak-hour` was
 throttled from its fourth second, and not its sixth. With both, a whole `calm` took 1.03 cores and 735 MB a replica.
 
 ## What failed, or was not built

@@ -34,3 +34,4 @@
 | A node whose log could not be read did not say which file, or what to do | [unreadable-log-was-not-named](unreadable-log-was-not-named.md) |
 | After a change of executor, a gateway's watermark left before clients could see the block | [watermark-before-the-header](watermark-before-the-header.md) |
 | Workers' own disks were not watched | [workers-disks-not-watched](workers-disks-not-watched.md) |
+| On slow disks, a takeover met a block that was needlessly long | [uneven-blocks-on-slow-disks](uneven-blocks-on-slow-disks.md) |
