@@ -32,6 +32,44 @@ The other two were done in 50 and 53 s. I do not know whether it was slow or stu
 | First run | 809 | 846 | 632 | 685 | 656 | 765 | 666 | 675 | 752 | 672 | 630 | 720 | 648 |
 | Second | 796 | 796 | 810 | 817 | 804 | 547 | 226 | 258 | 341 | 319 | 293 | 333 | 382 |
 
+## The others
+
+Each ran once, unshortened, on a second machine. One pass does not show that an earlier failure is mended.
+
+| workload | exit | cause | thousands executed a second | cancels | in bursts | quiet senders' p99: cancel, quote, take | cores | MB | stolen, % |
+|---|---|---|---|---|---|---|---|---|---|
+| `calm` | 0 | | 79 | 24 / 30 | | 29, 43, 70 | 1.12 | 735 | 0.0 |
+| `overrun` | 1 | `unfair` 1,192 | 340 | 26 / 108 | 47 / 124 | 114, 144, 237 | 2.03 | 2,123 | 0.2 |
+| `saturated` | 0 | | 660 | 33 / 165 | 39 / 187 | 178, 247, 385 | 2.16 | 2,088 | 1.4 |
+| `costly` | 1 | `unfair` 171 | 134 | 27 / 176 | | 175, 219, 302 | 2.17 | 2,683 | 0.1 |
+| `crash-closers` | 0 | | 118 | 25 / 277 | 110 / 287 | 220, 241, 356 | 1.10 | 987 | 0.0 |
+| `crash-stops` | 0 | | 98 | 25 / 32 | 26 / 32 | 32, 62, 81 | 1.19 | 689 | 0.0 |
+| `cheat-deaf` | 0 | | 56 | 23 / 28 | | 28, 42, 68 | 0.93 | 1,018 | 0.0 |
+| `cheat-junk` | 0 | | 61 | 23 / 29 | | 29, 42, 68 | 0.93 | 517 | 0.0 |
+| `cheat-keys` | 0 | | 60 | 23 / 29 | | 29, 42, 68 | 1.00 | 534 | 0.0 |
+| `cheat-lone-burst` | 0 | | 24 | 58 / 87 | 60 / 87 | 27, 41, 71 | 0.72 | 449 | 0.0 |
+| `cheat-one-gateway` | 0 | | 60 | 23 / 30 | | 30, 43, 69 | 1.03 | 551 | 0.1 |
+| `cheat-orders` | 0 | | 60 | 24 / 30 | | 30, 44, 73 | 1.16 | 551 | 0.1 |
+| `cheat-pulse-together` | 0 | | 21 | 23 / 30 | 24 / 32 | 30, 43, 68 | 0.85 | 500 | 0.1 |
+| `cheat-pulse` | 0 | | 60 | 24 / 30 | 24 / 30 | 30, 43, 72 | 1.06 | 567 | 0.3 |
+| `cheat-reconnect` | 0 | | 60 | 23 / 29 | | 29, 43, 95 | 1.03 | 550 | 0.2 |
+| `cheat-sockets` | 0 | | 60 | 25 / 31 | | 31, 44, 78 | 1.01 | 551 | 0.4 |
+| `cheat-wake` | 0 | | 132 | 31 / 55 | 32 / 56 | 41, 55, 110 | 1.42 | 953 | 0.5 |
+| `cheat-weights` | 0 | | 60 | 23 / 29 | | 29, 43, 69 | 1.00 | 517 | 0.1 |
+| `region-loss` | 0 | | 79 | 25 / 62 | | 83, 102, 126 | 0.89 | 1,090 | 0.0 |
+| `region-loss-burst` | 0 | | 170 | 31 / 57 | 36 / 131 | 93, 88, 137 | 1.07 | 1,424 | 0.0 |
+| `fault-four-left` | 0 | | 79 | 31 / 1,705 | | 1,689, 1,528, 1,710 | 0.88 | 1,110 | 0.0 |
+| `fault-kill-all` | 1 | `late` 13,034, `stalled` 1 | 80 | 25 / 3,043 | | 3,166, 3,181, 3,232 | 1.10 | 1,231 | 0.1 |
+| `slow-gateway` | 0 | | 79 | 23 / 46 | | 34, 46, 102 | 1.00 | 754 | 0.0 |
+
+## Those that did not run
+
+There was no time for these 37: `catch-up`, `connections`, `crash`, `deep-books`, `failover`, `fault-gone-for-good`, `fault-long-cut`,
+`fault-no-quorum`, `fault-old-disk`, `fault-one-down`, `fault-one-way`, `fault-pauses`, `fault-three-wiped`, `fault-two-workers`, `feeds`,
+`flood`, `hot-market`, `lagging-worker`, `many-accounts`, `peak-hour-restart`, `record`, `retry-storm`, `rolling-restart`, `sick-burst`,
+`sick-gateway`, `sick-limp`, `sick-partition`, `sick-region`, `sick-slow`, `signal-burst-shared`, `signal-mass-quote`, `signal-overload`,
+`soak`, `soak-balanced`, `sustained-3m`, `takeover`, `tenfold`.
+
 ## Older builds: loads
 
 The overloads, on 32 cores. Rates are of messages executed a second once the capacity has settled, and the p99 is of quiet senders' cancels.
