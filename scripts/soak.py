@@ -171,6 +171,13 @@ def running(words: list[str], log: Path) -> Iterator[subprocess.Popen[bytes]]:
         process.wait()
 
 
+def make_bucket() -> None:
+    """Waits for the store to start."""
+    curl = "curl -sf --retry 60 --retry-all-errors --retry-delay 1 --noproxy * --aws-sigv4 aws:amz:us-east-1:s3"
+    curl += " -H x-amz-content-sha256:UNSIGNED-PAYLOAD -X PUT -u {AWS_ACCESS_KEY_ID}:{AWS_SECRET_ACCESS_KEY}"
+    subprocess.run([*curl.format(**STORE).split(), f"{STORE['AWS_ENDPOINT_URL']}/record"], check=True)
+
+
 def main(binary: str, workload: str, minutes: str) -> bool:
     seconds = int(60 * float(minutes))
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as name:
@@ -189,6 +196,7 @@ def main(binary: str, workload: str, minutes: str) -> bool:
             running(weed.split(), folder / "weed.log"),
             running([os.path.abspath(binary), *play], folder / "bench.log") as bench,
         ):
+            make_bucket()
             while "playing" not in (said := (folder / "bench.log").read_text()):
                 assert bench.poll() is None, said
                 time.sleep(0.5)
