@@ -69,8 +69,19 @@ snapshot at the switch: all seven would write at the worst moment, to spare a re
 3. No timed run has both the roll and the switch. The roll is that of `rolling-restart.toml`.
 4. No run has changed a layout. Every row already crosses as bytes, and all but the last block's cross on another thread, where a block's take 1.9 ms.
    So converting rows one by one should add little to the pause. A table that must be derived from others at the switch adds its whole time.
-5. Only replicas shut an old release out, so a relay below another may go on running it. The simulator's story expected any node to be refused, and
-   failed in six seeds of six when made to draw that one. It now takes a root relay. The next release's relays should refuse old ones.
+
+## Relays
+
+At first only replicas shut an old release out, so a relay below another went on running it. The simulator's story found that, and was wrongly changed to
+draw only root relays. It now takes every relay back after `finalize`, and before the fix all six of its seeds with relays failed.
+
+| option | verdict |
+|---|---|
+| Stop at a record that cannot be read | It was there, and stays. But later rules may change what a record means and not its layout |
+| A message of its own, as workers get | Each sender must remember which links it has told |
+| **Each report of a block names the rules that are required** | Chosen. A relay then shuts old releases out as a replica does, and passes the word on |
+
+An old relay stops only at the word of a relay that it has dialled, so the key of one at the bottom cannot stop those above it.
 
 ## What the next release must do
 

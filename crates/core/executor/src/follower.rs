@@ -108,7 +108,7 @@ impl Feed for FollowerFeed {
 
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
         match message {
-            ToExecutor::Reached(height) => self.upstreams.heard(context.now_us, from, height),
+            ToExecutor::Reached(height, _) => self.upstreams.heard(context.now_us, from, height),
             _ if self.streaming != Some(from) => {}
             ToExecutor::Replay { replay, newest } if replay.header.height.follows(self.received) => {
                 (self.received, self.newest) = (replay.header.height, newest);

@@ -9,6 +9,7 @@ use tidewater_policy::timers::Timers;
 use tidewater_types::client::Topic;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, ToExecutor};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Micros, NodeId};
 
@@ -27,6 +28,8 @@ pub struct Relay {
     published: Height,
     /// The newest block that the stream has brought, and when.
     reached: (Height, Micros),
+    /// As upstreams have said. Releases that cannot run these are shut out.
+    required: Rules,
     /// They wait a turn, so that other relays are sent the whole block first.
     jobs: Vec<Body>,
     polled_us: Option<Micros>,
@@ -45,6 +48,7 @@ impl Relay {
             readers: BTreeMap::new(),
             published: Height(0),
             reached: (Height(0), 0),
+            required: Rules::CURRENT,
             jobs: Vec::new(),
             polled_us: None,
             outage_us: timers.unavailable_us,
@@ -60,6 +64,12 @@ impl Relay {
 impl Machine for Relay {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
         if self.supply.is_upstream(from) {
+            if let Message::Executor(ToExecutor::Reached(_, required)) = message
+                && required > self.required
+            {
+                self.required = required;
+                out.require(required);
+            }
             self.supply.handle_message(now.mono_us, from, message, out);
         } else if let (Some(reader), Message::Executor(message)) = (self.readers.get_mut(&from), message) {
             reader.handle_message(now.mono_us, message, out);
@@ -83,7 +93,6 @@ impl Machine for Relay {
             supply.excuse(gap_us);
         }
         for index in jobs.drain(..).map(Body::index) {
-            // Only replicas shut an old release out, and most relays link to none.
             if !index.is_complete() {
                 let height = index.of.height;
                 return Err(Halt::Unsafe(format!(
@@ -96,7 +105,7 @@ impl Machine for Relay {
         self.published = self.published.max(supply.reached());
         if let Some(newest) = supply.blocks.newest_streamed().filter(|&newest| newest > self.reached.0) {
             (self.reached, self.published) = ((newest, now_us), self.published.max(newest));
-            out.multicast(readers.keys().copied(), ToExecutor::Reached(newest));
+            out.multicast(readers.keys().copied(), ToExecutor::Reached(newest, self.required));
         }
         let mut more = supply.poll(now_us, self.published, None, out);
         let news = supply.take_news();

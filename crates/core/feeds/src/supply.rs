@@ -144,7 +144,9 @@ impl Supply {
     /// Takes anything from an upstream, or a stream's message from a gateway's reader.
     pub fn handle_message(&mut self, now_us: Micros, from: NodeId, message: Message, out: &mut Outbox) {
         match message {
-            Message::Executor(ToExecutor::Reached(height)) if let Some(upstreams) = &mut self.upstreams => {
+            Message::Executor(ToExecutor::Reached(height, _))
+                if let Some(upstreams) = &mut self.upstreams =>
+            {
                 upstreams.heard(now_us, from, height)
             }
             Message::Gateway(ToGateway::Block(block)) => {

@@ -10,6 +10,7 @@ use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, ToExecutor, ToGateway};
 use tidewater_types::query::market::MarketAnswer;
 use tidewater_types::query::{Answer, BookView, Query};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
 use tidewater_types::*;
 
@@ -97,7 +98,10 @@ impl Venue {
             self.now.mono_us += 5_000;
             let height = self.height();
             for &(reader, node) in self.links.iter().filter(|it| matches!(it.1, NodeId::Executor(_))) {
-                self.mail.push_back((node, Command::Send(reader, ToExecutor::Reached(height).into())));
+                self.mail.push_back((
+                    node,
+                    Command::Send(reader, ToExecutor::Reached(height, Rules::CURRENT).into()),
+                ));
                 while let Some(next) = self.streams.get_mut(&(node, reader)).filter(|next| **next <= height) {
                     self.mail.push_back((node, Command::Send(reader, ToGateway::Block(block(*next)).into())));
                     next.0 += 1;

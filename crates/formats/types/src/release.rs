@@ -6,6 +6,7 @@
 use std::cell::Cell;
 use std::sync::LazyLock;
 
+use crate::NodeId;
 use crate::seal::Rules;
 
 /// An environment variable.
@@ -47,4 +48,10 @@ pub struct TooOld {
 pub fn can_run(required: Rules) -> Result<(), TooOld> {
     let known = newest_rules();
     if required <= known { Ok(()) } else { Err(TooOld { required, known }) }
+}
+
+/// Whether `node` stops for good when `peer` shuts it out as too old. A gateway's key may be stolen, so it takes a replica's
+/// word. Most relays link to no replica, and take that of a relay which they have dialled.
+pub fn stops_at_the_word_of(node: NodeId, peer: NodeId, has_dialled: bool) -> bool {
+    peer.replica().is_some() || has_dialled && matches!((node, peer), (NodeId::Relay(_), NodeId::Relay(_)))
 }

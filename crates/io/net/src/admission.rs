@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_config::{ClusterFile, Members, Outcast};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::seal::Rules;
-use tidewater_types::{Digest, Micros, NodeId};
+use tidewater_types::{Digest, Micros, NodeId, release};
 
 use crate::Versions;
 
@@ -136,11 +136,11 @@ impl Admission {
         is_news
     }
 
-    /// A peer no longer speaks this release's protocol. Only a replica's word ends the process, since a gateway's key may
-    /// be stolen. One of an earlier epoch may hold an upgrade that a restore has undone.
-    pub(crate) fn note_too_old(&mut self, theirs: &Credentials) {
+    /// A peer no longer speaks this release's protocol. One of an earlier epoch may hold an upgrade that a restore has undone.
+    pub(crate) fn note_too_old(&mut self, theirs: &Credentials, has_dialled: bool) {
         let reason = format!("{} shuts this node out: {}. Start the newer one", theirs.node, Refusal::TooOld);
-        let is_final = theirs.node.replica().is_some() && theirs.lineage.epoch >= self.mine.lineage.epoch;
+        let is_final = release::stops_at_the_word_of(self.mine.node, theirs.node, has_dialled)
+            && theirs.lineage.epoch >= self.mine.lineage.epoch;
         self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
     }
 

@@ -363,7 +363,8 @@ impl Handshake {
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
         }
-        theirs.from.version = version.inspect_err(|_| admission.note_too_old(&theirs.from))?;
+        theirs.from.version =
+            version.inspect_err(|_| admission.note_too_old(&theirs.from, self.dialled.is_some()))?;
         Ok((theirs, members))
     }
 }

@@ -8,12 +8,12 @@ use support::{
     A, B, End, Venue, down, expect_silence, free_address, link, next_events, turn_for_a_while, up,
 };
 use tidewater_config::tls::Authority;
-use tidewater_config::{ClusterFile, NodeName};
+use tidewater_config::{ClusterFile, NodeName, Relay};
 use tidewater_net::News;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::machine::Command::{Dial, Send};
+use tidewater_types::machine::Command::{Dial, Require, Send};
 use tidewater_types::peer::ToPrimary;
-use tidewater_types::{Epoch, GatewayId, NodeId};
+use tidewater_types::{Epoch, GatewayId, NodeId, RelayId, ReplicaId, release};
 
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(1));
 
@@ -183,4 +183,22 @@ fn a_peer_is_found_by_its_name() {
     venue.file.replicas[0].primary = format!("localhost:{port}").parse().unwrap();
     venue.file.save(&venue.file.folder).unwrap();
     link((&mut venue.start(B), B), (&mut venue.start(A), A));
+}
+
+#[test]
+fn an_old_relay_stops_when_the_relay_above_it_has_finalized() {
+    let mut venue = Venue::new(false);
+    let [root, inner] = [0, 1].map(RelayId);
+    for (number, upstream) in [(root, NodeId::Executor(ReplicaId(0))), (inner, NodeId::Relay(root))] {
+        let (address, admin, upstreams) = (free_address(), free_address(), vec![NodeName(upstream)]);
+        venue.file.relays.push(Relay { number, region: 0, address, admin, upstreams });
+        issue(&venue.file, NodeId::Relay(number));
+    }
+    let mut old = venue.start(NodeId::Relay(inner));
+    release::play_next(true);
+    let mut new = venue.start(NodeId::Relay(root));
+    link((&mut old, NodeId::Relay(inner)), (&mut new, NodeId::Relay(root)));
+    new.command(Require(release::TEST_RULES));
+    let reason = expulsion(&mut [&mut old, &mut new], |_| {});
+    assert!(reason.starts_with("relay-0 shuts this node out: its release is too old"), "{reason}");
 }

@@ -102,7 +102,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::StreamReplays(_)
         | E::ResumeReplays(_)
         | E::Replay { .. }
-        | E::Reached(_)
+        | E::Reached(..)
         | E::ReplaysEnded
         | E::NeedState { .. }
         | E::NeedOldState(_)

@@ -41,7 +41,10 @@ impl Heartbeats {
             return;
         }
         if advanced && !self.followers.is_empty() {
-            out.multicast(self.followers.iter().copied(), ToExecutor::Reached(height));
+            out.multicast(
+                self.followers.iter().copied(),
+                ToExecutor::Reached(height, anchor.required_rules()),
+            );
         }
         let due = self.gateways.iter_mut().filter_map(|(&gateway, greeted)| {
             // One that is attached has had the block's header.

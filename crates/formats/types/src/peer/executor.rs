@@ -12,6 +12,7 @@ use crate::login::Generation;
 use crate::packed::PackedBatch;
 use crate::query::Query;
 use crate::replay::Replay;
+use crate::seal::Rules;
 use crate::venue::Identity;
 use crate::{Height, Key, Micros, PublicKey, SenderId};
 
@@ -82,8 +83,8 @@ pub enum ToExecutor {
         newest: Option<Height>,
     },
     /// To each linked follower and relay, and to a relay's gateways, with each block: how far the sender is, so that
-    /// upstreams can be compared.
-    Reached(Height),
+    /// upstreams can be compared, and the rules that a release must know by now. A relay sees no anchor that would say.
+    Reached(Height, Rules),
     /// To a follower: the sender no longer keeps the replay that comes next.
     ReplaysEnded,
     /// From an executor or a follower that needs a snapshot taken at this anchor or later.

@@ -150,15 +150,15 @@ impl Nemesis {
         self.finish_upgrade(world)?;
         self.await_all(world)?;
 
-        let id = match world.nodes[world.random.random_range(0..world.nodes.len())].id {
-            // Only replicas shut an old release out, and only the two root relays link to them.
-            NodeId::Relay(relay) => NodeId::Relay(RelayId(relay.0 % 2)),
-            id => id,
-        };
-        let index = world.index(id);
-        self.install(world, &Target::processes(world, &[id]), false);
-        world.run_until("the old release to be refused", limit_us, |world| {
-            world.nodes[index].runs_next && world.nodes[index].has_next
-        })
+        // Every relay is tried too, since most link to no replica.
+        let drawn = world.random.random_range(0..world.nodes.len());
+        let relays = (0..world.scenario.relays).map(|it| world.index(NodeId::Relay(RelayId(it))));
+        for index in Vec::from_iter([drawn].into_iter().chain(relays)) {
+            self.install(world, &Target::processes(world, &[world.nodes[index].id]), false);
+            world.run_until("the old release to be refused", limit_us, |world| {
+                world.nodes[index].runs_next && world.nodes[index].has_next
+            })?;
+        }
+        Ok(())
     }
 }

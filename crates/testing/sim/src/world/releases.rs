@@ -26,13 +26,13 @@ impl World<'_> {
         self.nodes[index].required == TEST_RULES && !self.nodes[peer].runs_next
     }
 
-    /// Whether their releases let two nodes link. One that a replica shuts out stops.
+    /// Whether their releases let `a`, which dials, link to `b`. One that is shut out may stop.
     pub(super) fn compare_releases(&mut self, a: Index, b: Index) -> bool {
         let Some((new, old)) = [(a, b), (b, a)].into_iter().find(|&(new, old)| self.shuts_out(new, old))
         else {
             return true;
         };
-        if self.nodes[new].id.replica().is_some() {
+        if release::stops_at_the_word_of(self.nodes[old].id, self.nodes[new].id, old == a) {
             self.replace_old_release(old);
         }
         false
