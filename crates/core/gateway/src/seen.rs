@@ -21,6 +21,15 @@ impl Seen {
         self.newest = self.newest.max(height);
     }
 
+    /// Adds the outcomes that another connection has been given.
+    pub fn include(&mut self, other: Self) {
+        *self = self.and_block(other.elsewhere);
+        match other.source {
+            Some(source) => self.note(source, other.newest),
+            None => *self = self.and_block(other.newest),
+        }
+    }
+
     /// `node` may come back without the block that it had open.
     pub fn link_down(&mut self, node: NodeId) {
         self.source.take_if(|source| *source == node);

@@ -83,6 +83,8 @@ pub struct Sessions {
     pub replies: Replies,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
+    /// The outcomes of all that have closed. A login inherits them, so that one command reads what the last one wrote.
+    departed: Seen,
     pub dismissed_total: u64,
 }
 
@@ -145,6 +147,7 @@ impl Sessions {
         let Some(session) = self.open.get_mut(&connection) else { return };
         if session.first.is_none() {
             session.first = Some(login.identity);
+            session.seen.include(self.departed);
             self.places.insert(login.identity, connection);
             self.strangers.remove(&(session.check_at_us, connection));
         }
@@ -209,6 +212,7 @@ impl Sessions {
                 self.places.remove(first, connection);
             }
             session.keys.iter().for_each(|&key| _ = self.logged_in.remove(&(key, connection)));
+            self.departed.include(session.seen);
             self.closed.push(connection);
         }
     }
@@ -289,7 +293,7 @@ impl Sessions {
     }
 
     pub fn seen(&mut self) -> impl Iterator<Item = &mut Seen> {
-        self.open.values_mut().map(|session| &mut session.seen)
+        self.open.values_mut().map(|session| &mut session.seen).chain([&mut self.departed])
     }
 
     pub fn dismiss_silent(&mut self, now_us: Micros) {

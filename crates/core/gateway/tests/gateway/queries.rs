@@ -187,9 +187,9 @@ fn in_the_open_block(rig: &mut Rig) -> (Entry, Fate) {
     (entry, fate)
 }
 
-fn assert_a_query_waits_for_the_seal(rig: &mut Rig) {
+fn assert_a_query_waits_for_the_seal(rig: &mut Rig, connection: ConnectionId) {
     rig.replies.clear();
-    rig.send(CLIENT, ask(ALICE, NEWEST));
+    rig.send(connection, ask(ALICE, NEWEST));
     rig.run_ms(50);
     assert_eq!(rig.take_replies(), []);
     rig.sealing = true;
@@ -202,7 +202,19 @@ fn a_query_reflects_an_outcome_that_a_look_up_gave() {
     let mut rig = Rig::with_follower(Some(FollowerId(0)));
     let (entry, _) = in_the_open_block(&mut rig);
     rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
-    assert_a_query_waits_for_the_seal(&mut rig);
+    assert_a_query_waits_for_the_seal(&mut rig, CLIENT);
+}
+
+#[test]
+fn a_query_reflects_the_outcomes_of_a_connection_that_closed_before_its_login() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    let (entry, fate) = in_the_open_block(&mut rig);
+    rig.submit(1, &entry);
+    rig.notify(&entry, fate);
+    rig.gateway.close(CLIENT);
+    let next = ConnectionId(CLIENT.0 + 1);
+    rig.connect(next, &[ALICE]);
+    assert_a_query_waits_for_the_seal(&mut rig, next);
 }
 
 #[test]
@@ -215,7 +227,7 @@ fn an_executor_that_may_have_restarted_must_show_that_it_has_the_outcomes_that_i
     rig.run_ms(10);
     rig.faults.remove(&executor(0));
     rig.run_ms(50);
-    assert_a_query_waits_for_the_seal(&mut rig);
+    assert_a_query_waits_for_the_seal(&mut rig, CLIENT);
 }
 
 #[test]
