@@ -6,7 +6,7 @@ use tidewater_types::client::{CertificateHash, login_message};
 use tidewater_types::{Side, TimeInForce};
 
 use crate::page::browser::Browser;
-use crate::support::{ALICE, BOB, MARK, Venue, WebSocket, order};
+use crate::support::{ALICE, BOB, MARK, Venue, WebSocket, catch_up, order};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_page_reads_the_market_logs_in_and_trades() {
@@ -71,6 +71,7 @@ async fn a_page_places_an_order_once_and_shows_no_old_figures() {
         browser.await_text("#outcome", "Placed: ");
         let is_repeated = format!("return sent.length > {placed} && sent.every(it => it === sent[0])");
         assert_eq!(browser.run(&is_repeated), true, "the outcome is not that of one message, sent again");
+        catch_up(&alice).await;
         assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), placed);
     }
 
@@ -107,6 +108,7 @@ async fn a_page_lists_and_cancels_orders_and_says_what_went_wrong() {
     browser.run("document.querySelector('#orders button').click()");
     browser.await_text("#outcome", "Cancelled");
     browser.await_text("#orders", "No open orders");
+    catch_up(&alice).await;
     assert_eq!(alice.open_orders(ALICE).await.unwrap(), []);
     alice.execute(bid(MARK - 6)).await.unwrap();
     browser.await_text("#orders", "at 49994");

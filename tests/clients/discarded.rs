@@ -67,8 +67,9 @@ async fn no_read_of_discarded_blocks_passes_for_whole() {
         }
     }
     eventually("every index", async || all_exceed(&venue, "index_whole_from_block", withdrawn.0)).await;
-    assert_says(status(&venue).unwrap(), "The past is incomplete");
-    assert_says(status(&venue).unwrap(), "No node lists them all.");
+    for warning in ["The past is incomplete", "No node lists them all."] {
+        eventually(warning, async || status(&venue).is_some_and(|said| said.contains(warning))).await;
+    }
 
     // The newest rows must not make a page look whole.
     let (alice, bob) = (venue.login("alice", 0).await, venue.login("bob", 0).await);

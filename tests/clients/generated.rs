@@ -5,7 +5,7 @@ use std::path::Path;
 use tokio::process::Command;
 
 use crate::python::{installed, succeeds};
-use crate::support::{BOB, Venue};
+use crate::support::{BOB, Venue, catch_up};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn generated_python_and_typescript_clients_trade_with_each_other() {
@@ -13,5 +13,7 @@ async fn generated_python_and_typescript_clients_trade_with_each_other() {
     check.arg(installed("generators"));
     let venue = Venue::start().await;
     succeeds(check.arg(venue.cluster.file().gateways[0].http.to_string()).arg(venue.path())).await;
-    assert_eq!(venue.login("bob", 0).await.account(BOB).await.unwrap().positions[0].size, 3);
+    let bob = venue.login("bob", 0).await;
+    catch_up(&bob).await;
+    assert_eq!(bob.account(BOB).await.unwrap().positions[0].size, 3);
 }

@@ -7,7 +7,7 @@ use tidewater_types::client::fresh_key;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::{Key, Side, TimeInForce};
 
-use crate::support::{ALICE, BOB, Http, Venue, order};
+use crate::support::{ALICE, BOB, Http, Venue, catch_up, order};
 use crate::{assert_says, bid, eventually};
 
 fn submission(key: Key, action: &Value) -> Value {
@@ -107,11 +107,11 @@ async fn the_retry_of_a_take_that_was_cut_before_any_fill_says_so() {
     let own_asks = (0..4_000).map(|_| order(ALICE, Side::Sell, 50_001, TimeInForce::PostOnly));
     assert!(venue.login("alice", 0).await.execute_all(own_asks).await.iter().all(Result::is_ok));
     venue.operate(Operation::SetCapacity { per_second: 200 }).await;
-    // The ledger must have woken to the new capacity, or the first take would remove every ask.
-    let bob = venue.login("bob", 0).await;
-    for _ in 0..10 {
-        bob.execute(order(BOB, Side::Buy, 49_000, TimeInForce::ImmediateOrCancel)).await.unwrap();
-    }
+    // While the ledger remembers the old capacity, for under 2 s of the venue's time, one take could remove every ask.
+    let time = async || venue.operator.header(None).await.unwrap().time;
+    catch_up(&venue.operator).await;
+    let lowered = time().await;
+    eventually("the old capacity to be forgotten", async || time().await > lowered + 3_000).await;
     let mut alice = Http::login(&venue, "alice").await;
     eventually("a take that is cut", async || {
         let take = submission(fresh_key(), &bid("50001"));

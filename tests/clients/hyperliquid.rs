@@ -6,12 +6,12 @@ use futures_util::StreamExt;
 use serde_json::{Value, json};
 use tidewater_cluster::Target;
 use tidewater_types::client::fresh_key;
-use tidewater_types::{Action, GatewayId, NodeId, ReplicaId};
+use tidewater_types::{GatewayId, NodeId, ReplicaId};
 use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
 use crate::python::{installed, succeeds};
-use crate::support::{ALICE, Http, Venue, WebSocket, link};
+use crate::support::{ALICE, Http, Venue, WebSocket, catch_up, link};
 use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -104,8 +104,7 @@ async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
         })
         .await;
     }
-    // Her gateway may be behind the one that answered. Her reads reflect her own outcomes, and so all before them.
-    alice.execute(Action::Cancel { order: fresh_key() }).await.unwrap();
+    catch_up(&alice).await;
     assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), rested.len());
     let (mut followed, mut last_price) = (Vec::new(), Value::Null);
     while last_price != "49001" {
@@ -182,8 +181,7 @@ async fn a_socket_is_told_the_truth_through_an_outage_and_a_stop() {
             }
         }
     }
-    // A read reflects only its own connection's outcomes, and this one comes after all of the link's.
-    alice.execute(Action::DeadMan { at: None }).await.unwrap();
+    catch_up(&alice).await;
     let open = alice.open_orders(ALICE).await.unwrap().iter().filter(|it| it.price.0 == 48_000).count();
     assert!((rested..=rested + doubted).contains(&open), "{open} rest, and {rested} were said to");
 }

@@ -4,7 +4,7 @@ use tidewater_types::margin::Tier;
 use tidewater_types::{Money, Price};
 
 use crate::cli::run;
-use crate::support::{ALICE, Venue};
+use crate::support::{ALICE, Venue, catch_up};
 use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -44,8 +44,7 @@ async fn a_firm_trades_an_isolated_position_under_a_supervisor() {
     assert_says(rejected("withdraw 1 --as bob"), "no authority");
 
     let alice = venue.login("alice", 0).await;
-    // Her reads reflect her own outcomes, and so all before them.
-    alice.execute(tidewater_types::Action::DeadMan { at: None }).await.unwrap();
+    catch_up(&alice).await;
     let (held, market) =
         (alice.margin(ALICE).await.unwrap().positions[0], alice.full_markets().await.unwrap().remove(1));
     assert_eq!((held.leverage, held.maintenance_margin), (4, Money(125_000_000)));

@@ -8,9 +8,9 @@ use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
 use tidewater_types::{MarketId, Side, TimeInForce};
 
-use crate::assert_says;
 use crate::cli::{key_of, run};
 use crate::support::{ALICE, BOB, Http, MARK, Venue, WebSocket, order};
+use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn anybody_follows_the_market_and_nobody_else_an_account() {
@@ -50,6 +50,9 @@ async fn anybody_follows_the_market_and_nobody_else_an_account() {
     let (mut socket, _) = WebSocket::connect(&venue).await;
     let mut ask =
         async |query| socket.call(json!({ "type": "query", "id": 1, "query": query })).await["answer"].take();
+    // This gateway may be behind the one that sent those feeds.
+    eventually("the halt", async || ask(json!({ "type": "tickers" })).await["tickers"][0]["halted"] == true)
+        .await;
     let trades = ask(json!({ "type": "trades", "market": "btc-perp" })).await;
     assert_eq!(trades["trades"]["rows"][0]["price"], "49998", "{trades}");
     assert_eq!(ask(json!({ "type": "days" })).await["days"][0]["turnover"], "49.998");
@@ -67,7 +70,10 @@ async fn anybody_follows_the_market_and_nobody_else_an_account() {
 
     venue.operate(Operation::Control(Control::Delist { market: MarketId(0), price: None })).await;
     while next_full().await != (true, true) {}
-    assert_eq!(ask(json!({ "type": "tickers" })).await["tickers"][0]["delisted"], true);
+    eventually("the delisting", async || {
+        ask(json!({ "type": "tickers" })).await["tickers"][0]["delisted"] == true
+    })
+    .await;
     assert!(public.tickers(None).await.unwrap()[0].halted && public.markets().await.unwrap()[0].halted);
 }
 

@@ -124,6 +124,8 @@ async fn fills_orders_and_withdrawals_outlive_a_disk() {
     for _ in 0..12 {
         alice.execute(order(ALICE, Side::Buy, 1, TimeInForce::ImmediateOrCancel)).await.unwrap();
     }
+    // A command reads what the last one wrote, and so all before that.
+    ok("dead-man --off");
     let listed = ok("history orders --limit 13");
     assert_eq!(listed.matches("BTC-PERP").count(), 13);
     assert_says(listed, "there is more");

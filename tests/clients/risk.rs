@@ -11,7 +11,7 @@ use tokio::time::timeout;
 
 use crate::assert_says;
 use crate::cli::run;
-use crate::support::{ALICE, Venue};
+use crate::support::{ALICE, Venue, catch_up};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up() {
@@ -28,6 +28,7 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     ok("operator start-trading");
     ok("operator reopen --in-seconds 600");
     assert_says(rejected("place buy 1 M 100"), "reopening");
+    catch_up(&venue.operator).await;
     assert_eq!(venue.operator.status().await.unwrap().obstacle(), Some(Rejection::Reopening));
     ok("operator terms M --max-open-interest 500 --taker-fee-ppm 1000");
     ok("operator reopen");
@@ -39,6 +40,8 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     let prices = Action::Prices(vec![(MarketId(0), Price(0)), (market, Price(1))]);
     let named = Effect::PartlyPriced { refused: 1, market: MarketId(0), reason: Rejection::OutOfRange };
     assert_eq!(oracle.execute(prices).await.unwrap().effect, named);
+    // A command reads what the last one wrote, and so all before that.
+    ok("dead-man --off");
     let risk: Value = serde_json::from_str(&ok("risk --json")).unwrap();
     assert_eq!(risk["risk"][1]["pending_price"], "0.01");
     assert_says(ok("risk"), "0.0012500%");
@@ -88,8 +91,7 @@ async fn the_operator_adds_oracles_and_the_mark_is_their_median() {
     for (name, price) in [("oracle", 101), ("second", 5), ("third", 102)] {
         ok(&format!("operator price M {price} --as {name}"));
     }
-    // A read reflects its own connection's outcomes, and so all before them.
-    venue.operator.execute(Action::DeadMan { at: None }).await.unwrap();
+    catch_up(&venue.operator).await;
     assert_eq!(venue.operator.markets().await.unwrap()[1].mark, Price(10_100));
     ok("operator remove-oracle second");
     run(venue.path(), "operator price M 5 --as second", 1);

@@ -7,5 +7,5 @@ mod venue;
 mod web;
 
 pub use link::link;
-pub use venue::{ALICE, BOB, MARK, Venue, order};
+pub use venue::{ALICE, BOB, MARK, Venue, catch_up, order};
 pub use web::{Http, WebSocket, certificate_hash, dial, login_request};

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use tempfile::TempDir;
 use tidewater_client::{Client, Options, Sender, SigningKey};
 use tidewater_cluster::LocalCluster;
@@ -50,6 +51,8 @@ impl Venue {
                 venue.operate(Operation::OpenAccount { owner, deposit: Money(10i128.pow(15)) }).await;
             }
         }
+        // The agent was registered last, so a gateway that lets it in knows all of the above.
+        join_all((0..7).map(|gateway| venue.login("agent", gateway))).await;
         venue._oracle.spawn(async move {
             loop {
                 oracle.submit(Action::Prices(vec![(MarketId(0), Price(MARK))])).await;
@@ -100,6 +103,11 @@ async fn login(cluster: &LocalCluster, name: &str, gateway: usize) -> Sender {
     options.preferred = options.gateways.len();
     let key = keys::read(&cluster.file().folder.sender_key(name)).unwrap();
     Client::connect(options).await.unwrap().login(key).await.unwrap()
+}
+
+/// Makes that sender's reads reflect all that has run, since they reflect its own outcomes.
+pub async fn catch_up(sender: &Sender) {
+    sender.execute(Action::DeadMan { at: None }).await.unwrap();
 }
 
 /// One lot of BTC-PERP.
