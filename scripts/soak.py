@@ -17,6 +17,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field, replace
@@ -122,13 +123,18 @@ def resident_mb(folder: Path) -> dict[str, int]:
     return most
 
 
+def discard_record(folder: Path, bench: subprocess.Popen[bytes]) -> None:
+    while bench.poll() is None:
+        for file in (folder / "history").iterdir():
+            subprocess.run(["fallocate", "-p", "-l", str(file.stat().st_size + 1), file], check=True)
+        time.sleep(2)
+
+
 def watch(folder: Path, bench: subprocess.Popen[bytes], seconds: int) -> None:
     began = time.monotonic()
     for turn in range(1, seconds // 5 + 1):
         time.sleep(max(0, began + 5 * turn - time.monotonic()))
         assert bench.poll() is None, (folder / "bench.log").read_text()
-        for file in (folder / "history").iterdir():
-            subprocess.run(["fallocate", "-p", "-l", str(file.stat().st_size + 1), file], check=True)
         if 5 * turn % SHOW_EVERY_S == 0:
             data = folder / "venue/data"
             disk = max(megabytes(*data.glob(f"*[ry]-{replica}*")) for replica in range(7))
@@ -200,6 +206,7 @@ def main(binary: str, workload: str, minutes: str) -> bool:
             while "playing" not in (said := (folder / "bench.log").read_text()):
                 assert bench.poll() is None, said
                 time.sleep(0.5)
+            threading.Thread(target=discard_record, args=(folder, bench), daemon=True).start()
             return asyncio.run(sample(folder, bench, seconds))
 
 
