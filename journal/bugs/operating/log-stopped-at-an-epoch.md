@@ -7,6 +7,7 @@
 sealed under another height, and the note names one that no block has.
 
 **Fix.** Those notes are part of old states' hashes, so the command allows for them. It tells blocks apart by number, and looks for such
-a block in the later epochs. It still fails if that block holds the first action that the engine ever noted.
+a block in the later epochs. So it does for the first note of all, which is the cursor from which it lists the first rules' blocks.
 
-**Test.** `a_venue_that_a_waiting_take_had_crashed_for_good`, whose folder has such a block.
+**Test.** `a_venue_that_a_waiting_take_had_crashed_for_good`, whose folder has such a block, and
+`blocks_are_listed_before_one_that_was_open_when_an_epoch_began` for the cursor, against a stand-in for the index.

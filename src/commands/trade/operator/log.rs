@@ -10,7 +10,7 @@ use tidewater_json as json;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::{Activity, Admin, AdminAnswer, AdminQuery};
 use tidewater_types::block::Record;
-use tidewater_types::query::past::{Cursor, MOST_ROWS, PastQuery, Span};
+use tidewater_types::query::past::{MOST_ROWS, PastQuery, Span};
 use tidewater_types::{Action, Effect, Entry, Outcome, SenderId, UnixMillis};
 
 use super::signers::Signers;
@@ -44,19 +44,14 @@ async fn activities(
     // The first rules could not replace a key.
     let first = all.values().next().copied();
     let public_key = first.map_or(operator.public_key, |it| it.public_key);
-    let after = first.filter(|it| it.height <= newest).map(|it| Cursor { height: it.height, place: 0 });
-    let mut span =
-        Span { since: Some(since), until: Some(until), after, newest_first: true, limit: MOST_ROWS };
-    let mut incomplete = false;
-    loop {
-        let page = past::listed(session, PastQuery::OperatorBlocks { span }).await?;
-        incomplete |= page.incomplete;
-        for row in &page.rows {
-            let (height, time) = (row.cursor.height, row.time);
-            all.entry(height.number()).or_insert(Activity { height, time, public_key });
-        }
-        let Some(last) = page.rows.last().filter(|_| page.more) else { break };
-        span.after = Some(last.cursor);
+    let noted = first.map(|it| it.height).filter(|&height| height <= newest);
+    let span =
+        Span { since: Some(since), until: Some(until), after: None, newest_first: true, limit: MOST_ROWS };
+    let list = |span| past::listed(session, PastQuery::OperatorBlocks { span });
+    let older = past::listed_before(noted, newest.epoch(), span, list).await?;
+    for row in &older.rows {
+        let (height, time) = (row.cursor.height, row.time);
+        all.entry(height.number()).or_insert(Activity { height, time, public_key });
     }
     let old_keys_until = match session.admin(AdminQuery::OldKeysUntil).await? {
         Some(AdminAnswer::OldKeysUntil(height)) => Some(height),
@@ -64,7 +59,7 @@ async fn activities(
     };
     let signers = Signers::new(all.values().map(|it| it.public_key), old_keys_until);
     let wanted = all.into_values().filter(|it| (since..until).contains(&it.time) && it.height <= newest);
-    Ok((wanted.collect(), incomplete, signers))
+    Ok((wanted.collect(), older.incomplete, signers))
 }
 
 pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Timestamp>) -> Result<()> {

@@ -5,7 +5,7 @@ use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater_client::Error;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
-use tidewater_types::query::past::{Page, PastAnswer, PastQuery};
+use tidewater_types::query::past::{Cursor, Page, PastAnswer, PastQuery, Span};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Effect, Entry, Epoch, Fate, Height, Key, Outcome};
 
@@ -14,10 +14,10 @@ use crate::commands::trade::session::Session;
 const BLOCKS_AT_ONCE: usize = 8;
 
 /// The answer to a query that lists blocks.
-pub(super) async fn listed(session: &Session, query: PastQuery) -> Result<Page<()>> {
+pub(super) async fn listed(session: &Session, query: PastQuery) -> Result<Page<()>, Error> {
     match session.sender.query(Query::Past(query)).await? {
         Answer::Past(PastAnswer::Blocks(page)) => Ok(page),
-        _ => Err(Error::WrongAnswer.into()),
+        _ => Err(Error::WrongAnswer),
     }
 }
 
@@ -29,10 +29,14 @@ async fn block(session: &Session, height: Height) -> Result<Option<Block>, Error
     }
 }
 
-/// The block that had this height while it was open. An epoch that began then, up to `newest`, has given it another.
-async fn sealed_as(session: &Session, mut height: Height, newest: Epoch) -> Result<Option<Block>> {
+/// Asks about the block that had this height while it was open. An epoch that began then, up to `newest`, has given it another.
+async fn as_sealed<T>(
+    mut height: Height,
+    newest: Epoch,
+    ask: impl AsyncFn(Height) -> Result<T, Error>,
+) -> Result<T> {
     loop {
-        match block(session, height).await {
+        match ask(height).await {
             Err(Error::Query(QueryError::EpochEnded)) if height.epoch() < newest => {
                 height = height.in_epoch(height.epoch().next());
             }
@@ -41,13 +45,38 @@ async fn sealed_as(session: &Session, mut height: Height, newest: Epoch) -> Resu
     }
 }
 
+/// All that `list` has of a span that is read newest first, below a height that the engine `noted` while its block was open.
+pub(super) async fn listed_before(
+    noted: Option<Height>,
+    newest: Epoch,
+    span: Span,
+    list: impl AsyncFn(Span) -> Result<Page<()>, Error>,
+) -> Result<Page<()>> {
+    let after = async |cursor| list(Span { after: Some(cursor), ..span }).await;
+    let mut all = match noted {
+        Some(height) => {
+            as_sealed(height, newest, async |height| after(Cursor { height, place: 0 }).await).await?
+        }
+        None => list(span).await?,
+    };
+    while let Some(last) = all.rows.last().filter(|_| all.more) {
+        let page = after(last.cursor).await?;
+        all.more = page.more && !page.rows.is_empty();
+        all.incomplete |= page.incomplete;
+        all.rows.extend(page.rows);
+    }
+    Ok(all)
+}
+
 /// For heights that the engine noted before their blocks were sealed.
 pub(super) fn noted_blocks(
     session: &Session,
     heights: impl Iterator<Item = Height>,
     newest: Epoch,
 ) -> impl Stream<Item = Result<Option<Block>>> {
-    stream::iter(heights).map(move |height| sealed_as(session, height, newest)).buffered(BLOCKS_AT_ONCE)
+    stream::iter(heights)
+        .map(move |height| as_sealed(height, newest, move |height| block(session, height)))
+        .buffered(BLOCKS_AT_ONCE)
 }
 
 pub(super) fn blocks(
@@ -128,4 +157,28 @@ pub async fn fate(session: &Session, key: Key) -> Result<Fate> {
             bail!("{} senders each ran a message with this key: `operator trace` shows them all", found.len())
         }
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::query::past::Row;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn blocks_are_listed_before_one_that_was_open_when_an_epoch_began() {
+        let sealed = [Height(3), Height(5), Height(9).in_epoch(Epoch(2)), Height(12).in_epoch(Epoch(3))];
+        // Like the index, it refuses a cursor that no block has. A page has one row.
+        let list = async |span: Span| {
+            let after = sealed.iter().position(|&it| Some(it) == span.after.map(|it| it.height));
+            let before = &sealed[..after.ok_or(Error::Query(QueryError::EpochEnded))?];
+            let row =
+                before.last().map(|&height| Row { cursor: Cursor { height, place: 0 }, time: 0, item: () });
+            Ok(Page { rows: Vec::from_iter(row), more: before.len() > 1, incomplete: before.len() == 1 })
+        };
+        let page = listed_before(Some(Height(9)), Epoch(3), Span::default(), &list).await.unwrap();
+        assert_eq!(Vec::from_iter(page.rows.iter().map(|row| row.cursor.height)), [Height(5), Height(3)]);
+        assert!(page.incomplete);
+        assert!(listed_before(Some(Height(10)), Epoch(3), Span::default(), &list).await.is_err());
+    }
 }
