@@ -1,0 +1,35 @@
+# What grows in a primary's memory
+
+## The problem
+
+In [a long `peak-hour`](last-check.md#the-soak) the largest primary had 4.5, 5.9 and 6.9 GB after 30, 120 and 300 s. **At a tenth of that size,
+most growth ends within three minutes. The books and the index of liquidation prices go on growing slowly.** Nothing was changed.
+
+## One run
+
+It had a tenth of the accounts, senders and rate, all 1,000 markets and no store, and lasted 360 s on a busy machine. Nothing was refused.
+A throw-away allocator kept the stack of one allocation in each 256 KiB. Figures are MB, and seconds from the nodes' start. The load began at 18.
+
+| | 60 | 140 | 220 | 340 |
+|---|---|---|---|---|
+| Resident, in the seven primaries | 516 to 581 | 613 to 706 | 653 to 765 | 701 to 783 |
+| Alive | 265 to 311 | 323 to 401 | 322 to 363 | 334 to 371 |
+| In primary 0: stakes and positions | 56 | 61 | 60 | 59 |
+| Keys | 51 | 49 | 49 | 49 |
+| Blocks' bodies | 24 | 26 | 24 | 24 |
+| The index of liquidation prices | 10 | 19 | 23 | 26 |
+| The queues of price levels | 2 | 7 | 9 | 13 |
+
+Idle stakes and positions stop at the bound in `books/idle.rs`. That is eight rows an account, or 4.8 million of each at full size.
+The index of liquidation prices slows down. The queues grow by 2 MB a minute, and did not slow. The workload places more orders than it
+cancels, which may be why, but I did not count those that rest.
+
+Half of what is resident is not alive. A node [never gives memory back](page-faults.md), so it stays at its peak. Most primaries rose by
+about 100 MB between 120 and 160 s, with no lasting rise in what was alive. In the run's last 40 s, up to 110 MB more were alive, in primary 0 mostly
+blocks, batches and keys. I traced neither.
+
+## What is left, in order
+
+1. Profile at full size, with a store. Ten times this growth is 2 GB, near the 2.4 seen, but two indexers and the making of spans did not run here.
+2. Compare the queues' bytes with the number of resting orders.
+3. Give back what has been free for minutes, beyond the reserve.
