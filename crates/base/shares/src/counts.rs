@@ -40,6 +40,12 @@ impl Counts {
         self.costs.iter().copied().map(u64::from).sum()
     }
 
+    /// Whether what was added at that time still counts.
+    #[inline]
+    pub fn remembers(&self, at_ms: u64) -> bool {
+        at_ms / SLICE_MS + SLICES as u64 > self.newest
+    }
+
     /// How much more a rate allows at that time, in whole messages. It is negative if the rate has been passed.
     #[inline]
     pub fn room(&self, at_ms: u64, per_ms: Amount) -> i64 {

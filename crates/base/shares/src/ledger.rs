@@ -108,7 +108,7 @@ struct Standing {
 }
 
 impl Venue {
-    /// The time that a copy is tested at.
+    /// The latest that a copy can have arrived.
     #[inline]
     fn stamp_ms(&self, offer: &Offer) -> u64 {
         offer.stamp_ms.min(self.now_ms)
@@ -159,7 +159,14 @@ impl Venue {
         let capacity_per_ms = self.history.capacity_per_ms(self.arrived_ms(offer));
         let guarantee = self.terms.guarantee_of(offer.class, capacity_per_ms) as u64;
         let weight = u64::from(offer.weight);
-        counts.room(self.stamp_ms(offer), (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount)
+        let per_ms = (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount;
+        let (room, arrived_ms) = (counts.room(self.stamp_ms(offer), per_ms), self.arrived_ms(offer));
+        // What its holder sent while it lay unread may have overtaken it.
+        if offer.waited_ms > 0 && counts.remembers(arrived_ms) {
+            room.max(counts.room(arrived_ms, per_ms))
+        } else {
+            room
+        }
     }
 }
 

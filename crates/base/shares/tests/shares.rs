@@ -352,3 +352,19 @@ fn the_checksum_covers_every_byte() {
         assert!(read.ok() != Some(checksum), "byte {place}");
     }
 }
+
+/// Its gateway was paused, so what its holder sent afterwards, through another, has earlier stamps.
+#[test]
+fn a_copy_that_lay_unread_is_not_refused_for_those_that_overtook_it() {
+    let mut shares = Shares::default();
+    for ms in 0..3_400 {
+        let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
+        shares.advance(START_MS + ms, terms(1_000));
+        (0..10).for_each(|each| _ = shares.judge(at(quote(10 + (10 * ms as u32 + each) % 2_000))));
+        if ms >= 3_200 && ms % 20 == 0 {
+            _ = shares.judge(at(quote(2)));
+        }
+    }
+    let unread = Offer { stamp_ms: START_MS + 3_399, waited_ms: 390, ..quote(2) };
+    assert_eq!([unread; 3].map(|it| shares.judge(it).is_ok()), [true, false, false]);
+}

@@ -61,9 +61,14 @@ impl Holder {
     }
 
     #[inline]
-    fn is_within_floor(&self, now_us: Micros, outlook: &Outlook) -> bool {
+    fn is_within_floor(&self, now_us: Micros, offer: &Offer, outlook: &Outlook) -> bool {
         let per_s = self.floor_per_s(outlook);
         let per_ms = (per_s.min(u32::MAX.into()) * (UNIT as f64 / 1e3)).ceil() as Amount;
+        let arrived_ms = (now_us / 1_000).saturating_sub((offer.waited_us / 1_000).into());
+        if self.counts.remembers(arrived_ms) && self.counts.room(arrived_ms, per_ms) >= 0 {
+            return true;
+        }
+        // All of a backlog counts at its start, though it may have come at any time since. So it is tested at its end too.
         // That test does not see copies which waited for longer than it looks back.
         let most = 1.0 + per_s * seconds(1_000 * Micros::from(self.waited_ms.old) + 5 * HALF_US);
         f64::from(self.meter.demand.old - self.pulls.old.min(self.meter.demand.old)) <= most
@@ -254,7 +259,7 @@ impl Rows<'_> {
         let keys_per_s =
             rate_per_s * if is_owner { RESERVED_PART } else { 1.0 / f64::from(holder.keys.old.max(1)) };
         let wait_s = holder.meter.wait_s(now_us, rate_per_s, window_s);
-        if wait_s > 0.0 && (offer.is_pull || !holder.is_within_floor(now_us, outlook)) {
+        if wait_s > 0.0 && (offer.is_pull || !holder.is_within_floor(now_us, offer, outlook)) {
             // A key that has had less than its part passes, and the holder's busier keys make up for it.
             let relief_per_s = RESERVED_PART * rate_per_s;
             if self.key.as_mut().is_none_or(|key| key.wait_s(now_us, keys_per_s, window_s) > 0.0)

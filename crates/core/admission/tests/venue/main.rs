@@ -17,3 +17,4 @@ mod others_share;
 mod random;
 mod record;
 mod standard;
+mod uneven_delay;
