@@ -272,7 +272,8 @@ impl Offers<'_> {
     pub fn read(&self, second: usize, mut visit: impl FnMut(Offer)) -> io::Result<()> {
         self.by_second.read(second, |offer| {
             let cut = offer.ran && self.bills.is_cut(offer.name);
-            let (admitted, throttled) = (offer.admitted || cut, offer.throttled || cut);
+            let pulled = offer.ran && offer.class == Class::Make && self.bills.is_pulled(offer.name);
+            let (admitted, throttled) = (offer.admitted && !pulled || cut, offer.throttled || cut || pulled);
             let cost = admitted.then(|| self.bills.cost(offer.name)).flatten().unwrap_or(offer.cost);
             visit(Offer { cost, admitted, throttled, cut, ..offer })
         })

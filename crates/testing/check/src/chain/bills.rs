@@ -1,4 +1,4 @@
-//! What messages cost beyond their list prices, and which takes were cut short for their share.
+//! What messages cost beyond their list prices, and which ran only in part for their share.
 
 use foldhash::{HashMap, HashSet};
 use tidewater_types::block::OrderRef;
@@ -14,6 +14,8 @@ use crate::records::short_name;
 pub(crate) struct Bills {
     costs: HashMap<u64, u32>,
     cut: HashSet<u64>,
+    /// Mass quotes that ran only as pulls, and whose outcomes name some other rejection.
+    pulled: HashSet<u64>,
 }
 
 impl Bills {
@@ -23,6 +25,10 @@ impl Bills {
 
     pub fn is_cut(&self, name: u64) -> bool {
         self.cut.contains(&name)
+    }
+
+    pub fn is_pulled(&self, name: u64) -> bool {
+        self.pulled.contains(&name)
     }
 
     /// A message's details come before its own record.
@@ -37,6 +43,9 @@ impl Bills {
     /// Only a take may be cut, and no closing order. That costs its list price, whatever its block says, unless open
     /// interest rejects it.
     pub(super) fn note_outcome(&mut self, entry: &Entry, outcome: Outcome, findings: &mut Findings) {
+        if entry.action.is_pull() && outcome.effect != Effect::Rejected(Rejection::CancelsOnly) {
+            self.pulled.insert(short_name(name(entry)));
+        }
         let take = entry.action.order().filter(|order| order.time_in_force != TimeInForce::PostOnly);
         let is_closing = take.is_some_and(|it| it.reduce_only && it.time_in_force != TimeInForce::FillOrKill);
         if is_closing && outcome.effect != Effect::Rejected(Rejection::OpenInterest) {

@@ -78,6 +78,24 @@ fn a_message_uses_as_much_share_as_it_has_parts() {
 }
 
 #[test]
+fn a_mass_quote_that_ran_as_a_pull_was_throttled_whatever_its_outcome_says() {
+    let superseded = |cancels_only| {
+        let mut script = Script::new();
+        let (account, market, bids) = (ACCOUNTS[0], MarketId(0), vec![(Price(100), Size(1))]);
+        let ladder = orders::Ladder { account, market, bids, asks: Vec::new(), cancels_only: false };
+        let sent = script.entry(T, MAKER, Action::Quote(Box::new(ladder.clone())));
+        let ran =
+            Entry { action: Action::Quote(Box::new(orders::Ladder { cancels_only, ..ladder })), ..sent };
+        let effect = Effect::Rejected(Rejection::Superseded);
+        script.execute(next(T), &ran, effect);
+        script.answer(T, &sent, outcome(next(T), effect));
+        script
+    };
+    superseded(false).holds();
+    superseded(true).breaks(WronglyThrottled);
+}
+
+#[test]
 fn duplicates_use_no_share() {
     let script = throttled_after(40, |script| {
         busy_at(script, 5 * T);
