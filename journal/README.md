@@ -35,6 +35,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How the engine refuses one copy | [refusing-one-attempt](refusing-one-attempt.md) |
 | Workers only thin a flood | [workers-forecast](workers-forecast.md) |
 | An overload's first second | [the-first-second](the-first-second.md) |
+| What still breaks fairness: the rule, or the machines | [rule-or-speed](rule-or-speed.md) |
 | Quiet holders have no rows | [quiet-holders](quiet-holders.md) |
 | A copy is one hedged request | [one-hedged-request](one-hedged-request.md) |
 | Finding what the machines carry | [working-capacity](working-capacity.md) |
