@@ -5,26 +5,23 @@ use std::collections::BTreeSet;
 use tidewater_types::machine::Status;
 use tidewater_types::{QUORUM, ReplicaId};
 
-/// It is over once the votes of four replicas count, and one has run again all that was committed before it started.
-/// Whatever else they wait for, such as workers or a new leader, is the venue's own time.
+/// It is over once the votes of four replicas count. Whatever else they wait for, such as workers, a new leader or the
+/// replay of their logs, is the venue's own time.
 #[derive(Default)]
 pub struct CatchingUp {
     voters: BTreeSet<ReplicaId>,
-    has_replayed: bool,
 }
 
 impl CatchingUp {
     /// Takes the status of that replica's primary.
     pub fn note(&mut self, replica: ReplicaId, status: &Status) {
-        let says = |name| status.metrics.iter().any(|metric| metric.name == name && metric.value == 1.0);
-        if says("caught_up") {
+        if status.metrics.iter().any(|metric| metric.name == "caught_up" && metric.value == 1.0) {
             self.voters.insert(replica);
-            self.has_replayed |= says("replayed");
         }
     }
 
     pub fn is_over(&self) -> bool {
-        self.voters.len() >= QUORUM && self.has_replayed
+        self.voters.len() >= QUORUM
     }
 }
 
@@ -44,9 +41,9 @@ mod tests {
     }
 
     #[test]
-    fn four_that_have_caught_up_are_a_quorum_though_they_have_no_leader() {
+    fn four_that_have_caught_up_are_a_quorum_though_they_have_no_leader_and_have_not_replayed() {
         assert!(is_over(&[(1, 1), (1, 0), (1, 0), (1, 0)]));
         assert!(!is_over(&[(1, 1), (1, 1), (1, 1), (0, 1)]));
-        assert!(!is_over(&[(1, 0), (1, 0), (1, 0), (1, 0), (0, 1)]));
+        assert!(is_over(&[(1, 0), (1, 0), (1, 0), (1, 0), (0, 1)]));
     }
 }

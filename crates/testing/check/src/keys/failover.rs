@@ -1,7 +1,7 @@
 //! `slow_failover`: when a region is lost, senders that have a gateway elsewhere soon get outcomes again.
 //!
-//! It judges the keys within their share that were due in the next second. Cancels and orders are judged apart, and so
-//! are the region's senders and the rest. Of each, 99% must have an outcome within the limit of `stalled`.
+//! It judges the keys within their share that were due in the next second. Each must have an outcome within the limit of
+//! `stalled`. Cancels and orders are reported apart, and so are the region's senders and the rest.
 
 use tidewater_types::Micros;
 
@@ -36,12 +36,12 @@ impl Case<'_> {
 }
 
 pub(super) fn check(run: &Run, tally: &Tally, findings: &mut Findings) {
-    for (loss, fault) in run.facts.faults.iter().zip(0..).filter(|(it, _)| loses_just_a_region(run, it)) {
+    for (loss, fault) in run.facts.faults.iter().zip(0..).filter(|(it, _)| loses_a_region(run, it)) {
         for (senders, whose) in [(Senders::GatewayFailed, "the region's"), (Senders::GatewayLived, "other")] {
             for (are_orders, kind) in [(false, "cancels"), (true, "orders")] {
                 let scope = Scope::Failover { fault, senders, are_orders };
                 let [slow, all] = [Count::SlowToFailOver, Count::Keys].map(|count| tally.total(scope, count));
-                if slow * 100 > all {
+                if slow > 0 {
                     findings.add_many(Promise::SlowFailover, slow, || {
                         format!(
                             "{}: {slow} of {whose} senders' {all} {kind} had no outcome in time",
@@ -54,16 +54,13 @@ pub(super) fn check(run: &Run, tally: &Tally, findings: &mut Findings) {
     }
 }
 
-/// Whether it took out one region's gateways and replicas, from a venue that had no other trouble.
-fn loses_just_a_region(run: &Run, fault: &Fault) -> bool {
+/// Whether it took out one region's gateways and replicas, and left a quorum.
+fn loses_a_region(run: &Run, fault: &Fault) -> bool {
     let region = fault.gateways.first().and_then(|&gateway| run.region(gateway));
     let second = fault.start_us..fault.start_us + SECOND_US;
-    let is_under_way =
-        |it: &&Fault| it.start_us < second.end && it.end_us.is_none_or(|end_us| end_us > second.start);
     !fault.primaries.is_empty()
         && fault.slowed.is_empty()
         && region.is_some()
         && run.facts.gateways.iter().all(|it| fault.gateways.contains(&it.id) == (Some(it.region) == region))
-        && run.facts.faults.iter().filter(is_under_way).count() == 1
         && run.faults.with_quorum(second.clone()) == [second]
 }

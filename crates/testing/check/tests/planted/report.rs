@@ -237,6 +237,25 @@ fn a_lost_regions_orders_are_reported_and_held_to_a_quarter_of_a_second() {
 }
 
 #[test]
+fn one_slow_order_among_hundreds_is_a_slow_failover_whatever_else_has_failed() {
+    for others in [vec![], vec![fault(&[0])]] {
+        let mut script = Script::new();
+        script.facts.groups[1].failover = true;
+        script.facts.gateways.push(tidewater_check::history::Gateway { id: GatewayId(1), region: 1 });
+        script.facts.faults.push(Fault { gateways: vec![GatewayId(1)], ..fault(&[5, 6]) });
+        script.facts.faults.extend(others);
+        for (sent_ms, wait_ms) in (4100..4300).map(|it| (it, 20)).chain([(4300, 260)]) {
+            let (sent_us, entry) = (sent_ms * MS, script.entry(sent_ms * MS, QUIET, quote()));
+            let (copy, at_us) = (script.send(sent_us, &entry), sent_us + wait_ms * MS);
+            let verdict = outcome(next(sent_us), RESTS);
+            script.events.push(Event::Replied { copy, at_us, arrived: height(sent_us), verdict });
+            script.execute(next(sent_us), &entry, RESTS);
+        }
+        assert_eq!(script.report().violations[&tidewater_check::Promise::SlowFailover], 1);
+    }
+}
+
+#[test]
 fn a_killed_replica_must_be_ready_in_time_and_leave_cancels_as_quick_as_before() {
     let unmet = |ready_us, slow_us| {
         let mut script = Script::new();

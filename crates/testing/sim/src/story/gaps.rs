@@ -136,3 +136,19 @@ fn a_second_failure_in_one_block_stalls_nothing() {
     }
     assert!(struck >= 6, "only {struck} blocks waited out the first failure");
 }
+
+/// Primaries vote before their executors have replayed their logs, which here takes up to 600 ms.
+#[test]
+#[should_panic(expected = "broken: stalled")]
+fn known_issue_a_cold_start_makes_a_block_in_time_however_long_its_replay() {
+    for seed in 0..6 {
+        let (scenario, random) = super::draw(seed, Profile::Mild);
+        let mut story = Story::new(&scenario, random);
+        story.play(Some(crate::Ambush::RestartEverything)).unwrap();
+        // That story counts the executors' time as a pause that was done to them. Here it is their own.
+        let restart = &mut story.faults[0];
+        restart.end_us = restart.catching_up_us.as_ref().map(|it| it.end);
+        let outcome = story.judge(None);
+        assert!(outcome.failure.is_none(), "{outcome}");
+    }
+}
