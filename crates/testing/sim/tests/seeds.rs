@@ -164,6 +164,11 @@ fn the_four_that_are_left_restart_one_at_a_time_with_any_disk() {
 }
 
 #[test]
+fn a_fourth_worker_that_returns_only_to_open_its_lanes_ends_no_outage() {
+    assert_all_pass(703_115..703_116, run);
+}
+
+#[test]
 fn a_change_of_the_number_of_workers_keeps_every_promise_with_no_excuse() {
     assert_all_pass(0..24, |seed| run_ambush(Ambush::ChangeShards, seed));
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::clock::ClockState;
-use tidewater_types::dag::{Anchor, AnchorId, Start};
+use tidewater_types::dag::{Anchor, AnchorId, Start, WorkerTips};
 use tidewater_types::seal::Rules;
 use tidewater_types::{Height, Micros, REPLICAS, UnixMillis};
 
@@ -81,7 +81,8 @@ impl Time {
         self.moved_us.resize(anchor.cut.shards().into(), 0);
         let shards = parent.cut.0.chunks(REPLICAS).zip(anchor.cut.0.chunks(REPLICAS));
         for (at_us, (before, after)) in self.moved_us.iter_mut().zip(shards) {
-            *at_us = if before != after && !self.lacks_a_fourth { self.now_us } else { *at_us };
+            let has_moved = before.iter().zip(after).any(|(before, after)| adds_a_batch(before, after));
+            *at_us = if has_moved && !self.lacks_a_fourth { self.now_us } else { *at_us };
         }
         self.is_cold |= anchor.start != Start::Warm;
         // A block of older rules ends as of before the stop. The first of today's must say the outage.
@@ -109,4 +110,9 @@ impl Time {
             Ok(())
         }
     }
+}
+
+/// A new worker's lanes open empty, which serves nobody.
+fn adds_a_batch(before: &WorkerTips, after: &WorkerTips) -> bool {
+    before != after && after.tips.iter().any(|tip| tip.seq > 0)
 }
