@@ -111,6 +111,10 @@ fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
         (scenario.layout.shards, scenario.retention.snapshot_every_ms) = (2, 20_000);
     }
+    // A snapshot would stand in for the batches that one replica must lack, and its promise would elect the candidate.
+    if ambush == Some(Ambush::LeaveACandidateBehind) && !seed.is_multiple_of(4) {
+        scenario.retention.snapshot_every_ms = 20_000;
+    }
     // On `global`, a change in an overload can admit just under 90% of the capacity (`journal/changing-shards.md`).
     let draws_a_change =
         ambush.is_none() && matches!(profile, Profile::Storm | Profile::Calm) && seed % 4 == 3
@@ -346,10 +350,6 @@ impl<'a> Story<'a> {
     fn settle_old_keys(&mut self) -> Result<(), Failure> {
         let world = &mut self.world;
         world.note("every clock leaps past the keys' deadlines, and the operator has the venue follow");
-        // An old key is rightly `unavailable` while the store is down, and the checker knows of no such fault.
-        if world.scenario.profile.judges_service() {
-            world.heal_store();
-        }
         let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
         world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);

@@ -95,7 +95,7 @@ impl Nemesis {
         Ok(())
     }
 
-    /// All that has not been synced is lost at once, on every replica.
+    /// All that has not been synced is lost at once, on every replica. That happens twice.
     pub(super) fn cut_power_to_slow_disks(
         &mut self,
         world: &mut World,
@@ -105,6 +105,12 @@ impl Nemesis {
             (part_of(world, order), beats(world, 0.2, 1.0), beats(world, 0.3, 1.5));
         self.slow_disks(world, &slow, delay_us, span_us);
         world.run_for(span_us)?;
+        self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
+        self.await_all(world)?;
+        // Slow workers hold commits back until the votes are synced anyway. So now only the primaries' disks hang.
+        let span_us = beats(world, 0.3, 1.0);
+        self.slow_disks(world, &Target::primaries(world, order), span_us, span_us);
+        world.run_for(span_us - 1)?;
         self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
         Ok(())
     }

@@ -79,7 +79,7 @@ impl Nemesis {
         }
     }
 
-    fn await_all(&mut self, world: &mut World) -> Result<(), Failure> {
+    pub(super) fn await_all(&mut self, world: &mut World) -> Result<(), Failure> {
         self.wait_until_clear(world)?;
         world.run_until("every replica to be ready", PATIENCE_BEATS * world.scenario.beat_us(), |world| {
             self.vouch_for_the_destroyed(world);

@@ -48,3 +48,29 @@ impl Story<'_> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::scenario::Profile;
+
+    /// The disks have let go of these keys' fates, so the gateway waits for the store, and then says `unavailable`.
+    #[test]
+    #[should_panic(expected = "broken: wrongly_throttled")]
+    fn known_issue_an_old_key_gets_its_outcome_while_the_store_is_down() {
+        let (mut scenario, random) = crate::story::draw(221, Profile::Calm);
+        scenario.add_a_store();
+        let mut story = Story::new(&scenario, random);
+        story.play(None).unwrap();
+        let (now_us, world) = (story.world.now_us(), &mut story.world);
+        (0..world.clients.intents.len()).step_by(10).for_each(|ticket| world.clients.send(now_us, ticket));
+        story
+            .wait_for("the retries to be answered", |world, _| {
+                scenario.store.iter().for_each(|store| store.set_down(true));
+                world.clients.is_idle()
+            })
+            .unwrap();
+        let outcome = story.judge(None);
+        assert!(outcome.failure.is_none(), "{outcome}");
+    }
+}
