@@ -4,6 +4,7 @@
 changes, from the code and `git log -S`. It ran nothing, and changed no check. Lines are those of `9566f8f`.
 
 The rule is that a check may be eased only if it was wrong, and that what replaces it must be as strict as the contract.
+The easings below of `slow_failover`, of the store's outages and of the inner relay have since been [put back](checks-put-back.md).
 
 | check | was easing it justified? | today | to put back |
 |---|---|---|---|

@@ -137,18 +137,36 @@ fn a_second_failure_in_one_block_stalls_nothing() {
     assert!(struck >= 6, "only {struck} blocks waited out the first failure");
 }
 
-/// Primaries vote before their executors have replayed their logs, which here takes up to 600 ms.
-#[test]
-#[should_panic(expected = "broken: stalled")]
-fn known_issue_a_cold_start_makes_a_block_in_time_however_long_its_replay() {
-    for seed in 0..6 {
-        let (scenario, random) = super::draw(seed, Profile::Mild);
-        let mut story = Story::new(&scenario, random);
-        story.play(Some(crate::Ambush::RestartEverything)).unwrap();
-        // That story counts the executors' time as a pause that was done to them. Here it is their own.
-        let restart = &mut story.faults[0];
-        restart.end_us = restart.catching_up_us.as_ref().map(|it| it.end);
-        let outcome = story.judge(None);
-        assert!(outcome.failure.is_none(), "{outcome}");
+/// Restarts everything 8 s after the last snapshot, on executors that take `entry_us` for each entry.
+fn assert_a_block_follows_the_quorum(entry_us: f64) {
+    let (mut scenario, random) = draw(0, Profile::Calm);
+    scenario.set_topology(Topology::Metro);
+    scenario.retention.snapshot_every_ms = 20_000;
+    let mut story = Story::new(&scenario, random);
+    story.found().unwrap();
+    story.start_trading();
+    let world = &mut story.world;
+    world.run_for(8_000 * MS).unwrap();
+    for index in 0..world.nodes.len() {
+        world.stop(index, false);
+        world.efforts[index] = Default::default();
+        world.efforts[index].entry_us =
+            entry_us * f64::from(matches!(world.nodes[index].id, NodeId::Executor(_)));
+        world.start_at(world.now_us() + 10 * MS, index);
     }
+    world.run_until("four to catch up", 5_000 * MS, |world| world.has_a_quorum()).unwrap();
+    let gap_us = next_block_us(world);
+    assert!(gap_us <= 250 * MS, "stalled for {gap_us} us");
+}
+
+#[test]
+fn a_cold_start_whose_replay_is_quick_makes_a_block_in_time() {
+    assert_a_block_follows_the_quorum(5.0);
+}
+
+/// Primaries vote before their executors have replayed their logs. These would be busy for under a third of the time.
+#[test]
+#[should_panic(expected = "stalled for")]
+fn known_issue_a_cold_start_whose_replay_is_slow_makes_a_block_in_time() {
+    assert_a_block_follows_the_quorum(2_000.0);
 }
