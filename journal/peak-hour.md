@@ -70,3 +70,45 @@ heap's holes as part of it, and followed the allocator's chunks, which are not a
 
 It does not reach 700 MB, and costs the burst, so it is undone. A replica took 1.1 to 1.2 cores in both. Of those the executor has 0.32, the
 worker 0.29, the disks' threads 0.26 and the primary 0.22.
+
+## Why the rate falls, and stays down
+
+On some hosts 0.4.0 held 800,000 a second for 20 s, and then carried far less. I expected a loop, and found none. **Those hosts can only
+just carry the load, and throttling relieves the executors very little.** That is not mended. These are single runs of 722602e5, with every
+node's metrics read each second. None was checked.
+
+| host | data | thousands executed a second | executors busy, % | machine idle, % |
+|---|---|---|---|---|
+| Fast | In memory | 780 to 831 | 63 to 80 | 15 to 20 |
+| Slow, just started | On disk | 463 to 600 | 79 to 93 | 2 to 5 |
+| Slow | In memory | 791; then 577 to 750 for 16 s; then all that was offered | 96; 89 to 94; 80 to 97 | 5 to 11 |
+| Slow | On disk | 784; then 630 to 756 to the end | 84 to 95 | 3 to 5 |
+
+Until a backlog stands, everything is admitted, even with executors that are 96% busy. After one, the leader admits nine tenths of their
+speed. But the speed falls with the rate: the slow host's executors were 93% busy at 608,000, and 83% at 802,000. My guess is that
+makers' messages, which are throttled first, are the cheapest, since their rows are in the cache. I did not measure that.
+
+| guess | what I saw |
+|---|---|
+| An overload sustains itself | On the fast host, 64 busy loops for 3 s took the capacity down to 68,000. The full rate was back about 4 s after them |
+| Throttles cost more than messages | The ledger had 3% of an executor's samples in that recovery. The five largest functions were the same as with no throttling |
+| Clients log in again and again | On the slow host, at most 6,000 a second while it throttled. But on the fast one a gateway is judged slow every 5 to 8 s, and its clients leave and come back, at up to 34,000 logins a second |
+| The disk | It took 240 to 550 MB/s. A write took 0.3 to 0.5 ms, and the rate stayed as it was when that rose to 2 ms |
+| Fresh memory | In a machine's first run, touching it took up to 3.5 cores. In later runs it mostly took 0.1 |
+
+The fall to 330,000 on an idle host did not recur, and I did not try `saturated`. Beside other programs that took about half of the fast host,
+the venue carried 195,000 to 440,000.
+
+What is left, in order:
+
+1. A cheaper message at this size. The largest parts of an executor are `Stakes::follow` with 15%, and `decide` and `vet` with 10% each.
+2. A capacity that is given back when lowering it has not made the executors less busy.
+3. A longer probation for a gateway that is slow again as soon as its clients return.
+
+## A run that seemed stuck
+
+`sustained`, cut to 15 s, was slow after its load, and not stuck. In three runs, reading the blocks again took 14 to 15 s. Then 50 to 60 s went
+on some 7,000 certificates, which give the stale fills by arrival. A run with still more to search asks for none, and so ends sooner.
+
+By reading, each certificate unpacked the entries of a block five times or more, and needs them once. For the rest the block's outline
+would do. The gain from that is not measured: the one run with it asked for none.
