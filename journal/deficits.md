@@ -133,6 +133,16 @@ change of equity would have to keep it right. It was not built.
 [a hedged winner](bugs/money/hedged-backer-is-sold.md) are limits, with their bounds in `money::limits`. In each, money is missing whatever the rule, and
 the venue cannot tell who is hedged elsewhere. Only more margin makes them smaller.
 
+### A saver's deposit, in one seed of 100,000
+
+Seed 88,380 of the plain search finds "a saver's deposit is not all there". It has not been traced or shrunk, so either the engine or the search may be wrong.
+The watcher runs before that check, and passed the same block: every account could pay at the settled values, and the fund was within its bound.
+
+One guess comes from reading alone. `check_savings` subtracts unbooked funding from `withdrawable`, which has already been raised to 0. So an account that lacks 1,000 of
+margin and is due 50 of funding counts as able to take 50. The engine's `check_free` books the funding first, and would give it nothing.
+
+To decide, print each account's free margin, balance and unbooked funding in the failing block. Then have everybody else withdraw what the search says they may, and the saver last.
+
 ### Bankrupt while prices are pending
 
 If one leg fell half a second before both crashed, a hedger was bankrupt at the lagging marks alone, and both legs closed there. A friend with the only ask gained 300,000,

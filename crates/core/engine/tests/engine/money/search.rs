@@ -447,6 +447,13 @@ fn a_settled_value_below_every_price_gives_a_bankrupt_account_only_its_deficit()
     assert_eq!(Search::new(&FEW, 86_411).run(), Ok(()));
 }
 
+/// `journal/deficits.md` has what is known of it.
+#[test]
+#[should_panic(expected = "deposit is not all there")]
+fn known_issue_a_saver_s_deposit_is_there_whatever_others_may_withdraw() {
+    assert_eq!(Search::new(&FEW, 88_380).run(), Ok(()));
+}
+
 #[test]
 fn no_gang_gains_by_a_long_chain() {
     assert_nothing_found(MANY, 20, Search::run_long_chain);
