@@ -67,6 +67,7 @@ impl Venue {
     }
 
     pub async fn of(count: usize, ahead_ms: i64) -> Self {
+        crate::time::ignore_stalls();
         let issued = rcgen::generate_simple_self_signed(["gateway".to_owned()]).unwrap();
         let key = PrivateKeyDer::try_from(issued.signing_key.serialize_der()).unwrap();
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -98,6 +99,7 @@ impl Venue {
             let is_starting = is_starting.clone();
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
+                    socket.set_nodelay(true).unwrap();
                     if let Ok(stream) = acceptor.accept(socket).await {
                         accepted
                             .send(Peer::new(

@@ -7,8 +7,9 @@ mod feeds;
 mod gateway;
 mod later;
 mod second;
+mod time;
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use gateway::{HEIGHT, Peer, Venue, local_ms};
 use tidewater_client::{Client, Error, Failure};
@@ -16,6 +17,7 @@ use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::orders::Ladder;
 use tidewater_types::query::{Answer, BookView, Query, QueryError};
 use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Outcome, Price, Refusal};
+use tokio::time::Instant;
 
 const CANCEL: Action = Action::Cancel { order: Key([9; 16]) };
 const DONE: Outcome = Outcome { height: Height(101), effect: Effect::Done };
