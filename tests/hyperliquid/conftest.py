@@ -1,12 +1,15 @@
 """Hyperliquid's own clients, unmodified, against the running venue in $TIDEWATER_DIR. `cargo test` starts one."""
 
+import json
 import os
 import socket
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
-from venue import CA, Link
+import requests
+from patience import CA, is_open, take_turn, until
+from venue import Link
 
 os.environ.update(REQUESTS_CA_BUNDLE=CA, WEBSOCKET_CLIENT_CA_BUNDLE=CA, no_proxy="*")
 
@@ -23,10 +26,37 @@ def only_loopback(monkeypatch: pytest.MonkeyPatch) -> None:
     monkeypatch.setattr(socket, "getaddrinfo", guarded)
 
 
-@pytest.fixture
-def new_link() -> Iterator[Callable[[], Link]]:
-    links: list[Link] = []
+@pytest.fixture(autouse=True)
+def patient_requests(monkeypatch: pytest.MonkeyPatch, links: list[Link]) -> None:
+    """Both clients send through `requests`, which here waits out a lagging replica and an outage."""
+    send = requests.Session.send
 
+    def patiently(session: requests.Session, request: Any, **options: Any) -> requests.Response:
+        connection, _, route = request.url.rpartition("/")
+        take_turn(connection.rstrip("/"), writes=route == "exchange")
+        if route == "exchange":
+            until(is_open)
+        # The same signed request gets its first outcome.
+        if (reply := send(session, request, **options)).status_code in (503, 504):
+            until(is_open)
+            reply = send(session, request, **options)
+        if route == "exchange" and "is reopening" in reply.text:
+            until(is_open)
+            [link] = [it for it in links if it.address in request.url]
+            request.prepare_body(None, None, link.signed(json.loads(request.body)["action"]))
+            reply = send(session, request, **options)
+        return reply
+
+    monkeypatch.setattr(requests.Session, "send", patiently)
+
+
+@pytest.fixture
+def links() -> list[Link]:
+    return []
+
+
+@pytest.fixture
+def new_link(links: list[Link]) -> Iterator[Callable[[], Link]]:
     def make() -> Link:
         links.append(Link())
         return links[-1]

@@ -11,7 +11,8 @@ from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_agent
 from hyperliquid.utils.types import Cloid
-from venue import GATEWAYS, GTC, IOC, Link, bid, now_ms, socket_to, status
+from patience import GATEWAYS
+from venue import GTC, IOC, Link, bid, now_ms, socket_to, status
 
 CURVE_ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
 

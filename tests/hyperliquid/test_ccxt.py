@@ -5,7 +5,8 @@ import asyncio
 import ccxt
 import ccxt.pro
 import pytest
-from venue import IOC, PATIENCE_S, Link, tidewater
+from patience import PATIENCE_S
+from venue import IOC, Link, tidewater
 
 BTC = "BTC/USDC:USDC"
 

@@ -6,7 +6,8 @@ from urllib.parse import urljoin
 
 import requests
 from hyperliquid.utils.types import Cloid
-from venue import GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, status
+from patience import GATEWAYS, PATIENCE_S
+from venue import GTC, IOC, Link, bid, status
 
 
 def subscribed(link: Link, subscription: dict[str, str]) -> tuple[Any, Any]:

@@ -10,7 +10,8 @@ import ccxt
 import ccxt.pro
 import pytest
 from hyperliquid.exchange import Exchange
-from venue import ALO, GTC, IOC, PATIENCE_S, Link, bid, status, tidewater
+from patience import PATIENCE_S
+from venue import ALO, GTC, IOC, Link, bid, status, tidewater
 
 
 def listed(base: str, price: str, tick: str, lot: str) -> str:

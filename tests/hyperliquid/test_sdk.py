@@ -8,7 +8,8 @@ import pytest
 from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.types import Cloid
-from venue import ALO, GATEWAYS, GTC, IOC, PATIENCE_S, Link, now_ms, status, statuses, tidewater
+from patience import GATEWAYS, PATIENCE_S
+from venue import ALO, GTC, IOC, Link, now_ms, status, statuses, tidewater
 
 
 def test_anybody_reads_the_markets(link: Link, other: Link) -> None:

@@ -2,21 +2,13 @@
 
 import json
 import secrets
-import time
-from collections.abc import Callable
 from typing import Any
 
 import ccxt
 import pytest
 from hyperliquid.utils.types import Cloid
-from venue import GTC, IOC, PATIENCE_S, Link, now_ms, status, statuses, tidewater
-
-
-def until(is_so: Callable[[], object]) -> None:
-    end = time.monotonic() + PATIENCE_S
-    while not is_so():
-        assert time.monotonic() < end
-        time.sleep(0.02)
+from patience import until
+from venue import GTC, IOC, Link, now_ms, status, statuses, tidewater
 
 
 class Desk:

@@ -7,8 +7,6 @@ import secrets
 import ssl
 import subprocess
 import time
-import tomllib
-from pathlib import Path
 from typing import Any
 
 import requests
@@ -16,16 +14,13 @@ import websocket
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.signing import sign_l1_action
+from patience import CA, FOLDER, GATEWAYS, PATIENCE_S, take_turn
 
-FOLDER = Path(os.environ["TIDEWATER_DIR"])
-CA = str(FOLDER / "ca.pem")
-GATEWAYS = [f"https://{it['http']}" for it in tomllib.loads((FOLDER / "cluster.toml").read_text())["gateway"]]
-# Only a hang lasts this long.
-PATIENCE_S = 60
 GTC, ALO, IOC = ({"limit": {"tif": tif}} for tif in ("Gtc", "Alo", "Ioc"))
 
 
 def tidewater(*words: object) -> str:
+    take_turn(object(), writes=words[0] != "keygen")
     command = [os.environ["TIDEWATER"], *map(str, words)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done
@@ -52,9 +47,20 @@ def bid(price: int, tif: Any = GTC) -> dict[str, Any]:
     return {"type": "order", "orders": [order], "grouping": "na"}
 
 
+class Socket(websocket.WebSocket):
+    def recv(self) -> Any:
+        """Passes over the notice of an outage, after which a channel resumes with no gap."""
+        while '"channel":"error"' in (heard := super().recv()) and "cannot reach" in heard:
+            pass
+        return heard
+
+
 def socket_to(url: str) -> websocket.WebSocket:
+    take_turn(object(), writes=False)
     options = {"ca_certs": CA, "cert_reqs": ssl.CERT_REQUIRED}
-    return websocket.create_connection(url.replace("https", "wss", 1) + "/ws", PATIENCE_S, sslopt=options)
+    return websocket.create_connection(
+        url.replace("https", "wss", 1) + "/ws", PATIENCE_S, class_=Socket, sslopt=options
+    )
 
 
 class Link:

@@ -1,12 +1,31 @@
 """These tests need a running venue with the keys of `tidewater up`, in the folder $TIDEWATER_DIR."""
 
+import asyncio
 import os
 from collections.abc import AsyncIterator, Awaitable, Callable
+from dataclasses import replace
 from pathlib import Path
+from typing import Any
 
 import pytest
 
-from tidewater import Client, Options, Sender, SigningKey
+from tidewater import Client, Options, Outcome, Sender, SigningKey
+
+
+@pytest.fixture(autouse=True)
+def outlast_reopenings(monkeypatch: pytest.MonkeyPatch) -> None:
+    """A stall of a second is an outage, after which the venue rejects takes for a while."""
+    execute = Sender.execute
+
+    async def patiently(*args: Any, **options: Any) -> Outcome:
+        async with asyncio.timeout(120):
+            while True:
+                outcome = await execute(*args, **options)
+                if getattr(outcome.effect, "reason", None) != "reopening":
+                    return outcome
+                await asyncio.sleep(0.2)
+
+    monkeypatch.setattr(Sender, "execute", patiently)
 
 
 @pytest.fixture
@@ -16,7 +35,7 @@ def folder() -> Path:
 
 @pytest.fixture
 async def client(folder: Path) -> AsyncIterator[Client]:
-    async with Client(Options.from_folder(folder)) as client:
+    async with Client(replace(Options.from_folder(folder), patience_s=60)) as client:
         yield client
 
 
