@@ -13,6 +13,8 @@ mod mock_store;
 mod power;
 #[path = "../room/mod.rs"]
 mod room;
+#[path = "../settle/mod.rs"]
+mod settle;
 mod shards;
 mod stalls;
 mod store;
