@@ -3,11 +3,12 @@
 use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
+use std::time::Duration;
 
 use tidewater_cluster::{Disk, Options, Target};
 use tidewater_config::Store;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Action, Key, ReplicaId};
+use tidewater_types::{Action, GatewayId, Key, NodeId, ReplicaId};
 
 use crate::discarded::{all_exceed, give_a_new_disk, trade_and_withdraw};
 use crate::support::{Http, Venue};
@@ -31,6 +32,8 @@ async fn read_all(venue: &Venue, paths: &[String]) -> Vec<String> {
 }
 
 async fn await_trading(venue: &Venue, order: Key) {
+    // Alice would move to any gateway, but the reads that follow use this one.
+    venue.cluster.wait_for(Target::Node(NodeId::Gateway(GatewayId(0))), Duration::from_secs(120)).unwrap();
     let alice = venue.login("alice", 0).await;
     eventually("trading", async || alice.execute(Action::Cancel { order }).await.is_ok()).await;
 }
