@@ -124,6 +124,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How links are driven, and delay is injected | [links](links.md) |
 | Fewer wake-ups and syncs | [wake-ups](wake-ups.md) |
 | Keeping page faults off hot threads | [page-faults](page-faults.md) |
+| What grows in a primary's memory | [what-memory-grows](what-memory-grows.md) |
 | The engine's data layout | [engine-layout](engine-layout.md) |
 | One engine thread or several | [engine-threads](engine-threads.md) |
 | Making a cancel cheaper | [cheaper-cancels](cheaper-cancels.md), [leaner-cancels](leaner-cancels.md) |

@@ -135,13 +135,13 @@ the venue cannot tell who is hedged elsewhere. Only more margin makes them small
 
 ### A saver's deposit, in one seed of 100,000
 
-Seed 88,380 of the plain search finds "a saver's deposit is not all there". It has not been traced or shrunk, so either the engine or the search may be wrong.
+Seed 88,380 of the plain search finds "a saver's deposit is not all there".
 The watcher runs before that check, and passed the same block: every account could pay at the settled values, and the fund was within its bound.
 
-One guess comes from reading alone. `check_savings` subtracts unbooked funding from `withdrawable`, which has already been raised to 0. So an account that lacks 1,000 of
+The search overcounted. `check_savings` subtracted unbooked funding from `withdrawable`, which has already been raised to 0. So an account that lacks 1,000 of
 margin and is due 50 of funding counts as able to take 50. The engine's `check_free` books the funding first, and would give it nothing.
 
-To decide, print each account's free margin, balance and unbooked funding in the failing block. Then have everybody else withdraw what the search says they may, and the saver last.
+The seed passes now that funding first fills the shortfall. It was not shrunk, and the withdrawals themselves were not played.
 
 ### Bankrupt while prices are pending
 

@@ -224,6 +224,13 @@ fn run(seed: u64) -> BTreeSet<String> {
     trial.seen
 }
 
+/// The engine rejects it as `OutOfRange`, where the model next records a label.
+#[test]
+#[should_panic(expected = "seed 58522, block 55")]
+fn known_issue_an_order_that_replaces_itself_has_the_models_records() {
+    run(58_522);
+}
+
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
