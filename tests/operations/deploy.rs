@@ -103,7 +103,7 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
     venue.start(in_replicas(&survivors), " --force-start");
     await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
     assert_eq!(venue.capacity(), 333_000);
-    eventually("a ready primary", || venue.admin(primary, "ready") == (200, "ok\n".to_owned()));
+    assert_eq!(venue.admin(primary, "ready"), (200, "ok\n".to_owned()));
 
     venue.start(in_replicas(&[4, 5, 6]), "");
     await_status(venue.dir.path(), all_agree);

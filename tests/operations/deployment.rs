@@ -19,7 +19,8 @@ pub struct Deployment {
 
 /// No two tests share an address.
 pub fn host(number: u8) -> String {
-    crate::weed::subnet::own_address(number + 1).to_string()
+    let [low, high, ..] = nix::unistd::gettid().as_raw().to_le_bytes();
+    format!("127.{}.{low}.{}", high.max(1), number + 1)
 }
 
 pub fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {

@@ -12,8 +12,7 @@ use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
 use crate::clock::{DAY_S, ahead};
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, settle_in, succeed,
-    verifies_up_to,
+    Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed, verifies_up_to,
 };
 
 const MANUAL: &str = include_str!("../../docs/recovery.md");
@@ -351,9 +350,9 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
     let file = ClusterFile { followers: Vec::new(), ..venue.cluster.clone() };
     (0..7).for_each(|number| file.save(&venue.folder_of(primary(number))).unwrap());
     venue.await_problem("it is not in the cluster file");
-    eventually("its last link end", || {
+    assert!(
         venue.admin(follower, "metrics").1.contains(&format!("tidewater_links{{node=\"{follower}\"}} 0.0"))
-    });
+    );
 }
 
 #[test]
@@ -385,7 +384,6 @@ fn a_forced_start_follows_the_wall_clocks_and_keeps_the_keys_and_blocks_of_both_
     eventually("a key of the new time that runs", || {
         command(&dir, "withdraw 2 --as ann").output().unwrap().status.success()
     });
-    settle_in(&dir);
     assert_eq!(venue.account().0, "97");
     assert!(succeed(&dir, &format!("fate {key} --as ann --json")).contains("\"ran\""));
 

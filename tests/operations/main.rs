@@ -13,8 +13,6 @@ mod mock_store;
 mod power;
 #[path = "../room/mod.rs"]
 mod room;
-#[path = "../settle/mod.rs"]
-mod settle;
 mod shards;
 mod stalls;
 mod store;

@@ -8,9 +8,7 @@ use tidewater_config::ClusterFile;
 use tidewater_types::{Epoch, GatewayId, NodeId, ReplicaId};
 
 use crate::deployment::{Deployment, in_replicas};
-use crate::support::{
-    all_agree, await_status, eventually, fail, room_for_a_venue, settle_in, succeed, succeed_unsettled,
-};
+use crate::support::{all_agree, await_status, eventually, fail, room_for_a_venue, succeed};
 
 const FIRST: NodeId = NodeId::Primary(ReplicaId(0));
 const LAST: NodeId = NodeId::Primary(ReplicaId(6));
@@ -63,7 +61,7 @@ fn a_venue_gains_and_loses_workers_while_every_withdrawal_runs_once() {
     // Ann is holder 2, so her shard is one that comes and goes.
     let withdrawals = thread::spawn(move || {
         let turns = std::iter::repeat(()).take_while(|()| stopped.try_recv() == Err(TryRecvError::Empty));
-        turns.map(|()| succeed_unsettled(&dir, "withdraw 1 --as ann --account 0")).collect::<Vec<_>>().len()
+        turns.map(|()| succeed(&dir, "withdraw 1 --as ann --account 0")).collect::<Vec<_>>().len()
     });
     assert!(venue.init_with_shards(4).contains("worker-6-3 is new"));
     venue.start(workers_from(2), "");
@@ -73,7 +71,6 @@ fn a_venue_gains_and_loses_workers_while_every_withdrawal_runs_once() {
     drop(running);
 
     let withdrawn = withdrawals.join().unwrap();
-    settle_in(venue.dir.path());
     let (balance, height) = venue.account();
     assert_eq!((balance, height.epoch()), ((1_000_000 - withdrawn).to_string(), Epoch(0)));
     venue.verify_the_whole_record("afterwards");

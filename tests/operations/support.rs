@@ -4,10 +4,8 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
-use tidewater_config::{ClusterFile, Folder};
 
 pub use crate::room::room_for_a_venue;
-use crate::settle::settle;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
 pub const PATIENCE: Duration = Duration::from_secs(120);
@@ -18,30 +16,11 @@ pub fn command(dir: &Path, words: &str) -> Command {
     command
 }
 
-/// Runs a command that must succeed, and returns what it printed. The next command sees what this one did.
+/// Runs a command that must succeed, and returns what it printed.
 pub fn succeed(dir: &Path, words: &str) -> String {
-    let printed = succeed_unsettled(dir, words);
-    if ["operator ", "place ", "withdraw "].iter().any(|it| words.starts_with(it)) {
-        settle_in(dir);
-    }
-    printed
-}
-
-pub fn settle_in(dir: &Path) {
-    settle(&ClusterFile::load(&Folder::new(dir).cluster_file()).unwrap());
-}
-
-pub fn succeed_unsettled(dir: &Path, words: &str) -> String {
-    let mut printed = String::new();
-    // A machine that stalls for a second makes the venue reject takes for a while.
-    eventually("the end of a reopening", || {
-        let Output { status, stdout, stderr } = command(dir, words).output().unwrap();
-        printed = String::from_utf8(stdout).unwrap();
-        let is_early = words.starts_with("place ") && printed.contains("is reopening");
-        assert!(status.success() || is_early, "{words}: {printed}{}", String::from_utf8_lossy(&stderr));
-        status.success()
-    });
-    printed
+    let Output { status, stdout, stderr } = command(dir, words).output().unwrap();
+    assert!(status.success(), "{words}: {}", String::from_utf8_lossy(&[stdout, stderr].concat()));
+    String::from_utf8(stdout).unwrap()
 }
 
 /// Whether the archive in `folder` verifies from the first block to one whose height begins so. One that is still being

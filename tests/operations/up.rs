@@ -6,11 +6,10 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
 use serde_json::Value;
-use tidewater_cluster::{LocalCluster, Options};
 
 use crate::clock::{DAY_S, ahead};
 use crate::support::{
-    BINARY, Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
+    Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
 };
 
 /// Starts the venue, and returns it with the guide that it printed.
@@ -36,12 +35,6 @@ fn children(parent: &Running) -> Vec<Process> {
 fn the_printed_commands_trade_and_the_next_run_carries_on() {
     let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
-    // A new venue takes the lowest free ports, as another test's could while this one is down. One that has run keeps its own.
-    let options = Options { executable: Some(BINARY.into()), ..Options::default() };
-    drop(LocalCluster::start(dir, &options).unwrap());
-    for name in ["data", "marks"] {
-        std::fs::remove_dir_all(dir.join(name)).ok();
-    }
     let (mut first, guide) = up(dir, "--topology metro --still");
     await_status(dir, all_agree);
     let commands: Vec<&str> = guide.iter().filter_map(|line| line.strip_prefix("tidewater ")).collect();

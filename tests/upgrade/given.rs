@@ -76,11 +76,6 @@ impl Given {
         })
         .await;
         self.check_outcomes(venue).await;
-        // Funding must not fall between the reading of the records and that of the account.
-        eventually("the next hour", async || {
-            (operator.header(None).await.unwrap().time % 3_600_000 < 3_570_000).then_some(())
-        })
-        .await;
         let records = self.check_blocks(venue, Height(1)).await;
         check_state(venue, &records).await;
         self.check_answers(venue, &records).await;
@@ -88,7 +83,7 @@ impl Given {
 
     async fn check_outcomes(&self, venue: &Venue) {
         let check = async |(entry, given): &(Entry, Option<Outcome>)| {
-            let fate = venue.fate(entry).await;
+            let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
             let Fate::Ran { content, outcome } = fate else { panic!("{entry:?} is now {fate:?}") };
             assert_eq!(
                 (content, outcome),

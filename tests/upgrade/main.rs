@@ -22,6 +22,7 @@ use std::process::Command;
 
 use tidewater_types::block::Record;
 use tidewater_types::query::QueryError;
+use tidewater_types::risk::Control;
 use tidewater_types::{
     AccountId, Action, Effect, Fate, Height, MarketId, Order, Price, Rejection, SenderId, Side, Size,
     TimeInForce,
@@ -92,7 +93,7 @@ async fn trade_on(venue: &Venue) {
     // A machine that stalls begins another reopening.
     let outcome = venue::eventually("the end of the reopening", async || {
         venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
-        venue.end_reopening().await;
+        venue.control(Control::Reopen { in_ms: 0 }).await;
         Some(venue.execute(BOB, sell.clone()).await)
             .filter(|it| it.effect != Effect::Rejected(Rejection::Reopening))
     })
@@ -154,7 +155,7 @@ async fn a_venue_that_lost_power_and_no_longer_had_its_oldest_blocks() {
     }
     let venue = Venue::start(folder.path()).await;
     for cancel in cancels {
-        let fate = venue.fate(&cancel).await;
+        let fate = venue.sender(cancel.sender).fate(cancel.key).await.unwrap();
         assert!(matches!(fate, Fate::Ran { .. }), "{cancel:?} was committed, and is now {fate:?}");
     }
     let gone = venue.sender(SenderId::OPERATOR).block(Height(20)).await;
@@ -162,7 +163,6 @@ async fn a_venue_that_lost_power_and_no_longer_had_its_oldest_blocks() {
     Given::read(folder.path()).check_blocks(&venue, Height(200)).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
-    venue.await_fetched(&["executor-0"]).await;
     drop(venue);
     verify(folder.path(), "executor-0");
 }

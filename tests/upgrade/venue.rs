@@ -14,7 +14,7 @@ use tidewater_types::action::Operation;
 use tidewater_types::block::Block;
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
-use tidewater_types::{Action, Effect, Entry, Fate, Height, NodeId, Outcome, REPLICAS, Rejection, SenderId};
+use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
 
 use crate::room::room_for_a_venue;
 use crate::weed::{KEY_ID, Running, SECRET};
@@ -73,7 +73,7 @@ impl Venue {
     pub async fn start_nodes(folder: &Path) -> Self {
         let (turn, path) = (room_for_a_venue(), folder.join("cluster.toml"));
         // Its ports are fixed, so it gets a loopback address of its own.
-        let host = crate::weed::subnet::own_address(1).to_string();
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();
         let file = ClusterFile::load(&path).unwrap();
         let spawn = |node: NodeId| {
@@ -124,20 +124,12 @@ impl Venue {
         self.sender(sender).execute(action).await.unwrap()
     }
 
-    pub async fn end_reopening(&self) {
-        let reopen = Action::Operate(Operation::Control(Control::Reopen { in_ms: 0 }).into());
-        let effect = self.execute(SenderId::OPERATOR, reopen).await.effect;
-        // Another outage may have begun since it was sent.
-        assert!(matches!(effect, Effect::Done | Effect::Rejected(Rejection::Superseded)), "{effect:?}");
-    }
-
-    /// Waits while the entry is committed and has yet to run.
-    pub async fn fate(&self, entry: &Entry) -> Fate {
-        eventually("an outcome", async || {
-            let fate = self.sender(entry.sender).fate(entry.key).await.unwrap();
-            Some(fate).filter(|it| !matches!(it, Fate::Committed { .. }))
-        })
-        .await
+    /// Returns the height at which it ran.
+    pub async fn control(&self, control: Control) -> Height {
+        let outcome =
+            self.execute(SenderId::OPERATOR, Action::Operate(Operation::Control(control).into())).await;
+        assert_eq!(outcome.effect, Effect::Done);
+        outcome.height
     }
 
     /// Waits for a block that is not sealed yet, or that this gateway's replica is still fetching.
@@ -149,14 +141,13 @@ impl Venue {
         .await
     }
 
-    /// Waits until all up to the newest block is in those nodes' archives, which it is once a snapshot covers it.
+    /// Waits until the newest block is in those nodes' archives, which it is once a snapshot covers it.
     pub async fn await_archived(&self, nodes: &[&str]) {
         let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
         self.await_all("a snapshot", nodes, |it| {
             status::metric(it, "snapshot_height") >= Some(newest.0 as f64)
         })
         .await;
-        self.await_fetched(nodes).await;
     }
 
     /// Waits until those nodes have all the old blocks that they can get. An archive has gaps until then.
