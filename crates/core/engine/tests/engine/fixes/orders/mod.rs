@@ -1,0 +1,1 @@
+mod requote_keeps_stops;

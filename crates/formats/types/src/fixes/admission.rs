@@ -1,0 +1,5 @@
+//! The fixes of shares and costs.
+
+fixes! {
+    AdmissionFix:
+}

@@ -1,0 +1,5 @@
+//! The fixes of the operator's keys, roles and payments.
+
+fixes! {
+    AuthorityFix:
+}

@@ -1,0 +1,5 @@
+//! The fixes of marks, margin and liquidation.
+
+fixes! {
+    MoneyFix:
+}
