@@ -34,6 +34,8 @@ pub struct Args {
     /// Keep the local cluster's logs and data in this empty folder
     #[arg(long, value_name = "DIR", conflicts_with = "step")]
     keep: Option<PathBuf>,
+    #[command(flatten)]
+    machine: super::Machine,
     /// Do only this step, against a cluster that is already running
     #[arg(long, help_heading = "On many machines")]
     step: Option<Step>,
@@ -83,7 +85,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
     let start_us = u64::from(args.start.unwrap_or(0)) * 1_000_000;
     match args.step {
         None => {
-            let run = local::Run { workload, history: args.history.as_deref(), keep: args.keep.as_deref() };
+            let (history, keep) = (args.history.as_deref(), args.keep.as_deref());
+            let run = local::Run { workload, history, keep, frugal: args.machine.frugal };
             return conclude(&args, &local::run(run)?.report);
         }
         Some(Step::Check) => {

@@ -19,7 +19,7 @@ pub fn run() -> Result<ExitCode> {
          After 3 s the price jumps, and the makers cancel at over four times the venue's capacity.\n",
         workload.groups[1].senders
     ));
-    let Ending { report, hashes } = local::run(Run { workload, history: None, keep: None })?;
+    let Ending { report, hashes } = local::run(Run { workload, history: None, keep: None, frugal: false })?;
     print(format_args!("\n{report}\n"))?;
     for (name, group) in &report.groups {
         let [sent, served, throttled] = [group.sent, group.executed, group.throttled].map(HumanCount);

@@ -22,6 +22,13 @@ use std::process::ExitCode;
 /// The venue's folder, unless `--dir` or `TIDEWATER_DIR` names another.
 const DEFAULT_DIR: &str = "tidewater-data";
 
+#[derive(clap::Args)]
+struct Machine {
+    /// Take no memory, disk or cores ahead of a burst, which is then slower. For a machine that is shared
+    #[arg(long, env = "TIDEWATER_FRUGAL", value_parser = clap::builder::BoolishValueParser::new())]
+    frugal: bool,
+}
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Run a seven-replica venue on this machine, with demo markets and accounts

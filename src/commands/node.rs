@@ -37,6 +37,8 @@ pub struct Args {
     /// [default: a third of its share of the machine's cores, up to 3]
     #[arg(long, env = "TIDEWATER_THREADS")]
     threads: Option<NonZeroUsize>,
+    #[command(flatten)]
+    machine: super::Machine,
     #[arg(long, hide = true)]
     launched: bool,
     #[arg(long, hide = true)]
@@ -80,7 +82,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     memory::keep_freed_memory();
     // On one machine a long pace means few cores, and thirty reserves would cost more than their stalls.
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
-    if cluster.pace_us <= longest_pace_us {
+    if cluster.pace_us <= longest_pace_us && !args.machine.frugal {
         match args.name.0 {
             NodeId::Worker(..) | NodeId::Relay(_) => memory::stay_ahead_of_the_heap(|| 32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(|| 150, RESTART)?,
@@ -95,6 +97,7 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
         force_start: args.force_start,
         core: args.core,
         threads: args.threads,
+        frugal: args.machine.frugal,
     };
     tidewater_node::run(cluster, args.name.0, options)
 }

@@ -50,6 +50,7 @@ impl Bench {
     fn command(&self, arguments: &[&str]) -> Command {
         let mut command = Command::new(executable());
         command.current_dir(self.folder.path()).args(["bench", "workload.toml"]).args(arguments);
+        command.env("TIDEWATER_FRUGAL", "1");
         command
     }
 

@@ -12,7 +12,7 @@ pub const PATIENCE: Duration = Duration::from_secs(120);
 
 pub fn command(dir: &Path, words: &str) -> Command {
     let mut command = Command::new(BINARY);
-    command.env("TIDEWATER_DIR", dir).current_dir(dir).args(words.split(' '));
+    command.env("TIDEWATER_DIR", dir).env("TIDEWATER_FRUGAL", "1").current_dir(dir).args(words.split(' '));
     command
 }
 

@@ -86,6 +86,7 @@ impl Venue {
                 ("AWS_ACCESS_KEY_ID", KEY_ID),
                 ("AWS_SECRET_ACCESS_KEY", SECRET),
                 ("NO_PROXY", "*"),
+                ("TIDEWATER_FRUGAL", "1"),
             ]);
             Running(command.spawn().unwrap())
         };

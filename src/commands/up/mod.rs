@@ -41,6 +41,8 @@ pub struct Args {
     /// Keep the demo markets still: no price moves, and nobody requotes or takes
     #[arg(long)]
     still: bool,
+    #[command(flatten)]
+    machine: super::Machine,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -51,6 +53,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         followers: args.followers,
         relays: args.relays,
         steady_ports: true,
+        frugal: args.machine.frugal,
         ..Options::default()
     };
     announce(format_args!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology));

@@ -17,6 +17,7 @@ use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ti
 use crate::folder::{Folder, PARTIAL_SUFFIX, shelved};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
+const SMALL_SEGMENT_BYTES: u64 = 256 << 10;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
 const PIECE_BYTES: usize = 128 << 10;
 /// A queue with this many more requests waiting has fallen behind, and writes without resting.
@@ -68,6 +69,7 @@ pub struct RealDisk {
     /// Bounded by its users, who wait for one request before they send many more.
     queue: Option<(Sender<Job>, JoinHandle<()>)>,
     is_held: bool,
+    segment_bytes: u64,
     progress: Arc<Progress>,
 }
 
@@ -98,6 +100,12 @@ impl RealDisk {
         Self::start(folder.to_owned(), Arc::new(|| {}))
     }
 
+    /// A log on it then writes 1 MB of zeros ahead, and not 32. Files of either size can be read and reused.
+    pub fn with_small_segments(mut self) -> Self {
+        self.segment_bytes = SMALL_SEGMENT_BYTES;
+        self
+    }
+
     fn start(folder: PathBuf, wake: Wake) -> Self {
         // This receiver sleeps at once. Crossbeam's spins and yields first, for a sixth of what a sync costs.
         let (sender, requests) = channel();
@@ -108,7 +116,14 @@ impl RealDisk {
             .name("disk".into())
             .spawn(move || writer.run(&requests, &shared, &*notify))
             .expect("the process can start a thread");
-        Self { folder, wake, queue: Some((sender, thread)), is_held: false, progress }
+        Self {
+            folder,
+            wake,
+            queue: Some((sender, thread)),
+            is_held: false,
+            segment_bytes: SEGMENT_BYTES,
+            progress,
+        }
     }
 
     fn request(&mut self, name: &str, request: Request) -> Ticket {
@@ -187,7 +202,7 @@ impl Disk for RealDisk {
     }
 
     fn segment_bytes(&self) -> u64 {
-        SEGMENT_BYTES
+        self.segment_bytes
     }
 
     fn second_queue(&self) -> Box<dyn Disk> {

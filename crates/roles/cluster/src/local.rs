@@ -47,9 +47,10 @@ impl LocalCluster {
             Ports::new(options.steady_ports, before.map(|before| before.replicas[0].primary.port()));
         let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
         let spare = file.gateway_ids().last().filter(|_| options.spare_gateway).map(NodeId::Gateway);
-        let cores = Cores::plan(file.processes().filter(|&node| Some(node) != spare)).unwrap_or_default();
+        let busy = file.processes().filter(|&node| Some(node) != spare);
+        let cores = if options.frugal { None } else { Cores::plan(busy) }.unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
-        let spawner = Spawner::new(&executable, &cores)?;
+        let spawner = Spawner::new(&executable, &cores, options.frugal)?;
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),

@@ -22,12 +22,13 @@ use crate::cores::Cores;
 pub(crate) struct Spawner {
     executable: PathBuf,
     cores: BTreeMap<NodeId, usize>,
+    frugal: bool,
     commands: Sender<Command>,
     children: Receiver<io::Result<Child>>,
 }
 
 impl Spawner {
-    pub(crate) fn new(executable: &Path, cores: &Cores) -> io::Result<Self> {
+    pub(crate) fn new(executable: &Path, cores: &Cores, frugal: bool) -> io::Result<Self> {
         let ((commands, asked), (spawned, children)) = (bounded::<Command>(0), bounded(0));
         let shared = cores.shared.clone();
         let serve = move || {
@@ -38,7 +39,13 @@ impl Spawner {
             asked.iter().try_for_each(|mut command| spawned.send(command.spawn()))
         };
         thread::Builder::new().name("spawner".to_owned()).spawn(serve)?;
-        Ok(Self { executable: executable.to_owned(), cores: cores.reserved.clone(), commands, children })
+        Ok(Self {
+            executable: executable.to_owned(),
+            cores: cores.reserved.clone(),
+            frugal,
+            commands,
+            children,
+        })
     }
 
     fn spawn(&mut self, folder: &Folder, node: NodeId) -> Result<Child> {
@@ -47,6 +54,8 @@ impl Spawner {
         let mut command = Command::new(&self.executable);
         command.args(["node", &node.to_string(), "--launched", "--dir"]).arg(folder.path());
         command.args(self.cores.get(&node).map(|core| format!("--core={core}")));
+        // Not a flag, which the binary of an earlier release would refuse.
+        command.env("TIDEWATER_FRUGAL", self.frugal.to_string());
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -35,6 +35,8 @@ pub struct Options {
     pub certify_first: bool,
     /// Prefers the same ports at every start to random ones.
     pub steady_ports: bool,
+    /// Takes no memory, disk or cores ahead of a burst. Turn it off where speed is measured.
+    pub frugal: bool,
     /// The `tidewater` binary, if the running one is not.
     pub executable: Option<PathBuf>,
 }
@@ -53,6 +55,7 @@ impl Default for Options {
             history: None,
             certify_first: false,
             steady_ports: false,
+            frugal: true,
             executable: None,
         }
     }

@@ -61,6 +61,8 @@ pub struct Options {
     pub core: Option<usize>,
     /// The most threads for an engine. By default, as suits the machine.
     pub threads: Option<NonZeroUsize>,
+    /// Its log writes little ahead, which makes a burst's syncs slower.
+    pub frugal: bool,
 }
 
 /// Runs `node` until SIGTERM, or until it cannot go on.

@@ -45,7 +45,8 @@ pub(crate) fn run(
         tidewater_upgrade::upgrade_folder(node, &folder)
             .inspect_err(|error| note_failure(error, driver))
             .with_context(|| format!("cannot open {}", folder.display()))?;
-        Ok(Box::new(RealDisk::open(&folder, wake)?))
+        let disk = RealDisk::open(&folder, wake)?;
+        Ok(Box::new(if options.frugal { disk.with_small_segments() } else { disk }))
     };
     // Its name keeps it out of backups, and of what an epoch sets aside.
     let scratch = Box::new(ScratchFolder::new(folder.join(".cache")));

@@ -35,6 +35,8 @@ pub struct Run<'a> {
     pub history: Option<&'a Path>,
     /// Where to keep the cluster's logs and data.
     pub keep: Option<&'a Path>,
+    /// As [`Options::frugal`].
+    pub frugal: bool,
 }
 
 pub struct Ending {
@@ -58,6 +60,7 @@ pub fn run(run: Run) -> Result<Ending> {
         relays: venue.relays,
         gateways_per_replica,
         spare_gateway: true,
+        frugal: run.frugal,
         history: Some(Retention { span_blocks: venue.span_blocks, ..Retention::default() }),
         ..Options::default()
     };
