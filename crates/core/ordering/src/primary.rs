@@ -124,6 +124,11 @@ impl Primary {
         self.view.losses.patience_us = patience_us;
     }
 
+    /// While this replica leads, no shorter pause of a running venue is an outage.
+    pub fn call_an_outage_after(&mut self, pause_us: Micros) {
+        self.view.least_outage_us = pause_us;
+    }
+
     /// The cluster file now asks for this many shards.
     pub fn want_shards(&mut self, shards: u8) {
         self.view.layout.shards = shards;

@@ -37,6 +37,8 @@ pub struct View {
     pub timers: Timers,
     /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
+    /// The operator has said that no shorter one is.
+    pub least_outage_us: Micros,
     pub outage: Outage,
     pub stuck: StuckWorkers,
     /// What a quorum's syncs take, while that is too little to set the timers.
@@ -77,6 +79,7 @@ impl View {
             has_slow_links: false,
             timers,
             outage_us: timers.stall_us(),
+            least_outage_us: 0,
             outage: Outage::default(),
             stuck: StuckWorkers::default(),
             unheeded_syncs_us: 0,
@@ -152,7 +155,7 @@ impl View {
             self.peers.quorum_delay_us(now_us, &self.layout).filter(|&us| us > SLACK_US).unwrap_or(0);
         self.has_slow_links = slow_us > 0;
         let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
-        self.outage_us = Timers::new(self.layout.pace_us, shared_us).stall_us();
+        self.outage_us = Timers::new(self.layout.pace_us, shared_us).stall_us().max(self.least_outage_us);
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         self.timers = self.commits.timers(&self.layout, votes_us, syncs_us).with_slow_links(slow_us);
