@@ -37,6 +37,12 @@ pub struct Args {
     /// [default: a third of its share of the machine's cores, up to 3]
     #[arg(long, env = "TIDEWATER_THREADS")]
     threads: Option<NonZeroUsize>,
+    /// For a primary or a gateway: no shorter pause of the venue is an outage. Raise it only on a venue for tests, whose
+    /// machine may stall: takes then trade at once against quotes that makers could not cancel
+    #[arg(long, env = "TIDEWATER_OUTAGE_MS", value_parser = clap::value_parser!(u64).range(1_000..=600_000))]
+    outage_ms: Option<u64>,
+    #[arg(long, env = "TIDEWATER_API_CONNECTIONS", hide = true)]
+    api_connections: Option<NonZeroUsize>,
     #[command(flatten)]
     machine: super::Machine,
     #[arg(long, hide = true)]
@@ -98,6 +104,8 @@ fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
         core: args.core,
         threads: args.threads,
         frugal: args.machine.frugal,
+        least_outage_us: 1_000 * args.outage_ms.unwrap_or(0),
+        api_connections: args.api_connections,
     };
     tidewater_node::run(cluster, args.name.0, options)
 }

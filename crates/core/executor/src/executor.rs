@@ -19,6 +19,7 @@ use tidewater_types::machine::{Context, Halt, Links, Outbox};
 use tidewater_types::peer::{Replay, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::seal::Rules;
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Epoch, Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -246,11 +247,23 @@ impl Executor {
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
         let (parent, retired_until) = (self.runner.anchor.height, self.runner.retired_until());
+        let parent_time = self.runner.header().time;
         let (mut block, mut replay) =
             self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         self.reruns.check(&mut self.runner.engine, &mut block)?;
         let header = block.header;
         replay.header = header;
+        let (seal, gap_ms) = (self.runner.anchor.seal, header.time.saturating_sub(parent_time));
+        if parent.0 > 0 && (seal.blocked_ms > 0 || gap_ms > Seal::LEAST_OUTAGE_MS) {
+            let (blocked_ms, outage_after_ms) = (seal.blocked_ms, seal.outage_after_ms());
+            tracing::info!(
+                height = header.height.0,
+                gap_ms,
+                blocked_ms,
+                outage_after_ms,
+                "makers were held up"
+            );
+        }
         if header.height.epoch() > parent.epoch() {
             let forks = Forks::of(&self.runner.engine);
             self.queue.send(Request::Epoch { first: header.height, retired_until, forks });

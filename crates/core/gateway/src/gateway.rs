@@ -105,6 +105,11 @@ impl Gateway {
         self.sessions.reply(connection, hello);
     }
 
+    /// Holds copies and queries through any shorter pause, and does not answer that it is unavailable.
+    pub fn call_an_outage_after(&mut self, pause_us: Micros) {
+        self.venue.least_outage_us = self.venue.least_outage_us.max(pause_us);
+    }
+
     /// Replaces the certificates that new connections may have been shown, the likeliest first. A login signs one.
     pub fn set_certificates(&mut self, certificates: &[CertificateHash]) {
         self.certificates = certificates.into();

@@ -86,6 +86,7 @@ pub type Certificates = Box<dyn Fn() -> Vec<CertificateHash> + Send + Sync>;
 /// find each one's [`Place`], address and [`Closing`] among a request's extensions.
 pub fn serve(
     callers: Receiver<Caller>,
+    most_connections: Option<std::num::NonZeroUsize>,
     tls: Arc<rustls::ServerConfig>,
     certificates: Certificates,
     bridge: Bridge,
@@ -104,7 +105,14 @@ pub fn serve(
         authenticator: auth::Authenticator::new(certificates),
     };
     let closing = Closing::default();
-    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api), guest), closing.clone()));
+    let places = places::Places::new(most_connections.map_or(limits::CONNECTIONS, usize::from));
+    runtime.spawn(listener::accept(
+        callers,
+        places,
+        tls,
+        http::router(Arc::new(api), guest),
+        closing.clone(),
+    ));
     let lag = Lag::default();
     runtime.spawn(lag.clone().measure());
     Ok(Server(Some(runtime), closing, lag))

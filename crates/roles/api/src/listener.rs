@@ -36,11 +36,12 @@ pub struct Caller {
 
 pub async fn accept(
     mut callers: Receiver<Caller>,
+    mut places: Places,
     tls: Arc<rustls::ServerConfig>,
     router: Router,
     closing: Closing,
 ) {
-    let (mut places, acceptor) = (Places::new(limits::CONNECTIONS), TlsAcceptor::from(tls));
+    let acceptor = TlsAcceptor::from(tls);
     while let Some(caller) = callers.recv().await {
         let place = places.take().await;
         let serving = serve(caller, acceptor.clone(), router.clone(), place.clone(), closing.clone());

@@ -160,6 +160,7 @@ impl Rig {
         let ((callers, arrivals), server) = (mpsc::channel(1), Arc::new(server));
         let _server = tidewater_api::serve(
             arrivals,
+            None,
             server.clone(),
             Box::new(|| vec![Default::default()]),
             bridge,

@@ -50,7 +50,9 @@ impl LocalCluster {
         let busy = file.processes().filter(|&node| Some(node) != spare);
         let cores = if options.frugal { None } else { Cores::plan(busy) }.unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
-        let spawner = Spawner::new(&executable, &cores, options.frugal)?;
+        // Not a flag, which the binary of an earlier release would refuse.
+        let frugal = [("TIDEWATER_FRUGAL", if options.frugal { "1" } else { "0" })];
+        let spawner = Spawner::new(&executable, &cores, [&frugal[..], &options.variables].concat())?;
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),

@@ -9,6 +9,8 @@ use std::ops::Range;
 const FIRST: u16 = 7_000;
 const BLOCK: u16 = 100;
 const BLOCKS: u16 = 250;
+/// Venues that will take any ports begin their search above these.
+const STEADY_BLOCKS: u16 = 40;
 
 pub(crate) struct Ports {
     untried: Range<u16>,
@@ -21,7 +23,7 @@ impl Ports {
     /// taken that.
     pub(crate) fn new(steady: bool, last_port: Option<u16>) -> Self {
         let last = last_port.and_then(|port| Some(port.checked_sub(FIRST)? / BLOCK));
-        let start = if steady { last.unwrap_or(0) } else { rand::random_range(10..BLOCKS) };
+        let start = if steady { last.unwrap_or(0) } else { rand::random_range(STEADY_BLOCKS..BLOCKS) };
         Self { untried: start..start + BLOCKS, unused: 0..0, claims: Vec::new() }
     }
 

@@ -22,13 +22,17 @@ use crate::cores::Cores;
 pub(crate) struct Spawner {
     executable: PathBuf,
     cores: BTreeMap<NodeId, usize>,
-    frugal: bool,
+    variables: Vec<(&'static str, &'static str)>,
     commands: Sender<Command>,
     children: Receiver<io::Result<Child>>,
 }
 
 impl Spawner {
-    pub(crate) fn new(executable: &Path, cores: &Cores, frugal: bool) -> io::Result<Self> {
+    pub(crate) fn new(
+        executable: &Path,
+        cores: &Cores,
+        variables: Vec<(&'static str, &'static str)>,
+    ) -> io::Result<Self> {
         let ((commands, asked), (spawned, children)) = (bounded::<Command>(0), bounded(0));
         let shared = cores.shared.clone();
         let serve = move || {
@@ -42,7 +46,7 @@ impl Spawner {
         Ok(Self {
             executable: executable.to_owned(),
             cores: cores.reserved.clone(),
-            frugal,
+            variables,
             commands,
             children,
         })
@@ -54,8 +58,7 @@ impl Spawner {
         let mut command = Command::new(&self.executable);
         command.args(["node", &node.to_string(), "--launched", "--dir"]).arg(folder.path());
         command.args(self.cores.get(&node).map(|core| format!("--core={core}")));
-        // Not a flag, which the binary of an earlier release would refuse.
-        command.env("TIDEWATER_FRUGAL", self.frugal.to_string());
+        command.envs(self.variables.iter().copied());
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -37,6 +37,8 @@ pub struct Options {
     pub steady_ports: bool,
     /// Takes no memory, disk or cores ahead of a burst. Turn it off where speed is measured.
     pub frugal: bool,
+    /// For each node's environment. Of two with one name, the later counts.
+    pub variables: Vec<(&'static str, &'static str)>,
     /// The `tidewater` binary, if the running one is not.
     pub executable: Option<PathBuf>,
 }
@@ -56,6 +58,7 @@ impl Default for Options {
             certify_first: false,
             steady_ports: false,
             frugal: true,
+            variables: Vec::new(),
             executable: None,
         }
     }

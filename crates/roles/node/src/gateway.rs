@@ -24,8 +24,8 @@ use self::drain::Drain;
 use self::pool::Pool;
 use self::public_certificate::PublicCertificate;
 use self::sockets::Sockets;
-use crate::Driver;
 use crate::shutdown::Shutdown;
+use crate::{Driver, Options};
 
 /// How long watermarks wait for a gateway that cannot keep up even with its quiet clients.
 const MAX_WATERMARK_DELAY_US: Micros = 20_000;
@@ -35,6 +35,7 @@ pub(crate) fn run(
     id: GatewayId,
     mut driver: Driver,
     shutdown: Shutdown,
+    options: Options,
 ) -> anyhow::Result<()> {
     let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
@@ -46,6 +47,7 @@ pub(crate) fn run(
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     gateway.use_relays(&cluster.feed_sources(NodeId::Gateway(id)), &cluster.layout());
+    gateway.call_an_outage_after(options.least_outage_us);
     if !config.private {
         gateway.face_the_public();
     }
@@ -63,8 +65,14 @@ pub(crate) fn run(
     let api_public = public.clone();
     let shown = Box::new(move || api_public.hashes());
     acceptor::spawn(listen(&config.http)?, tls.clone(), backend)?;
-    let api =
-        tidewater_api::serve(callers, tls, shown, bridge.clone(), tidewater_hyperliquid::router(bridge))?;
+    let api = tidewater_api::serve(
+        callers,
+        options.api_connections,
+        tls,
+        shown,
+        bridge.clone(),
+        tidewater_hyperliquid::router(bridge),
+    )?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {

@@ -63,6 +63,10 @@ pub struct Options {
     pub threads: Option<NonZeroUsize>,
     /// Its log writes little ahead, which makes a burst's syncs slower.
     pub frugal: bool,
+    /// For a primary or a gateway: no shorter pause is an outage.
+    pub least_outage_us: tidewater_types::Micros,
+    /// For a gateway: how many connections its API holds, if not the usual number.
+    pub api_connections: Option<NonZeroUsize>,
 }
 
 /// Runs `node` until SIGTERM, or until it cannot go on.

@@ -55,6 +55,7 @@ pub(crate) fn run(
         NodeId::Primary(replica) => {
             let mut primary = Primary::open(replica, layout, incarnation(), disk(&mut driver)?)
                 .inspect_err(|error| note_failure(error, &mut driver))?;
+            primary.call_an_outage_after(options.least_outage_us);
             if cluster.certify_first {
                 primary.certify_first();
             }
@@ -87,7 +88,7 @@ pub(crate) fn run(
                 .inspect_err(|error| note_failure(error, &mut driver))?;
             driver.run(shutdown.watch(WorkerSpace::new(worker, replica, watched, cluster.history.reserve_mb)))
         }
-        NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown),
+        NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown, options),
         NodeId::Relay(_) => {
             epochs::run_relay(driver, Relay::new(&cluster.feed_sources(node), &layout), &shutdown)
         }

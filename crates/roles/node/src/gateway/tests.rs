@@ -417,9 +417,15 @@ fn a_gateway_that_stops_has_said_goodbye_to_every_client_when_it_exits() {
     let mut crowd: Vec<Client> = (0..400).map(|_| server.connect()).collect();
     let ((bridge, _port), (_arrivals, callers)) =
         (tidewater_bridge::new(|| {}), tokio::sync::mpsc::channel(1));
-    let api =
-        tidewater_api::serve(callers, server.tls.clone(), Box::new(Vec::new), bridge, Default::default())
-            .unwrap();
+    let api = tidewater_api::serve(
+        callers,
+        None,
+        server.tls.clone(),
+        Box::new(Vec::new),
+        bridge,
+        Default::default(),
+    )
+    .unwrap();
     let shutdown = Shutdown::default();
     shutdown.postpone(1);
     let mut drain = Drain::new(shutdown);
