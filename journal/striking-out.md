@@ -50,9 +50,33 @@ Two more were missing from the first design, and its own model had passed withou
   run all along, at most two disks are old, and six may start. Without that second half, {0, 1, 2, 4, 5, 6} would wait after a
   restart of 4.
 
+## Half way in, and half way out
+
+The model demanded progress only once all seven could talk. So it missed that an anchor which begins a strike, or ends the few, left
+three of the four unable to elect if it did not commit in its own term. They could have gone on both before it and after it.
+
+| option | verdict |
+|---|---|
+| Elect by the newest commit's roll | Forks, as "they still suffice" above: the return may have committed elsewhere |
+| Count the fourth vote in a later term | Safe only if all three voted in time. With one or two voters nobody is elected |
+| Name one returning replica at a time | Leaves the step from five to six. Kept, since it needs no new rule, and so works before `finalize` |
+| A quorum that meets those of both sides, as in Raft's joint consensus | Chosen. Three that are caught up and not struck, and a witness |
+
+A witness is a member that has forgotten nothing which four of the seven could have done. On the way in, that is a struck replica
+which is still caught up. On the way out, it is an *heir*: an incarnation that was named when the few ended. Heirs are worked out from the
+chain, so no anchor or message has changed. 0.4.0's `verify` would refuse such an election, so witnesses count from rules 5 on.
+
+| easier rule | fork |
+|---|---|
+| An heir that restarts is still one | The region returns, 0 to 3 commit, 3 forgets, and 3 to 6 go on |
+| Any number of heirs count | The region and the leader commit its return, the leader forgets, and 3 to 6 drop that |
+
+The random histories find both. One wait remains: every heir in reach restarts before the return has committed. No rule can end it while
+any four members are a quorum, since those heirs may have caught up and gone on with the replicas that are out of reach.
+
 ## Smaller choices
 
-- **A replica gives up its incarnation when it votes for its own strike,** not when that commits. After a power cut at the
+- **A struck replica keeps its incarnation only while it may be needed as a witness.** After a power cut at the
   four, a cold start needs six votes, and the struck ones count for nothing until they have new names.
 - **While only three are caught up, blocks go on and say an outage,** as when a shard has three workers. At first no block was
   sealed. But a fourth with a damaged log may need a newer snapshot than any peer has, and peers take one only at a seal.

@@ -15,6 +15,7 @@
 | At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](first-verdict-late-at-a-long-pace.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
+| A leader struck out two replicas that only it could not hear, and four linked ones then elected nobody | [leader-struck-whom-others-heard](leader-struck-whom-others-heard.md) |
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](no-certificate-after-late-workers.md) |
 | A take that had waited, and whose key was ahead of the clock, had no certificate | [no-certificate-for-a-take-that-waited](no-certificate-for-a-take-that-waited.md) |
@@ -31,6 +32,7 @@
 | A leader's worker that got SIGTERM stayed for 8 s, and then left under that leader | [stopping-worker-waited-for-its-leader](stopping-worker-waited-for-its-leader.md) |
 | While the venue's clock was steered, a take could be stamped later than the watermark behind it, and ran a block late | [take-stamped-past-its-watermark](take-stamped-past-its-watermark.md) |
 | With every disk slow, killing the leader left a gap of more than four syncs | [takeover-on-slow-disks](takeover-on-slow-disks.md) |
+| Two struck replicas that returned together left five sound ones without a leader for good | [two-returned-and-none-rejoined](two-returned-and-none-rejoined.md) |
 | A node whose log could not be read did not say which file, or what to do | [unreadable-log-was-not-named](unreadable-log-was-not-named.md) |
 | After a change of executor, a gateway's watermark left before clients could see the block | [watermark-before-the-header](watermark-before-the-header.md) |
 | Workers' own disks were not watched | [workers-disks-not-watched](workers-disks-not-watched.md) |

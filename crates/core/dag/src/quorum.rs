@@ -5,10 +5,16 @@
 //!
 //! Every commit and every election takes four disks. Usually all four must be caught up. Once all but a *few* have been
 //! struck out, three will do, since any two threes among five meet. The fourth is there for a cold start to find.
+//!
+//! On the way from seven to a few and back, nobody may know which of the two has committed, so a quorum must meet those of
+//! both. Three that are caught up and not struck meet any three of the few. With a *witness* they also meet any four
+//! of the seven. That is a member which has forgotten nothing that such a four could have done: one that is struck and
+//! still caught up, or an *heir* of the few.
 
 use tidewater_policy::planted::Bug;
 use tidewater_types::Incarnation;
 use tidewater_types::dag::{Anchor, AnchorId, Replicas, Standing, Start, Term};
+use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 
 /// The part of a vertex that is counted. All of it was on the author's disk before it was sent.
@@ -34,11 +40,24 @@ pub struct Roll<'a> {
     pub struck: Replicas,
     pub is_few: bool,
     pub start: Start,
+    /// Release 0.4.0 would take a history in which one has counted for a broken one.
+    pub has_witnesses: bool,
+    /// The members that the anchor after the last few one named already. What their replicas did before, three of the few
+    /// know too. No anchor says who they are, so this takes the chain, and it is safe to leave any out.
+    pub heirs: Replicas,
 }
 
 impl<'a> Roll<'a> {
     pub fn of(anchor: &'a Anchor) -> Self {
-        Self { members: &anchor.members, struck: anchor.struck, is_few: anchor.is_few, start: anchor.start }
+        let Anchor { struck, is_few, start, rules, .. } = *anchor;
+        let has_witnesses = rules >= Rules::V5;
+        Self { members: &anchor.members, struck, is_few, start, has_witnesses, heirs: Replicas::NONE }
+    }
+
+    /// The heirs among the `members` of the next anchor.
+    pub fn heirs_among(self, members: &[Incarnation]) -> Replicas {
+        let stays = |index| self.heirs.contains(index) && self.members[index] == members[index];
+        (0..members.len()).filter(|&index| self.is_few || stays(index)).collect()
     }
 
     /// Whether it names this incarnation of the replica at `index`, and does not strike it.
@@ -52,20 +71,32 @@ impl<'a> Roll<'a> {
             ballot.as_ref().filter(|it| self.counts(index, it.incarnation))
         })
     }
+
+    /// Whether four of the `ballots` that are `in_favour` come from witnesses. All that are caught up are.
+    fn is_witnessed(self, ballots: &[Option<Ballot>], in_favour: impl Fn(&Ballot) -> bool) -> bool {
+        let is_witness = |index: usize, it: &Ballot| {
+            self.members[index] == it.incarnation
+                && (it.standing == Standing::Active || self.heirs.contains(index))
+        };
+        let witnesses = (0..ballots.len())
+            .filter(|&index| ballots[index].is_some_and(|it| is_witness(index, &it) && in_favour(&it)));
+        self.has_witnesses && witnesses.count() > ballots.len() / 2
+    }
 }
 
 /// Whether `ballots` commit `anchor`, which has this `roll`. `follows_few` says that its parent is few.
 pub fn commits(ballots: &[Option<Ballot>], roll: Roll, anchor: AnchorId, follows_few: bool) -> bool {
     // A vote cast in a later term does not count: a leader elected in between may lack the anchor.
-    let voters = (roll.counted(ballots))
-        .filter(|ballot| ballot.term == anchor.term && ballot.vote.term == anchor.term)
-        .filter(|ballot| ballot.vote.index >= anchor.index);
+    let is_for =
+        |it: &Ballot| it.term == anchor.term && it.vote.term == anchor.term && it.vote.index >= anchor.index;
+    let voters = roll.counted(ballots).filter(|it| is_for(it));
     let (any, majority) = (voters.clone().count(), ballots.len() / 2 + 1);
     let active = count(voters, Standing::Active);
     active + usize::from(Bug::CommitWithThree.is_planted()) >= majority
         || (follows_few || Bug::ReadmitWithoutAStrike.is_planted())
             && active + 1 >= majority
             && any >= majority
+        || active + 1 >= majority && roll.is_witnessed(ballots, is_for)
         || match roll.start {
             Start::Warm => false,
             Start::Cold => any + most_absent() >= ballots.len(),
@@ -107,7 +138,9 @@ pub fn elects_warm(promises: &[Option<Ballot>], roll: Roll, vote: AnchorId, is_c
     let (active, majority) = (caught_up_behind(promises, roll, vote), promises.len() / 2 + 1);
     // With the term on only three disks, two could forget it, and six make a cold start in a lower one.
     let has_a_fourth = is_confirmed && promises.iter().flatten().count() >= majority;
-    active + usize::from((roll.is_few || Bug::ReadmitWithoutAStrike.is_planted()) && has_a_fourth) >= majority
+    let three_will_do = (roll.is_few || Bug::ReadmitWithoutAStrike.is_planted()) && has_a_fourth
+        || roll.is_witnessed(promises, |it| is_behind(it, vote));
+    active + usize::from(three_will_do) >= majority
 }
 
 /// The promise of an incarnation that has been replaced does not count: its successor may have voted since, knowing

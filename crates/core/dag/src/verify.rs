@@ -1,7 +1,7 @@
 //! Works stored anchors out again from their histories.
 
 use bytes::Bytes;
-use tidewater_types::dag::{Anchor, AnchorId, Proof, Start};
+use tidewater_types::dag::{Anchor, AnchorId, Proof, Replicas, Start};
 use tidewater_types::seal::Seal;
 use tidewater_types::{QUORUM, REPLICAS};
 
@@ -14,6 +14,8 @@ use crate::upgrade::RulesStage;
 pub struct Verifier {
     reader: HistoryReader,
     parent: Anchor,
+    /// Those of `parent`. Any member of the first may be one.
+    heirs: Replicas,
     /// Unknown until a history brings it, which is within a few blocks.
     sequencer: Option<Sequencer>,
     /// How many anchors have been worked out again.
@@ -23,7 +25,8 @@ pub struct Verifier {
 impl Verifier {
     /// `parent` is the anchor before the first that will be checked.
     pub fn new(parent: Anchor) -> Self {
-        Self { reader: HistoryReader::default(), parent, sequencer: None, derived: 0 }
+        let heirs = (0..REPLICAS).collect();
+        Self { reader: HistoryReader::default(), parent, heirs, sequencer: None, derived: 0 }
     }
 
     /// The newest anchor that has been checked.
@@ -40,8 +43,13 @@ impl Verifier {
             self.parent = self.parent.with_shards(history.anchor.cut.shards());
         }
         self.derive(&history).map_err(|cause| format!("anchor {index}: {cause}"))?;
+        self.heirs = self.roll().heirs_among(&history.anchor.members);
         self.parent = history.anchor;
         Ok(())
+    }
+
+    fn roll(&self) -> Roll<'_> {
+        Roll { heirs: self.heirs, ..Roll::of(&self.parent) }
     }
 
     fn derive(&mut self, history: &History) -> Result<(), String> {
@@ -62,7 +70,7 @@ impl Verifier {
         if term != parent.id.term {
             let sequencer = history.sequencer.as_ref().filter(|it| it.is_new(parent));
             let sequencer = sequencer.ok_or("it begins a term without a new sequencer")?;
-            check_promises(history, parent, sequencer.start())?;
+            check_promises(history, parent.id, self.roll(), sequencer.start())?;
         } else if history.sequencer.as_ref().zip(self.sequencer.as_ref()).is_some_and(|(a, b)| a != b) {
             return Err("its sequencer does not follow from the anchors before".into());
         }
@@ -96,14 +104,14 @@ impl Verifier {
 
 /// A term's first anchor links to the promises that elected its leader. A cold or forced start rests on more than the
 /// DAG shows, so those are only counted: six or four, none of which states a newer vote than the anchor's parent.
-fn check_promises(history: &History, parent: &Anchor, start: Start) -> Result<(), String> {
+fn check_promises(history: &History, parent: AnchorId, roll: Roll, start: Start) -> Result<(), String> {
     let promises =
         history.linked().map(|it| it.map(Ballot::of).filter(|it| it.term == history.anchor.id.term));
     let needed = if start == Start::Cold { REPLICAS - 1 } else { QUORUM };
     let is_elected = match start {
-        Start::Warm => elects_warm(&promises, Roll::of(parent), parent.id, true),
+        Start::Warm => elects_warm(&promises, roll, parent, true),
         Start::Cold | Start::Forced => {
-            promises.iter().flatten().filter(|it| it.vote <= parent.id).count() >= needed
+            promises.iter().flatten().filter(|it| it.vote <= parent).count() >= needed
         }
     };
     if is_elected { Ok(()) } else { Err(format!("it begins a term without {needed} promises")) }

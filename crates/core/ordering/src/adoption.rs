@@ -7,10 +7,11 @@
 
 use std::sync::Arc;
 
+use tidewater_dag::quorum::elects_warm;
 use tidewater_types::dag::{Anchor, AnchorId};
 use tidewater_types::machine::{Halt, Outbox};
 use tidewater_types::peer::ToPrimary;
-use tidewater_types::{Micros, NodeId, QUORUM};
+use tidewater_types::{Micros, NodeId, REPLICAS};
 
 use crate::chain::Chain;
 use crate::view::View;
@@ -24,14 +25,13 @@ pub struct Adoption {
 
 impl Adoption {
     pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
-        let (term, roll) = (view.chain.term(), view.roll());
-        let mut promises: Vec<_> = (view.peers.active(now_us))
-            .filter(|it| it.term == term && roll.counts(it.author.index(), it.incarnation))
-            .map(|it| (it.vote, it.author))
-            .collect();
-        promises.sort_unstable();
-        let others = QUORUM - 1 - usize::from(roll.is_few);
-        let Some(&(vote, holder)) = promises.get(others - 1) else { return };
+        let (own, mut promises) = (view.ballot(), [None; REPLICAS]);
+        let supporters = view.peers.live(now_us).filter(|it| it.term == view.chain.term());
+        supporters.clone().for_each(|it| promises[it.author.index()] = Some(it.ballot()));
+        promises[view.me.index()] = Some(own);
+        let winning =
+            supporters.filter(|it| elects_warm(&promises, view.roll(), it.vote.max(own.vote), true));
+        let Some((vote, holder)) = winning.map(|it| (it.vote, it.author)).min() else { return };
         if vote > view.chain.tip().id
             && self.asked_us.is_none_or(|at_us| now_us >= at_us + view.timers.silence_us)
         {

@@ -11,11 +11,12 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dag::quorum::Roll;
 use tidewater_log::{Condition, Log, Position};
 use tidewater_policy::planted::Bug;
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
-use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
+use tidewater_types::dag::{Anchor, AnchorId, Link, Replicas, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 
@@ -33,6 +34,18 @@ struct Accepted {
     position: Position,
     /// The lanes whose new batches this replica lacked when it voted, and four others held.
     on_trust: Vec<LaneId>,
+    /// See [`Roll::heirs`].
+    heirs: Replicas,
+}
+
+impl Accepted {
+    fn new(anchor: Arc<Anchor>, position: Position, on_trust: Vec<LaneId>) -> Self {
+        Self { anchor, position, on_trust, heirs: Replicas::NONE }
+    }
+
+    fn roll(&self) -> Roll<'_> {
+        Roll { heirs: self.heirs, ..Roll::of(&self.anchor) }
+    }
 }
 
 pub struct Chain {
@@ -61,7 +74,7 @@ impl Chain {
             Record::V1 { term: promised, committed: known, anchor, on_trust } => {
                 (term, committed) = (promised, known);
                 if let Some(anchor) = anchor {
-                    splice(&mut accepted, Accepted { anchor, position, on_trust });
+                    splice(&mut accepted, Accepted::new(anchor, position, on_trust));
                 }
             }
             Record::BatchesV1(batches) => batches.into_iter().for_each(&mut recall),
@@ -132,6 +145,13 @@ impl Chain {
             Some(first) if index >= first.id.index => self.offered.get((index - first.id.index) as usize),
             _ => self.accepted.get(index.checked_sub(self.base().id.index)? as usize).map(|it| &it.anchor),
         }
+    }
+
+    /// That of one of its anchors. The heirs are known only once that is accepted.
+    pub fn roll<'a>(&'a self, anchor: &'a Anchor) -> Roll<'a> {
+        let place = anchor.id.index.checked_sub(self.base().id.index);
+        let accepted = place.and_then(|place| self.accepted.get(place as usize));
+        accepted.filter(|it| it.anchor.id == anchor.id).map_or(Roll::of(anchor), Accepted::roll)
     }
 
     /// The anchors from `index` to the tip.
@@ -208,7 +228,7 @@ impl Chain {
         let position = self.accepted[0].position;
         self.logged_from = self.first_logged();
         for anchor in anchors.into_iter().rev() {
-            self.accepted.push_front(Accepted { anchor, position, on_trust: Vec::new() });
+            self.accepted.push_front(Accepted::new(anchor, position, Vec::new()));
         }
     }
 
@@ -309,7 +329,7 @@ impl Chain {
         let record = Record::V1 { term: self.term, committed: self.committed, anchor, on_trust };
         let position = self.log.append(&record);
         if let Record::V1 { anchor: Some(anchor), on_trust, .. } = record {
-            splice(&mut self.accepted, Accepted { anchor, position, on_trust });
+            splice(&mut self.accepted, Accepted::new(anchor, position, on_trust));
         }
         self.unsynced.push_back((position, self.term, name(self.accepted()), self.committed));
     }
@@ -317,18 +337,19 @@ impl Chain {
 
 fn genesis(shards: u8) -> VecDeque<Accepted> {
     let anchor = Arc::new(Anchor::genesis(shards));
-    VecDeque::from([Accepted { anchor, position: Position::default(), on_trust: Vec::new() }])
+    VecDeque::from([Accepted::new(anchor, Position::default(), Vec::new())])
 }
 
 fn name(anchor: &Anchor) -> (AnchorId, Link) {
     (anchor.id, anchor.proof.vertex)
 }
 
-fn splice(chain: &mut VecDeque<Accepted>, next: Accepted) {
+fn splice(chain: &mut VecDeque<Accepted>, mut next: Accepted) {
     let Anchor { id, parent, .. } = *next.anchor;
     while chain.pop_back_if(|last| last.anchor.id.index >= id.index).is_some() {}
     if chain.back().is_some_and(|last| last.anchor.id != AnchorId { term: parent, index: id.index - 1 }) {
         chain.clear();
     }
+    next.heirs = chain.back().map_or(Replicas::NONE, |last| last.roll().heirs_among(&next.anchor.members));
     chain.push_back(next);
 }

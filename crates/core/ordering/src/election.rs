@@ -311,7 +311,7 @@ impl Election {
             .recent(now_us)
             .filter(|it| it.standing == Standing::Active && it.vote.term == committed.term)
             .filter(|it| it.vote.index + view.timers.silence_us / view.timers.pace_us >= committed.index)
-            .filter(|it| hears_a_quorum(it, view))
+            .filter(|it| hears_a_quorum(it, view) && !view.chain.tip().struck.contains(it.author.index()))
             .map(|it| (u64::from(it.gossip.cost), it.author))
             .min()
             .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());

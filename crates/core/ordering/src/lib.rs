@@ -27,8 +27,9 @@
 //! fourth. This is safe because:
 //!
 //! - Three suffice only once the strike has committed, so every later leader's chain has it, and at most five count.
-//! - A struck incarnation never counts again. Its replica takes a new one, which catches up only after three of the five
-//!   have committed its name.
+//! - A struck incarnation is never again one of the three. Its replica takes a new one, which catches up only after three of
+//!   the five have committed its name.
+//! - While a strike or a return is under way, three need a witness as their fourth. Such a quorum meets those of either side.
 //! - Commits and elections still take four disks, which is what a cold start relies on.
 //!
 //! **Otherwise, with fewer than four caught up**, the venue makes a cold start. Every committed anchor was on four

@@ -1,12 +1,14 @@
 //! When the leader strikes replicas out. [`tidewater_dag::quorum`] says what that does, and is safe whoever is struck.
 //!
 //! A strike has a price: until the lost replicas are back in, every quorum needs three of those that were left. So it is
-//! made only where one more restart would stop the venue, and only once that has lasted.
+//! made only where one more restart would stop the venue, and only once that has lasted. A replica is lost only if none
+//! of the four is in touch with it, so no four that hear each other are broken up.
 
 use tidewater_dag::quorum::most_few;
-use tidewater_types::dag::{Anchor, Replicas};
+use tidewater_types::dag::{Anchor, Replicas, Standing, Start};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
+use crate::peers::Heard;
 use crate::view::View;
 
 /// A restart needs no person after 10 s. The rest is for noticing the loss, a takeover, and two commits.
@@ -14,7 +16,7 @@ const PATIENCE_US: Micros = 8_000_000;
 
 pub struct Losses {
     pub patience_us: Micros,
-    /// For how long four alone have been caught up, without hearing this run of each replica.
+    /// For how long four alone have been caught up, without being in touch with this run of each replica.
     lost_us: [(Option<Incarnation>, Micros); REPLICAS],
     watched_us: Micros,
     /// Whether four replicas heard each other then.
@@ -31,21 +33,69 @@ impl Losses {
     /// Whom to strike in the anchor after `parent`: nobody, unless that makes the rest few.
     pub fn strikes(&self, parent: &Anchor) -> Replicas {
         let lost = Replicas::from_iter((0..REPLICAS).filter(|&at| self.lost_us[at].1 > self.patience_us));
-        let leaves_few = |struck: Replicas| REPLICAS - struck.count() <= most_few(REPLICAS);
         if !leaves_few(parent.struck) && leaves_few(parent.struck | lost) { lost } else { Replicas::NONE }
     }
+}
+
+fn leaves_few(struck: Replicas) -> bool {
+    REPLICAS - struck.count() <= most_few(REPLICAS)
+}
+
+/// Whether this replica has voted for its own strike, and must now take a new incarnation. Until the rest are few for good,
+/// they may need it as a witness. A cold start may need its vote, which counts only under a new name.
+pub fn is_struck_out(view: &View) -> bool {
+    let (roll, me) = (view.roll(), view.me.index());
+    let is_a_witness = roll.has_witnesses
+        && view.standing == Standing::Active
+        && roll.start == Start::Warm
+        && leaves_few(roll.struck)
+        && !view.chain.committed().is_few;
+    roll.members[me] == view.incarnation && roll.struck.contains(me) && !is_a_witness
+}
+
+/// For the leader of a warm term: the struck replicas that its next anchor must not link to, since that would name them.
+///
+/// While only three are caught up, the few are not given up for a replica that cannot vote yet, and may restart before it can.
+/// But a term's first anchor must show four promises.
+pub fn held_back(now_us: Micros, is_first: bool, view: &View) -> Replicas {
+    let (parent, term) = (view.chain.tip(), view.chain.term());
+    if !parent.is_few || view.caught_up(now_us) >= QUORUM {
+        return Replicas::NONE;
+    }
+    let promises = view.peers.all().filter(|it| it.term == term);
+    let spare = if is_first { (promises.clone().count() + 1).saturating_sub(QUORUM) } else { REPLICAS };
+    let unready = promises.filter(|it| parent.struck.contains(it.author.index()) && it.vote.term != term);
+    unready.take(spare).map(|it| it.author.index()).collect()
+}
+
+/// The replicas that this one is in touch with, or one of its peers that are caught up.
+fn in_touch(now_us: Micros, view: &View) -> Replicas {
+    let hears = |listener: &Heard, speaker: ReplicaId| {
+        let echo = listener.gossip.echoes[speaker.index()];
+        echo.incarnation.0 != 0 && Micros::from(echo.held_us) < view.timers.silence_us
+    };
+    let is_in_touch = |&replica: &ReplicaId| {
+        let its = view.peers.heard(now_us).find(|it| it.author == replica);
+        let meets = |peer: &Heard| hears(peer, replica) && its.is_none_or(|its| hears(its, peer.author));
+        replica == view.me
+            || view.peers.live(now_us).any(|it| it.author == replica)
+            || view.peers.active(now_us).any(meets)
+    };
+    ReplicaId::all().filter(is_in_touch).map(ReplicaId::index).collect()
 }
 
 /// Every primary keeps count, so a takeover loses nothing. Time without a quorum does not count, nor does a pause, or
 /// the first four to meet after an outage would strike the rest.
 pub fn watch(now_us: Micros, view: &mut View) {
-    let (caught_up, losses) = (view.caught_up(now_us), &mut view.losses);
+    let (caught_up, in_touch, losses) = (view.caught_up(now_us), in_touch(now_us, view), &mut view.losses);
     let passed_us = (now_us - std::mem::replace(&mut losses.watched_us, now_us)).min(view.timers.silence_us);
     losses.has_quorum = view.peers.live(now_us).count() + 1 >= QUORUM;
     for (replica, (run, lost_us)) in ReplicaId::all().zip(&mut losses.lost_us) {
         let newest = view.peers.newest(replica).map(|it| it.incarnation);
-        let is_live = replica == view.me || view.peers.live(now_us).any(|it| it.author == replica);
-        if std::mem::replace(run, newest) != newest || is_live || caught_up > QUORUM {
+        if std::mem::replace(run, newest) != newest
+            || in_touch.contains(replica.index())
+            || caught_up > QUORUM
+        {
             *lost_us = 0;
         } else if caught_up == QUORUM {
             *lost_us += passed_us;

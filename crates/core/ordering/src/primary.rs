@@ -308,9 +308,7 @@ impl Primary {
     /// all that was committed up to there: whatever an earlier incarnation vouched for is in that. Its
     /// executor need not have run it yet, so a cold start waits for the first to finish, not the fourth.
     fn rejoin(&mut self) -> Result<(), Halt> {
-        let (roll, me) = (self.view.roll(), self.view.me.index());
-        // It does not wait for the strike to commit, which in a cold start may take this replica's own vote.
-        if roll.members[me] == self.view.incarnation && roll.struck.contains(me) {
+        if losses::is_struck_out(&self.view) {
             tracing::warn!("struck out while it was out of reach; rejoining");
             self.role = Role::Following;
             self.reincarnate(self.view.standing.after_a_strike());

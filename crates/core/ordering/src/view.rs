@@ -109,7 +109,7 @@ impl View {
 
     /// Whose promises count, going by this replica's newest vote.
     pub fn roll(&self) -> Roll<'_> {
-        Roll::of(self.chain.accepted())
+        self.chain.roll(self.chain.accepted())
     }
 
     /// How many replicas in reach are caught up and not struck, with this one.
@@ -227,6 +227,8 @@ impl View {
         let voted = ballots.iter().flatten().map(move |ballot| ballot.vote.index.min(last));
         (voted.filter(move |index| indexes.contains(index)).chain(last_after_few))
             .filter_map(|index| self.chain.get(index))
-            .filter(move |anchor| commits(ballots, Roll::of(anchor), anchor.id, follows_few(anchor.id.index)))
+            .filter(move |anchor| {
+                commits(ballots, self.chain.roll(anchor), anchor.id, follows_few(anchor.id.index))
+            })
     }
 }

@@ -16,6 +16,7 @@
 //! | The promises of a cold start held at one moment; its leader, or a forced start's, names only its electors | A fork |
 //! | Three that are caught up suffice only after a committed strike, among five, and with a fourth of the same moment | A fork |
 //! | A struck incarnation is never named again, and its replica still counts as running | A fork |
+//! | A witness is only ever the fourth, and an heir that restarts is none | A fork |
 //! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |

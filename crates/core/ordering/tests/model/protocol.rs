@@ -60,6 +60,10 @@ pub enum Flaw {
     ClearsTheName,
     /// A cold start takes a replica that was struck for one that has restarted.
     ReturnsAsRestarted,
+    /// An heir's later incarnations are heirs too.
+    HeirsInherit,
+    /// Witnesses count as if they were caught up and not struck, however many they are.
+    WitnessesSuffice,
     /// A replica votes for a cancel that it lacks, and has seen no certificate of.
     VotesWithoutTheBatch,
     /// One receipt fewer makes a certificate.
@@ -92,6 +96,7 @@ pub struct Anchor<const N: usize> {
     pub members: [Incarnation; N],
     pub struck: Replicas,
     pub is_few: bool,
+    heirs: Replicas,
     start: Start,
     pub workers: [Incarnation; N],
     pub adds: Option<Kind>,
@@ -105,6 +110,7 @@ impl<const N: usize> Anchor<N> {
             members,
             struck: Replicas::NONE,
             is_few: false,
+            heirs: Replicas::NONE,
             start: Start::Cold,
             workers: members,
             adds: None,
@@ -112,7 +118,15 @@ impl<const N: usize> Anchor<N> {
     }
 
     fn roll(&self) -> Roll<'_> {
-        Roll { members: &self.members, struck: self.struck, is_few: self.is_few, start: self.start }
+        let Self { struck, is_few, start, heirs, .. } = *self;
+        Roll { members: &self.members, struck, is_few, start, has_witnesses: true, heirs }
+    }
+
+    /// The ballots as they are counted.
+    fn weigh(&self, ballots: [Option<Ballot>; N], flaw: Option<Flaw>) -> [Option<Ballot>; N] {
+        let is_promoted = |at| flaw == Some(Flaw::WitnessesSuffice) && self.heirs.contains(at);
+        let promote = |it| Ballot { standing: Standing::Active, ..it };
+        std::array::from_fn(|at| if is_promoted(at) { ballots[at].map(promote) } else { ballots[at] })
     }
 }
 
@@ -361,7 +375,8 @@ impl<const N: usize> Venue<N> {
                     promises = make_up(&promises, members, replica.ballot());
                 }
                 let roll = Roll { members: &members, ..parent.roll() };
-                elects(&promises, roll, Candidate { is_confirmed, ..candidate }) == Some(start)
+                elects(&parent.weigh(promises, flaw), roll, Candidate { is_confirmed, ..candidate })
+                    == Some(start)
             },
         );
         if won {
@@ -424,6 +439,8 @@ impl<const N: usize> Venue<N> {
             (office.start, office.electors) = (Start::Warm, [None; N]);
         }
         (anchor.start, anchor.is_few) = (office.start, Self::is_few(&office.chain, &anchor, &ballots, flaw));
+        let inherited = if flaw == Some(Flaw::HeirsInherit) { anchor.heirs } else { Replicas::NONE };
+        anchor.heirs = newest(&office.chain).roll().heirs_among(&anchor.members) | inherited;
         office.chain.push(anchor);
         self.terms[place].1 = Some(office);
     }
@@ -432,8 +449,12 @@ impl<const N: usize> Venue<N> {
         let is_before_a_strike = |it: &Anchor<N>| anchor.struck - it.struck != Replicas::NONE;
         let index = chain.iter().rposition(is_before_a_strike).map_or(0, |before| before as u64 + 2);
         let parent = newest(chain);
-        is_few(ballots, parent.roll(), anchor.struck, AnchorId { term: anchor.term, index })
-            || flaw == Some(Flaw::FewAtOnce) && N - anchor.struck.count() <= most_few(N)
+        is_few(
+            ballots,
+            Roll { heirs: Replicas::NONE, ..parent.roll() },
+            anchor.struck,
+            AnchorId { term: anchor.term, index },
+        ) || flaw == Some(Flaw::FewAtOnce) && N - anchor.struck.count() <= most_few(N)
             || flaw == Some(Flaw::FewStays) && parent.is_few
     }
 
@@ -517,7 +538,7 @@ impl<const N: usize> Venue<N> {
                 if anchor.start == Start::Warm && flaw == Some(Flaw::NoFourthVote) {
                     ballots = make_up(&ballots, anchor.members, self.replicas[at].ballot());
                 }
-                commits(&ballots, anchor.roll(), id, follows_few)
+                commits(&anchor.weigh(ballots, flaw), anchor.roll(), id, follows_few)
             })
         });
         let decided = &chain[..decided.unwrap_or(0)];

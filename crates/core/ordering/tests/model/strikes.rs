@@ -207,6 +207,32 @@ fn struck_leaders_cannot_name_themselves() {
     });
 }
 
+#[test]
+fn an_heir_that_has_restarted_is_no_witness() {
+    forks_only_with(Flaw::HeirsInherit, |it| {
+        it.strike();
+        it.come_back(REGION);
+        it.anchor(6, &[], ALL);
+        it.catch_up(REGION);
+        it.elect(0, &[0, 1, 2, 3]);
+        it.anchor(0, &[], &[0, 1, 2, 3]);
+        it.restart(&[3], AS_OF_THE_STRIKE);
+        it.anchor(6, &[], FOUR);
+    });
+}
+
+#[test]
+fn heirs_cannot_commit_their_own_return() {
+    forks_only_with(Flaw::WitnessesSuffice, |it| {
+        it.strike();
+        it.come_back(REGION);
+        it.anchor(6, &[], &[0, 1, 2, 6]);
+        it.restart(&[6], Disk::Old);
+        it.elect(3, FOUR);
+        it.anchor(3, &[], FOUR);
+    });
+}
+
 /// Four processes run throughout, so the fault model allows three old disks.
 #[test]
 fn three_that_were_struck_and_three_that_restarted_wait_for_the_seventh() {
@@ -221,18 +247,13 @@ fn three_that_were_struck_and_three_that_restarted_wait_for_the_seventh() {
 }
 
 /// Whether these replicas get four caught up and a new commit, by themselves.
-fn goes_on(is_struck: bool, in_reach: &[usize], restarted: &[usize]) -> bool {
+fn goes_on(in_reach: &[usize], history: impl Fn(&mut Script<7>)) -> bool {
     in_reach.iter().any(|&leader| {
         let it = &mut Script::<7> { venue: &mut Venue::new(), flaw: None };
-        if is_struck {
-            it.strike()
-        } else {
-            it.let_the_last_lead()
-        }
-        it.restart(restarted, Disk::Kept);
+        history(it);
         for _ in 0..3 {
             it.elect(leader, in_reach);
-            it.anchor(leader, &[], in_reach);
+            (0..2).for_each(|_| it.anchor(leader, &[], in_reach));
             it.come_back(in_reach);
             it.catch_up(in_reach);
         }
@@ -258,8 +279,38 @@ fn after_a_strike_it_takes_three_of_the_four_and_any_fourth_or_else_six() {
         (ALL, &[3, 4], [true, true]),
     ];
     for (in_reach, restarted, expected) in cases {
-        let found = [false, true].map(|is_struck| goes_on(is_struck, in_reach, restarted));
+        let found = [false, true].map(|is_struck| {
+            goes_on(in_reach, |it| {
+                if is_struck {
+                    it.strike()
+                } else {
+                    it.let_the_last_lead()
+                }
+                it.restart(restarted, Disk::Kept);
+            })
+        });
         assert_eq!(found, expected, "{in_reach:?} in reach, {restarted:?} restarted");
+    }
+}
+
+#[test]
+fn three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_whoever_has_voted_for_it() {
+    for some in 0..1 << ALL.len() {
+        let voters = Vec::from_iter(ALL.iter().copied().filter(|at| some >> at & 1 == 1));
+        for in_reach in [&[0, 3, 4, 5], &[0, 4, 5, 6]] {
+            let strike = |it: &mut Script<7>| {
+                it.let_the_last_lead();
+                it.anchor(6, REGION, &voters);
+            };
+            let come_back = |it: &mut Script<7>| {
+                it.strike();
+                it.restart(REGION, Disk::Kept);
+                it.promise(6, REGION);
+                it.anchor(6, &[], &voters);
+            };
+            let found = [goes_on(in_reach, strike), goes_on(in_reach, come_back)];
+            assert_eq!(found, [true; 2], "{in_reach:?} in reach, after the votes of {voters:?}");
+        }
     }
 }
 
@@ -294,6 +345,26 @@ fn the_struck_return_during_a_takeover_and_a_disk_is_lost() {
     };
     search.holds();
     search.breaks_with(Flaw::ReturnsCaughtUp);
+}
+
+#[test]
+fn an_heir_takes_sides_and_then_loses_its_disk() {
+    let search = Search::<5> {
+        opening: |venue| {
+            let it = &mut Script { venue, flaw: None };
+            it.strike();
+            it.come_back(&[0, 1]);
+            it.anchor(4, &[], &[0, 1, 3, 4]);
+            it.catch_up(&[1]);
+        },
+        candidates: &[&[1]],
+        restarts: &[(0, &[AS_OF_THE_STRIKE])],
+        anchors: 5,
+        deaf: &[3, 4],
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::HeirsInherit);
 }
 
 #[test]

@@ -188,10 +188,12 @@ fn walks_fork_without_the_rules_of_a_strike() {
     for flaw in [
         Flaw::FewAtOnce,
         Flaw::FewStays,
+        Flaw::HeirsInherit,
         Flaw::NeedsNoStrike,
         Flaw::NoFourthVote,
         Flaw::ReturnsAsRestarted,
         Flaw::ReturnsCaughtUp,
+        Flaw::WitnessesSuffice,
     ] {
         assert!(find::<5>(WALKS, Some(flaw), true, |venue| venue.forked).is_some(), "{flaw:?}");
     }

@@ -85,3 +85,62 @@ fn the_struck_region_joins_a_cold_start() {
     venue.await_a_commit();
     venue.run_until(|venue| venue.proposed.struck == Replicas::NONE && venue.are_caught_up(ALL));
 }
+
+#[test]
+fn a_leader_strikes_nobody_that_its_followers_are_in_touch_with() {
+    let mut venue = Venue::running();
+    venue.replicas.iter_mut().for_each(|it| it.primary.strike_after(0));
+    let cast = venue.cast();
+    venue.cut(&cast[..1], &cast[4..]);
+    for _ in 0..1_000 {
+        venue.run(1);
+        assert_eq!(venue.proposed.struck, Replicas::NONE);
+    }
+}
+
+#[test]
+fn one_of_the_four_is_lost_at_any_moment_of_a_strike_and_one_of_the_region_takes_its_place() {
+    for (after_ms, &lost) in (0..8).flat_map(|ms| FOUR.iter().map(move |lost| (ms, lost))) {
+        let mut venue = Venue::running();
+        venue.replicas.iter_mut().for_each(|it| it.primary.strike_after(500_000));
+        venue.pause(REGION, true);
+        venue.run_until(|venue| venue.proposed.struck != Replicas::NONE);
+        venue.run(after_ms);
+        venue.pause(&[lost], true);
+        venue.run(1_000);
+        venue.pause(&[0], false);
+        venue.await_a_commit();
+        venue.run_until(|venue| !venue.proposed.struck.contains(0) && venue.are_caught_up(&[0]));
+    }
+}
+
+/// They promise at once, and cannot vote until several leaders have given up.
+fn return_slowly(venue: &mut Venue, replicas: &[usize]) {
+    venue.restart(replicas, Disk::Kept);
+    for fetches_in_vain in [true, false] {
+        replicas.iter().for_each(|&at| venue.replicas[at].fetches_in_vain = fetches_in_vain);
+        venue.run(u64::from(fetches_in_vain) * 3_000);
+    }
+}
+
+#[test]
+fn two_of_the_region_return_slowly_to_three_of_the_four_however_often_they_restart() {
+    for starts in 1..=2 {
+        let mut venue = without_the_region();
+        venue.pause(&[6], true);
+        venue.run(3_000);
+        (0..starts).for_each(|_| return_slowly(&mut venue, &[0, 1]));
+        venue.run_until(|venue| venue.are_caught_up(&[0, 1]));
+    }
+}
+
+#[test]
+fn a_sixth_returns_slowly_to_three_of_five() {
+    let mut venue = without_the_region();
+    venue.pause(&[2], false);
+    venue.run_until(|venue| !venue.proposed.struck.contains(2) && venue.are_caught_up(&[2]));
+    venue.pause(&[5, 6], true);
+    venue.run(3_000);
+    return_slowly(&mut venue, &[0]);
+    venue.run_until(|venue| venue.are_caught_up(&[0]));
+}

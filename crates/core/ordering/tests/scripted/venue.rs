@@ -27,6 +27,8 @@ pub struct Replica {
     /// Its newest vertex, heard or not.
     pub said: Vertex,
     pub is_paused: bool,
+    /// The anchors that it asks for do not come.
+    pub fetches_in_vain: bool,
     /// The link that it has taken up to each other replica.
     sessions: [u64; REPLICAS],
 }
@@ -67,7 +69,15 @@ impl Replica {
             primary.handle_message(now, NodeId::Executor(me), message.into(), &mut Outbox::default());
         }
         let said = Vertex::empty(me, incarnation, 1);
-        Self { primary, disk, differ: Differ::default(), said, is_paused: false, sessions: [0; REPLICAS] }
+        Self {
+            primary,
+            disk,
+            differ: Differ::default(),
+            said,
+            is_paused: false,
+            fetches_in_vain: false,
+            sessions: [0; REPLICAS],
+        }
     }
 }
 
@@ -187,6 +197,7 @@ impl Venue {
                             replica.primary.handle_link(now, peer, true, &mut out);
                         }
                         Some(_) if session != replica.sessions[from] => {}
+                        Some(Message::Primary(ToPrimary::Anchors { .. })) if replica.fetches_in_vain => {}
                         Some(message) => replica.primary.handle_message(now, peer, message, &mut out),
                     }
                 }
