@@ -12,6 +12,7 @@ from audit.checks import (
     chain,
     cost,
     money,
+    outages,
     past,
     quoting,
     readers,
@@ -37,7 +38,7 @@ NEW: list[Check] = [
 OF_ALL_CLIENTS: list[Check] = [
     *(replies.lost, replies.unanswered, replies.drained, replies.refused_but_executed),
     *(replies.executed_twice, replies.deadline, chain.diverged, chain.block_order, chain.recovery),
-    *(timing.order_deadline, timing.reopening, past.uncertified, past.forgotten),
+    *(timing.order_deadline, outages.reopening, past.uncertified, past.forgotten),
     *(money.ledger, money.fees, service.stalled, service.silent),
 ]
 WITHOUT_SPECULATORS: list[Check] = [

@@ -1,14 +1,15 @@
 """Plants in what orders and cancels did."""
 
 from audit.checks import (
+    outages,
     quoting,
     replay,
     timing,
 )
-from audit.checks.actions import order_of
+from audit.checks.actions import may_take, order_of
 from audit.client.keys import OPERATOR, created_ms, new_key
 from audit.client.wire import Value, variant
-from audit.history import History, Name, name_of
+from audit.history import Block, History, Name, name_of
 from audit.plants.tools import breaks, first_fill, first_ran, insert
 
 REOPENING = variant("Rejected", variant("Reopening"))
@@ -264,8 +265,13 @@ def an_order_that_was_held_up_is_served_by_when_it_was_sent(history: History) ->
     certified.stamp, certified.certificate.height = seal.time, seal.height + 1
 
 
-@breaks(timing.reopening)
-def a_take_fills_just_after_an_outage(history: History) -> None:
+def _log(history: History, height: int, blocked_ms: int, outage_after_ms: int) -> None:
+    history.notes[:] = [it for it in history.notes if it.kind != "held up" or it.height != height]
+    said = {"height": height, "blocked_ms": blocked_ms, "outage_after_ms": outage_after_ms}
+    history.notes.append(variant("held up", **said))
+
+
+def _fill_after_a_gap(history: History, outage_after_ms: int) -> None:
     height = next(
         height
         for height, _ in history.records("Fill")
@@ -273,14 +279,25 @@ def a_take_fills_just_after_an_outage(history: History) -> None:
             r.entry.sender == OPERATOR for r in history.blocks[height].records if r.kind == "Ran"
         )
     )
-    history.blocks[height - 1].header.time -= timing.OUTAGE_MS + 1
-    _make_the_machine_idle(history)
+    history.blocks[height - 1].header.time -= outages.OUTAGE_MS + 1
+    _log(history, height, 0, outage_after_ms)
 
 
-def _make_the_machine_idle(history: History) -> None:
-    """Each block then comes at once, so no slowness excuses an outage."""
+def _delay_blocks(history: History, delay_s: float) -> None:
     for _, reply in history.updates("Block"):
-        reply.at_s = reply.update.block.header.time / 1000
+        reply.at_s = reply.update.block.header.time / 1000 + delay_s
+
+
+@breaks(outages.reopening)
+def a_take_fills_just_after_an_outage_while_the_client_is_slow(history: History) -> None:
+    _fill_after_a_gap(history, outages.OUTAGE_MS)
+    _delay_blocks(history, 3)
+
+
+@breaks(outages.reopening)
+def an_idle_venue_calls_an_outage_slowness(history: History) -> None:
+    _fill_after_a_gap(history, 60_000)
+    _delay_blocks(history, 0)
 
 
 def _late_fill(history: History) -> float:
@@ -293,12 +310,12 @@ def _late_fill(history: History) -> float:
     )
 
 
-@breaks(timing.reopening)
+@breaks(outages.reopening)
 def a_take_fills_just_after_a_cold_start_that_left_no_gap(history: History) -> None:
     history.notes.append(variant("powered", at_s=_late_fill(history) - 0.0005))
 
 
-@breaks(timing.reopening)
+@breaks(outages.reopening)
 def a_take_fills_while_a_shard_has_three_workers(history: History) -> None:
     at_s, nodes = _late_fill(history), [f"worker-{replica}-0" for replica in range(4)]
     history.notes[:0] = [
@@ -306,17 +323,40 @@ def a_take_fills_while_a_shard_has_three_workers(history: History) -> None:
         variant("undone", at_s=at_s + 1),
         variant("recovered", at_s=at_s + 1),
     ]
-    _make_the_machine_idle(history)
+    _delay_blocks(history, 0)
 
 
-@breaks(timing.reopening)
+def _reject_a_take(history: History) -> int:
+    """In the second block, which comes before any fault."""
+    take = next(r.entry for _, r in history.records("Ran") if may_take(r.entry.action))
+    history.blocks[1].header.time = history.blocks[2].header.time
+    history.blocks[2].records.append(variant("Ran", entry=take, effect=REOPENING))
+    return 2
+
+
+@breaks(outages.reopening)
+def a_reopening_has_no_outage(history: History) -> None:
+    _log(history, _reject_a_take(history), 0, outages.OUTAGE_MS)
+
+
+@breaks(outages.reopening)
+def the_venue_times_an_outage_that_no_client_felt(history: History) -> None:
+    _log(history, _reject_a_take(history), 10_000, outages.OUTAGE_MS)
+
+
+@breaks(outages.reopening)
 def a_reopening_outlasts_its_time(history: History) -> None:
-    history.blocks[first_fill(history)[0]].records.append(
-        variant("Ran", entry=first_ran(history, "Placed")[1].entry, effect=REOPENING)
-    )
+    take = next(r.entry for _, r in history.records("Ran") if may_take(r.entry.action))
+    *_, last = history.blocks.values()
+    # An hour after the run, where no fault excuses anything, the longest reopening begins and ends.
+    now = last.header.time + 3_600_000
+    for time in range(now, now + outages.MOST_REOPENING_MS + 1, outages.OUTAGE_MS):
+        last = Block(Value(height=last.header.height + 1, time=time), [])
+        history.blocks[last.header.height] = last
+    last.records.append(variant("Ran", entry=take, effect=REOPENING))
 
 
-@breaks(timing.reopening)
+@breaks(outages.reopening)
 def an_account_is_liquidated_as_a_halt_ends(history: History) -> None:
     height, fill = first_fill(history)
     fill.taker.order = None

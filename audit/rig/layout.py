@@ -19,7 +19,7 @@ from audit.rig.relay import Relay
 HOST = "127.0.0.1"
 REPLICAS, SHARDS = 7, 2
 LINKS = {"primary", "executor", "address"}
-BLOCKS = range(8_000, 32_000, 100)
+BLOCKS = range(11_000, 32_000, 100)
 
 Table = dict[str, Any]
 
