@@ -2,12 +2,12 @@ use std::fs::{self, File};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
 use tidewater_bench::generator::{self, Job};
-use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, parts, setup};
+use tidewater_bench::{Meter, Roster, Site, Slice, Start, conductor, local, parts, setup};
 use tidewater_check::{History, Report};
 use tidewater_workload::{Population, Workload};
 
@@ -43,10 +43,11 @@ pub struct Args {
     #[arg(long, value_name = "DIR", requires = "step", help_heading = "On many machines")]
     #[arg(required_if_eq_any([("step", "setup"), ("step", "conduct"), ("step", "generate")]))]
     cluster: Option<PathBuf>,
-    /// When the measured time begins, in seconds since the Unix epoch
+    /// When the measured time begins, in seconds since the Unix epoch. With `-`, print `ready` and then read that from
+    /// standard input
     #[arg(long, value_name = "TIME", requires = "step", help_heading = "On many machines")]
     #[arg(required_if_eq_any([("step", "conduct"), ("step", "generate")]))]
-    start: Option<u32>,
+    start: Option<Start>,
     /// The part of the senders that this generator plays
     #[arg(
         long,
@@ -82,7 +83,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     }
     let history = || args.history.as_deref().context("this step needs --history");
     let site = || open_site(&args).map(Arc::new);
-    let start_us = u64::from(args.start.unwrap_or(0)) * 1_000_000;
+    let start = || args.start.context("this step needs --start");
     match args.step {
         None => {
             let (history, keep) = (args.history.as_deref(), args.keep.as_deref());
@@ -103,23 +104,31 @@ pub fn run(args: Args) -> Result<ExitCode> {
             ))?;
         }
         Some(Step::Conduct) => {
-            conductor::run(&site()?, &Population::new(workload), made(history()?)?, start_us)?
+            conductor::run(&site()?, &Population::new(workload), made(history()?)?, start()?)?
         }
         Some(Step::Generate) => {
             avoid_page_faults()?;
             let mut meter = Meter::new(workload.duration_us);
+            let start_us = Arc::new(match start()? {
+                Start::At(start_us) => start_us.into(),
+                Start::Told => OnceLock::new(),
+            });
             let job = Job {
                 site: site()?,
                 population: Arc::new(Population::new(workload)),
                 slice: args.slice,
                 history: made(history()?)?,
-                start_us: Arc::new(start_us.into()),
+                start_us: start_us.clone(),
                 // A generator takes about a quarter of these, and here it has the machine to itself.
                 cores: 3 * available_parallelism()?.get(),
                 own_cores: &[],
             };
             generator::run(job, |progress| {
-                meter.update(start_us, progress);
+                match start_us.get() {
+                    Some(&start_us) => meter.update(start_us, progress),
+                    None if progress.ready => _ = start_us.set(start()?.when_ready()?),
+                    None => {}
+                }
                 Ok(())
             })?;
         }

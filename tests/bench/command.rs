@@ -1,10 +1,11 @@
 use std::fs;
-use std::process::{Command, Stdio};
+use std::process::Command;
 use std::time::Duration;
 
 use tidewater_cluster::{LocalCluster, Options};
 
 use crate::keys::scheduled;
+use crate::steps::Steps;
 use crate::{Bench, count, executable, room_for_a_venue, said};
 
 const SMALL: &str = r#"name = "small"
@@ -61,22 +62,20 @@ fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
     for name in ["cluster.toml", "ca.pem", "bench.roster"] {
         fs::copy(bench.path("venue").join(name), bench.path("public").join(name)).unwrap();
     }
-    // The steps share only a time of day, which must leave the slowest machine room to log in and place its quotes.
-    let start = (tidewater_bench::clock::now_us() / 1_000_000 + 60).to_string();
-    let step = |arguments: &[&str]| {
-        let mut command = bench.command(&["--history", "history", "--start", &start]);
-        command.args(arguments).stderr(Stdio::piped()).spawn().unwrap()
-    };
-    let other_seed = step(&["--step", "generate", "--cluster", "public", "--seed", "3"]);
-    assert!(said(&other_seed.wait_with_output().unwrap()).contains("for another workload, seed or venue"));
-    for step in [
+    let step = |arguments: &[&str]| bench.command(&[&["--history", "history"], arguments].concat());
+    let other_seed =
+        step(&["--step", "generate", "--cluster", "public", "--seed", "3", "--start", "1"]).output();
+    assert!(said(&other_seed.unwrap()).contains("for another workload, seed or venue"));
+    let late = bench
+        .command(&["--step", "conduct", "--cluster", "venue", "--history", "late", "--start", "1"])
+        .output();
+    assert!(said(&late.unwrap()).contains("at least a second from now"));
+    Steps::begin([
         step(&["--step", "conduct", "--cluster", "venue"]),
         step(&["--step", "generate", "--cluster", "public", "--slice", "0/2"]),
         step(&["--step", "generate", "--cluster", "public", "--slice", "1/2"]),
-    ] {
-        let output = step.wait_with_output().unwrap();
-        assert!(output.status.success(), "{}", said(&output));
-    }
+    ])
+    .finish();
     drop(cluster);
     let report = bench.run_safely(&["--step", "check", "--history", "history"]);
     assert_eq!(count(&report["groups"]["traders"]["sent"]), scheduled(SMALL, 2)["traders"]);

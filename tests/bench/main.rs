@@ -6,6 +6,8 @@ mod faults;
 mod keys;
 #[path = "../room/mod.rs"]
 mod room;
+#[path = "../steps/mod.rs"]
+mod steps;
 
 use std::fs;
 use std::path::{Path, PathBuf};

@@ -21,6 +21,6 @@ pub(crate) fn to_mono_us(time_us: Micros) -> Micros {
     time_us.saturating_sub(*OFFSET_US)
 }
 
-pub(crate) fn until(time_us: Micros) -> Duration {
+pub fn until(time_us: Micros) -> Duration {
     Duration::from_micros(time_us.saturating_sub(now_us()))
 }

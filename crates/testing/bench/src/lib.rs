@@ -21,9 +21,11 @@ pub mod parts;
 mod roster;
 pub mod setup;
 mod site;
+mod start;
 mod wiring;
 
 pub use meter::Meter;
 pub use roster::Roster;
 pub use site::Site;
+pub use start::Start;
 pub use wiring::Slice;

@@ -27,7 +27,7 @@ pub(crate) use self::oracle::Oracle;
 use crate::generator::DRAIN_US;
 use crate::setup::succeeded;
 use crate::site::log_in;
-use crate::{Roster, Site, clock, facts, headers, host};
+use crate::{Roster, Site, Start, clock, facts, headers, host};
 
 /// The quiet before the clock starts, in which admission forgets the traffic of set-up.
 pub const LEAD_IN_US: Micros = 1_000_000;
@@ -40,10 +40,11 @@ const SKEW_ON_ONE_MACHINE_MS: u64 = 5;
 const LIQUIDATING: Duration = Duration::from_secs(75);
 
 /// The conductor's whole step, for a venue whose faults come from elsewhere.
-pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start_us: Micros) -> Result<()> {
+pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start: Start) -> Result<()> {
     let workload = &population.workload;
     let roster = Roster::load(site, workload)?;
     let mut conductor = Conductor::start(site, workload, &roster, history, false)?;
+    let start_us = start.when_ready()?;
     ensure!(clock::now_us() + LEAD_IN_US < start_us, "the start time must be at least a second from now");
     std::thread::sleep(clock::until(start_us - LEAD_IN_US));
     let policy = conductor.set_capacity()?;

@@ -2,9 +2,11 @@
 
 mod positions;
 
+use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use anyhow::{Context, Result, anyhow, bail};
+use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Failure, Options, Sender};
@@ -30,6 +32,7 @@ const AMPLE_DEPOSIT: Money = Money(1_000_000_000_000 * 1_000_000);
 /// Messages in flight on one connection, or senders that share one.
 const BATCH: usize = 4096;
 const CONNECTIONS: usize = 16;
+const MOST_OUTAGES: u32 = 10;
 
 /// Also saves the roster in the cluster's folder.
 pub fn run(site: &Arc<Site>, population: &Population) -> Result<Roster> {
@@ -41,7 +44,8 @@ pub fn run(site: &Arc<Site>, population: &Population) -> Result<Roster> {
 async fn populate(site: &Arc<Site>, population: &Population) -> Result<Roster> {
     let options = Options { window: 8 * BATCH, ..site.options(site.gateways()) };
     let operator = log_in(options, site.operator_key()?).await?;
-    let mut setup = Setup { site, population, operator, secret: Secret(rand::random()), keys_made: 0 };
+    let (secret, outages) = (Secret(rand::random()), AtomicU32::new(0));
+    let mut setup = Setup { site, population, operator, secret, keys_made: 0, outages };
     // An earlier run on this venue may have left a low capacity. The conductor sets this run's.
     setup.operate([Operation::SetCapacity { per_second: Policy::default().capacity }]).await?;
     let markets = setup.list_markets().await.context("listing markets")?;
@@ -63,6 +67,7 @@ struct Setup<'a> {
     operator: Sender,
     secret: Secret,
     keys_made: u32,
+    outages: AtomicU32,
 }
 
 impl Setup<'_> {
@@ -209,10 +214,19 @@ impl Setup<'_> {
         let reopen = Action::Operate(Box::new(Operation::Control(Control::Reopen { in_ms: 0 })));
         loop {
             match self.operator.execute(reopen.clone()).await {
-                Ok(outcome) if outcome.effect == Effect::Rejected(Rejection::Superseded) => {}
+                Ok(outcome) if outcome.effect == Effect::Rejected(Rejection::Superseded) => {
+                    self.note_outage()?
+                }
                 fate => return succeeded(fate),
             }
         }
+    }
+
+    fn note_outage(&self) -> Result<()> {
+        let count = self.outages.fetch_add(1, Ordering::Relaxed) + 1;
+        writeln!(io::stderr(), "The venue had an outage during the set-up, which ends the reopening.").ok();
+        ensure!(count <= MOST_OUTAGES, "the venue has had {count} outages during the set-up");
+        Ok(())
     }
 
     async fn operate(&self, operations: impl IntoIterator<Item = Operation>) -> Result<Vec<Effect>> {
@@ -220,8 +234,13 @@ impl Setup<'_> {
         self.operator.execute_all(actions).await.into_iter().map(succeeded).collect()
     }
 
-    /// Logs each signer in and runs its actions. Returns all of the effects in order.
+    /// As [`Self::attempt`], but none may be rejected.
     async fn act(&self, tasks: Vec<(Signer, Vec<Action>)>) -> Result<Vec<Effect>> {
+        self.attempt(tasks).await?.into_iter().map(accepted).collect()
+    }
+
+    /// Logs each signer in and runs its actions. Returns all of the effects in order.
+    async fn attempt(&self, tasks: Vec<(Signer, Vec<Action>)>) -> Result<Vec<Effect>> {
         let connections = tasks.chunks(BATCH).enumerate().map(|(turn, tasks)| {
             let (options, secret, tasks) =
                 (self.site.options(self.site.gateways_from(turn)), self.secret, tasks.to_vec());
@@ -241,14 +260,23 @@ async fn act_on_one_connection(
         let client = client.clone();
         async move {
             let sender = client.login(secret.key(signer.number)).await?;
-            sender.execute_all(actions).await.into_iter().map(succeeded).collect::<Result<Vec<_>>>()
+            sender
+                .execute_all(actions)
+                .await
+                .into_iter()
+                .map(|fate| Ok(fate?.effect))
+                .collect::<Result<Vec<_>>>()
         }
     });
     stream::iter(tasks).buffered(BATCH / 4).try_concat().await
 }
 
 pub(crate) fn succeeded(fate: Result<Outcome, Failure>) -> Result<Effect> {
-    match fate?.effect {
+    accepted(fate?.effect)
+}
+
+fn accepted(effect: Effect) -> Result<Effect> {
+    match effect {
         Effect::Rejected(rejection) => bail!("rejected: {rejection}"),
         effect => Ok(effect),
     }

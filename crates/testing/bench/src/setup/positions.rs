@@ -2,14 +2,16 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail};
 use tidewater_types::action::SelfTrade;
-use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Side, Size, TimeInForce};
+use tidewater_types::{
+    AccountId, Action, Effect, MarketId, Money, Order, Rejection, Side, Size, TimeInForce,
+};
 use tidewater_workload::{Group, LARGEST_ORDER, OPENING_PRICE, Population};
 
 use super::{LOT_MICROS, Setup, TAKER_FEE_PPM, TICK_MICROS};
 use crate::conductor::Oracle;
-use crate::roster::Roster;
+use crate::roster::{Roster, Signer};
 
 const LEAST_LOTS: u32 = 10_000;
 const LARGEST_HOUSE_ORDER: u64 = 10_000_000;
@@ -58,11 +60,28 @@ pub(super) async fn open(setup: &Setup<'_>, roster: &Roster, house_account: Acco
             })
         });
         setup.act(vec![(roster.house, offers.collect())]).await?;
-        let tasks = takes.iter().map(|&&(owner, order)| (owner, vec![Action::Place(order)])).collect();
-        let whole = |effect: &Effect| matches!(effect, Effect::Placed { filled: Size(1..), .. });
-        ensure!(setup.act(tasks).await?.iter().all(whole), "an order for a position did not fill");
+        take(setup, takes).await?;
     }
     Ok(())
+}
+
+/// Those that meet a reopening are sent again once the operator has ended it.
+async fn take(setup: &Setup<'_>, mut takes: Vec<&(Signer, Order)>) -> Result<()> {
+    loop {
+        let tasks = takes.iter().map(|&&(owner, order)| (owner, vec![Action::Place(order)])).collect();
+        for (effect, take) in setup.attempt(tasks).await?.into_iter().zip(std::mem::take(&mut takes)) {
+            match effect {
+                Effect::Placed { filled: Size(1..), .. } => {}
+                Effect::Rejected(Rejection::Reopening) => takes.push(take),
+                effect => bail!("an order for a position did not fill: {effect:?}"),
+            }
+        }
+        if takes.is_empty() {
+            return Ok(());
+        }
+        setup.note_outage()?;
+        setup.reopen().await?;
+    }
 }
 
 fn order(account: AccountId, market: MarketId, side: Side, lots: u32) -> Order {
