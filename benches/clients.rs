@@ -87,7 +87,7 @@ fn gateways_cpu_s(venue: &Venue) -> f64 {
 
 #[tokio::main]
 async fn main() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_with(tidewater_cluster::Options { frugal: false, ..Default::default() }).await;
     let alice = venue.login("alice", 0).await;
     let listings = (1..150).map(|number| Operation::ListMarket(Venue::market(&format!("M{number}-PERP"))));
     venue.operator.execute_all(listings.map(|listing| Action::Operate(Box::new(listing)))).await;

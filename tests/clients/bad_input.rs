@@ -254,12 +254,12 @@ async fn from_connections_that_never_finish_a_handshake_or_a_request() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn from_strangers_that_hold_every_place_of_the_api() {
-    tidewater_cluster::raise_open_file_limit().unwrap();
-    let venue = Venue::start().await;
+    let variables = vec![("TIDEWATER_API_CONNECTIONS", "64")];
+    let venue = Venue::start_with(tidewater_cluster::Options { variables, ..Default::default() }).await;
     let (mut early, mut http) = (WebSocket::login(&venue, "alice").await, Http::login(&venue, "bob").await);
     assert_eq!(http.get("/v1/markets").await.0, 200);
     let (mut oldest, _) = WebSocket::connect(&venue).await;
-    let dials = stream::iter(0..8_192).map(|_| dial(&venue, &venue.cluster.file().gateways[0].http));
+    let dials = stream::iter(0..64).map(|_| dial(&venue, &venue.cluster.file().gateways[0].http));
     let _strangers: Vec<_> = dials.buffer_unordered(16).collect().await;
     let ping = json!({ "type": "ping", "id": 9 });
     assert_eq!(WebSocket::login(&venue, "bob").await.call(&ping).await["type"], "pong");

@@ -58,7 +58,7 @@ pub async fn assert_maker_holds(venue: &Venue, lots: i64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_market_maker_quotes_on_and_counts_every_fill() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let args = market_maker::Args::parse_from(["maker", "--dir", venue.path().to_str().unwrap()]);
     let (stop, stopped) = tokio::sync::oneshot::channel();
     let maker = tokio::spawn(market_maker::make_market(args, stopped));
@@ -86,7 +86,7 @@ async fn the_market_maker_quotes_on_and_counts_every_fill() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn every_fate_is_true_and_a_stream_has_no_gap_as_gateways_are_killed_and_frozen() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let alice = venue.login("alice", 0).await;
     let before = alice.account(ALICE).await.unwrap();
     let mut headers = alice.subscribe(Topic::Headers, Some(before.height)).await.unwrap();

@@ -43,7 +43,7 @@ fn bid(price: &str) -> Value {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
+async fn bad_input_gets_clear_answers() {
     let venue = Venue::start().await;
     let alice = venue.login("alice", 0).await;
     let (path, wallet) = link(&alice).await;
@@ -77,7 +77,19 @@ async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
         assert!(reply.0 == status && (status == 200 || reply.1["code"] == status), "{reply:?}");
     }
     assert_eq!(alice.open_orders(ALICE).await.unwrap(), []);
+    assert_eq!(venue.cluster.exited(), []);
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn an_outage_gets_clear_answers_and_loses_nothing() {
+    let venue = Venue::start_for_faults().await;
+    let alice = venue.login("alice", 0).await;
+    let (path, wallet) = link(&alice).await;
+    let exchange = format!("{path}/exchange");
+    let order = |order: Value| {
+        let action = json!({ "type": "order", "orders": [order] });
+        wallet.sign(&action.to_string(), fresh_key().created()).unwrap()
+    };
     let (mut http, mut socket) =
         (Http::connect(&venue).await, WebSocket::open(&venue, &format!("{path}/ws")).await);
     assert_eq!(socket.call("[").await["channel"], "error");
@@ -123,7 +135,7 @@ fn post(request: &str) -> String {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_socket_is_told_the_truth_through_an_outage_and_a_stop() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let alice = venue.login("alice", 6).await;
     let (path, wallet) = link(&alice).await;
     let order = |price: &str| {

@@ -32,20 +32,25 @@ fn python() -> Command {
     python
 }
 
+async fn pytest(venue: &Venue, args: &[&str]) {
+    succeeds(python().args(["-m", "pytest", "-q"]).args(args).env("TIDEWATER_DIR", venue.path())).await;
+}
+
 #[tokio::test]
 async fn the_sdk_passes_its_scripted_tests() {
     succeeds(python().args(["-m", "pytest", "-q", "tests/scripted"])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_sdk_passes_its_live_tests_and_its_market_maker_outlives_gateways() {
-    let venue = Venue::start().await;
-    let pytest = async |args: &[&str]| {
-        succeeds(python().args(["-m", "pytest", "-q"]).args(args).env("TIDEWATER_DIR", venue.path())).await
-    };
-    pytest(&["tests/live", "--ignore", SICK]).await;
+async fn the_sdk_passes_its_live_tests() {
+    pytest(&Venue::start().await, &["tests/live", "--ignore", SICK]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdk_is_served_past_sick_gateways_and_its_market_maker_outlives_dead_ones() {
+    let venue = Venue::start_for_faults().await;
     let partition = crate::sick::cut_off_three(&venue);
-    pytest(&[SICK]).await;
+    pytest(&venue, &[SICK]).await;
     venue.cluster.heal(partition);
 
     let mut maker = python();

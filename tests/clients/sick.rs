@@ -71,7 +71,7 @@ async fn cancel(bob: &Sender, order: Key) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_client_is_served_past_a_partition_and_a_gateway_that_is_deaf_or_limps() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     cut_off_three(&venue);
     let (alone, proxy) = bob_behind_a_proxy(&venue, true).await;
     cancel(&alone, rest(&alone).await).await;

@@ -19,23 +19,13 @@ const public_key = createPublicKey(secret).export({ format: "der", type: "spki" 
 const signature = sign(null, message, secret).toString("hex");
 const { token } = (await venue.POST("/v1/login", { body: { public_key, challenge, signature } })).data!;
 
-const began = Date.now();
-async function take() {
-  const time = (time_ms + Date.now() - began).toString(16).padStart(12, "0");
-  const { data } = await venue.POST("/v1/actions", {
-    headers: { authorization: `Bearer ${token}` },
-    body: {
-      key: `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`,
-      action: { type: "place", order: { account: 1, market: "BTC-PERP", side: "buy", size: "0.003", price: "50010" } },
-    },
-  });
-  return data;
-}
-
-// A machine that stalls for a second makes the venue reopen.
-let data = await take();
-while (data?.type === "outcome" && data.outcome.effect.type === "rejected" && data.outcome.effect.reason === "reopening") {
-  data = await take();
-}
+const time = time_ms.toString(16).padStart(12, "0");
+const { data } = await venue.POST("/v1/actions", {
+  headers: { authorization: `Bearer ${token}` },
+  body: {
+    key: `${time.slice(0, 8)}-${time.slice(8)}-7${randomUUID().slice(15)}`,
+    action: { type: "place", order: { account: 1, market: "BTC-PERP", side: "buy", size: "0.003", price: "50010" } },
+  },
+});
 assert(data?.type === "outcome" && data.outcome.effect.type === "placed", JSON.stringify(data));
 assert.deepEqual([data.outcome.effect.filled, data.outcome.details?.average_price], ["0.003", "50005"]);

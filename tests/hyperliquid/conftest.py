@@ -1,15 +1,14 @@
 """Hyperliquid's own clients, unmodified, against the running venue in $TIDEWATER_DIR. `cargo test` starts one."""
 
-import json
 import os
 import socket
+import time
 from collections.abc import Callable, Iterator
 from typing import Any
 
 import pytest
-import requests
-from patience import CA, is_open, take_turn, until
-from venue import Link
+from patience import CA
+from venue import Counterparty, Link
 
 os.environ.update(REQUESTS_CA_BUNDLE=CA, WEBSOCKET_CLIENT_CA_BUNDLE=CA, no_proxy="*")
 
@@ -27,38 +26,18 @@ def only_loopback(monkeypatch: pytest.MonkeyPatch) -> None:
 
 
 @pytest.fixture(autouse=True)
-def patient_requests(monkeypatch: pytest.MonkeyPatch, links: list[Link]) -> None:
-    """Both clients send through `requests`, which here waits out a lagging replica and an outage."""
-    send = requests.Session.send
-
-    def patiently(session: requests.Session, request: Any, **options: Any) -> requests.Response:
-        connection, _, route = request.url.rpartition("/")
-        take_turn(connection.rstrip("/"), writes=route == "exchange")
-        if route == "exchange":
-            until(is_open)
-        # The same signed request gets its first outcome.
-        if (reply := send(session, request, **options)).status_code in (503, 504):
-            until(is_open)
-            reply = send(session, request, **options)
-        if route == "exchange" and "is reopening" in reply.text:
-            until(is_open)
-            [link] = [it for it in links if it.address in request.url]
-            request.prepare_body(None, None, link.signed(json.loads(request.body)["action"]))
-            reply = send(session, request, **options)
-        return reply
-
-    monkeypatch.setattr(requests.Session, "send", patiently)
+def clear_of_the_hour() -> None:
+    """Funding changes balances as each hour ends, and candles begin anew."""
+    if (left_s := -time.time() % 3600) < 15:
+        time.sleep(left_s + 1)
 
 
 @pytest.fixture
-def links() -> list[Link]:
-    return []
+def new_link() -> Iterator[Callable[..., Link]]:
+    links: list[Link] = []
 
-
-@pytest.fixture
-def new_link(links: list[Link]) -> Iterator[Callable[[], Link]]:
-    def make() -> Link:
-        links.append(Link())
+    def make(kind: type[Link] = Link) -> Link:
+        links.append(kind())
         return links[-1]
 
     yield make
@@ -72,5 +51,5 @@ def link(new_link: Callable[[], Link]) -> Link:
 
 
 @pytest.fixture
-def other(new_link: Callable[[], Link]) -> Link:
-    return new_link()
+def other(new_link: Callable[..., Link]) -> Link:
+    return new_link(Counterparty)

@@ -1,16 +1,13 @@
-"""What a client must wait for, by the venue's own rules, so that no test depends on the machine's speed."""
+"""What the tests wait for, so that none depends on the machine's speed. Nothing is ever sent again."""
 
 import json
 import os
-import ssl
-import threading
 import time
 import tomllib
 import urllib.request
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
-from urllib.error import HTTPError
 
 FOLDER = Path(os.environ["TIDEWATER_DIR"])
 CA = str(FOLDER / "ca.pem")
@@ -19,10 +16,7 @@ GATEWAYS = [f"https://{it['http']}" for it in CLUSTER["gateway"]]
 # Only a hang lasts this long.
 PATIENCE_S = 60
 
-_opener = urllib.request.build_opener(
-    urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=ssl.create_default_context(cafile=CA))
-)
-_writers: set[object] = set()
+_opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def until(is_so: Callable[[], object]) -> None:
@@ -43,23 +37,7 @@ def _heights() -> list[float]:
     return [it["value"] for it in metrics if it["name"] == "height"]
 
 
-def take_turn(connection: object, *, writes: bool) -> None:
-    """A read reflects only the outcomes of its own connection, so this waits until every replica has run the others'.
-    What a test sends from another thread is meant to race."""
-    if threading.current_thread() is not threading.main_thread():
-        return
-    if _writers - {connection}:
-        newest = max(_heights())
-        until(lambda: min(_heights()) > newest)
-        _writers.clear()
-    if writes:
-        _writers.add(connection)
-
-
-def is_open() -> bool:
-    """A stall of a second is an outage, after which nothing may take liquidity for a while."""
-    try:
-        return _get(f"{GATEWAYS[0]}/v1/status")["status"]["reopening_until_ms"] is None
-    except HTTPError as error:
-        assert error.code == 503
-        return False
+def settle() -> None:
+    """Waits until every replica has run all that anybody has been told, so that any other connection reads it too."""
+    newest = max(_heights())
+    until(lambda: min(_heights()) > newest)

@@ -11,7 +11,7 @@ from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_agent
 from hyperliquid.utils.types import Cloid
-from patience import GATEWAYS
+from patience import GATEWAYS, settle
 from venue import GTC, IOC, Link, bid, now_ms, socket_to, status
 
 CURVE_ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
@@ -36,13 +36,16 @@ def test_a_resent_request_runs_once_at_any_gateway(link: Link, other: Link) -> N
     request = link.signed({"type": "batchModify", "modifies": [modify]})
     modified = status(link.post(request).json())
     assert status(link.post(request, 1).json()) == modified
+    settle()
     assert link.info.open_orders(link.address)[0]["oid"] == modified["resting"]["oid"]
 
     # An old cancel does not reach a newer order with its cloid.
     request = link.signed({"type": "cancelByCloid", "cancels": [{"asset": 0, "cloid": cloid.to_raw()}]})
     assert status(link.post(request).json()) == "success"
     link.rest(True, 0.001, 49_002, cloid=cloid)
-    assert status(link.post(request, 2).json()) == "success" and link.open_prices() == ["49002"]
+    assert status(link.post(request, 2).json()) == "success"
+    settle()
+    assert link.open_prices() == ["49002"]
 
 
 def test_requests_of_one_millisecond_all_run(link: Link) -> None:

@@ -26,7 +26,7 @@ def test_a_fill_has_its_start_direction_and_cloid_wherever_it_is_shown(link: Lin
     oid = link.rest(False, 0.005, 50_002, cloid=Cloid.from_int(1))
     link.exchange.modify_order(oid, "BTC", False, 0.005, 50_001, GTC)
     for size in (0.001, 0.004):
-        assert "filled" in status(other.exchange.order("BTC", True, size, 50_001, IOC))
+        assert "filled" in other.take(True, size, 50_001)
     other.rest(False, 0.003, 50_000)
     assert "filled" in status(link.exchange.order("BTC", True, 0.003, 50_000, IOC, cloid=Cloid.from_int(2)))
 

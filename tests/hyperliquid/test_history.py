@@ -9,6 +9,7 @@ import pytest
 from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.types import Cloid
+from patience import settle
 from venue import ALO, GTC, IOC, Link, bid, status, statuses
 
 
@@ -26,6 +27,7 @@ def test_a_trade_has_one_id_and_one_time(link: Link, other: Link, new_link: Call
     assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
     taker = new_link()
     taker.exchange.order("BTC", False, 0.006, 49_000, IOC)
+    settle()
 
     def named(rows: list[Any]) -> list[tuple[int, str, int]]:
         return sorted((it["tid"], it["px"], it["time"]) for it in rows)
@@ -63,13 +65,13 @@ def test_an_order_is_shown_as_its_channel_last_showed_it(link: Link, other: Link
             == update
             == link.info.historical_orders(link.address)[0]
         )
-        other.exchange.order("BTC", True, 0.001, 50_200, IOC)
+        other.take(True, 0.001, 50_200)
 
 
 def test_an_old_order_that_has_just_filled_is_in_the_history(link: Link, other: Link) -> None:
     oid = link.rest(True, 0.001, 49_000)
     rest_many(link, 3_001, 48_000)
-    other.exchange.order("BTC", False, 0.001, 49_000, IOC)
+    other.take(False, 0.001, 49_000)
     assert [it["order"]["oid"] for it in link.info.historical_orders(link.address) if it["status"] == "filled"] == [oid]
 
 
@@ -91,8 +93,10 @@ def test_an_order_that_is_modified_in_a_loop_is_open_once_in_every_list(link: Li
             said = link.exchange.modify_order(oid, "BTC", True, 0.001, 49_000 + turn, GTC, cloid=cloid)
             oid = status(said)["resting"]["oid"]
 
+    oid = link.rest(True, 0.001, 49_000, cloid=cloid)
+    settle()
     with ThreadPoolExecutor() as pool:
-        modifying = pool.submit(modify, link.rest(True, 0.001, 49_000, cloid=cloid))
+        modifying = pool.submit(modify, oid)
         while not modifying.done():
             history = [it["order"] for it in second.historical_orders(made["address"]) if it["status"] == "open"]
             for orders in (second.open_orders(made["address"]), history):
@@ -137,7 +141,7 @@ def test_a_level_counts_its_orders(link: Link, other: Link) -> None:
     rest_many(link, 2, 49_900)
     oid = link.rest(True, 0.003, 49_900)
     assert_best("0.005", 3)
-    other.exchange.order("BTC", False, 0.003, 49_900, IOC)
+    other.take(False, 0.003, 49_900)
     other.rest(True, 0.001, 49_900)
     link.exchange.cancel("BTC", oid)
     assert_best("0.001", 1)

@@ -2,29 +2,34 @@
 
 import asyncio
 import secrets
-import time
 from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
+from typing import Any
 
 import ccxt
 import ccxt.pro
 import pytest
+import requests
 from hyperliquid.exchange import Exchange
-from patience import PATIENCE_S
+from patience import GATEWAYS, PATIENCE_S, until
 from venue import ALO, GTC, IOC, Link, bid, status, tidewater
 
 
+def universe() -> Any:
+    """A gateway's list of markets may be a moment old."""
+    return requests.post(f"{GATEWAYS[0]}/info", json={"type": "meta"}, timeout=PATIENCE_S).json()["universe"]
+
+
 def listed(base: str, price: str, tick: str, lot: str) -> str:
-    symbol = f"{base}-PERP"
+    symbol, before = f"{base}-PERP", len(universe())
     tidewater("operator", "list-market", symbol, price, "--tick", tick, "--lot", lot)
+    until(lambda: len(universe()) > before)
     tidewater("operator", "price", symbol, price)
     return symbol
 
 
 def client(link: Link) -> ccxt.hyperliquid:
     venue = ccxt.hyperliquid(link.ccxt_settings())
-    # A gateway's list of markets may be a moment old.
-    time.sleep(0.2)
     venue.load_markets()
     return venue
 
@@ -32,7 +37,6 @@ def client(link: Link) -> ccxt.hyperliquid:
 def quoted(link: Link, other: Link, market: tuple[str, str, str, str], ask: float) -> Exchange:
     """The link's SDK, in a new market in which a million are offered, at `ask` for a thousand."""
     name = listed(*market)
-    time.sleep(0.2)
     maker, taker = other.sdk(other.key), link.sdk(link.key)
     tidewater("operator", "price", name, market[1])
     assert "resting" in status(maker.order("k" + market[0], False, 1_000, ask, ALO))
@@ -111,6 +115,7 @@ def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(li
 
 def test_a_delisted_market_is_not_active(link: Link) -> None:
     tidewater("operator", "delist", listed("OLD", "10", "1", "1"))
+    until(lambda: universe()[-1].get("isDelisted"))
     markets = client(link).markets
     assert [markets[f"{it}/USDC:USDC"]["active"] for it in ("BTC", "OLD")] == [True, False]
 
@@ -119,7 +124,6 @@ def holding(link: Link, other: Link, size: int) -> tuple[str, str]:
     """A new market's coin and symbol, of which the link has bought so much at 1,000."""
     coin = "C" + secrets.token_hex(3).upper()
     symbol = listed(coin, "1000", "1", "1")
-    time.sleep(0.2)
     link.exchange, other.exchange = link.sdk(link.key), other.sdk(other.key)
     tidewater("operator", "price", symbol, 1_000)
     assert "resting" in status(other.exchange.order(coin, False, size, 1_000, GTC))
@@ -170,11 +174,8 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
 
 def test_tiers_show_as_a_margin_table_and_bound_what_can_be_traded(link: Link) -> None:
     tidewater("operator", "tiers", listed("TIER", "100", "0.01", "1"), "2000:4", "5000:2")
-    asked, deadline = {"type": "activeAssetData", "user": link.address, "coin": "TIER"}, time.time() + PATIENCE_S
-    # A gateway's list of markets may be a moment old.
-    while (meta := link.info.meta())["universe"][-1]["marginTableId"] <= 200:
-        assert time.time() < deadline
-        time.sleep(0.05)
+    until(lambda: universe()[-1]["marginTableId"] > 200)
+    asked, meta = {"type": "activeAssetData", "user": link.address, "coin": "TIER"}, link.info.meta()
     number = meta["universe"][-1]["marginTableId"]
     table = dict(meta["marginTables"])[number]
     assert table == link.info.post("/info", {"type": "marginTable", "id": number})

@@ -13,6 +13,7 @@ from eth_utils import keccak
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import action_hash
 from hyperliquid.utils.types import Cloid
+from patience import settle
 from venue import ALO, GTC, IOC, Link, bid, now_ms, status, statuses, tidewater
 
 
@@ -60,7 +61,7 @@ def test_no_two_requests_share_an_order_that_has_a_cloid_or_an_old_order(link: L
 def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Link) -> None:
     cloid = Cloid.from_int(1)
     oid = link.rest(True, 0.001, 49_000, cloid=cloid)
-    other.exchange.order("BTC", False, 0.001, 49_000, IOC)
+    other.take(False, 0.001, 49_000)
     for name in (oid, cloid):
         assert (
             "never placed"
@@ -73,7 +74,7 @@ def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Lin
 def test_a_rejected_modify_does_not_hide_what_its_order_had_filled(link: Link, other: Link) -> None:
     cloid = Cloid.from_int(1)
     oid = link.rest(True, 0.01, 49_000, cloid=cloid)
-    other.exchange.order("BTC", False, 0.009, 49_000, IOC)
+    other.take(False, 0.009, 49_000)
     assert "margin" in status(link.exchange.modify_order(cloid, "BTC", True, 1_000, 49_001, GTC, cloid=cloid))["error"]
     found = link.info.query_order_by_cloid(link.address, cloid)["order"]
     assert [found["status"], *(found["order"][it] for it in ("oid", "origSz", "sz"))] == [
@@ -179,6 +180,7 @@ def test_an_unanswered_order_is_unknown_elsewhere_and_a_cancel_stops_it(link: Li
     assert elsewhere.info.query_order_by_cloid(link.address, cloid)["status"] == "unknownOid"
     assert "cancel" in status(link.post(held_up).json())["error"]
     assert "resting" in status(elsewhere.order("BTC", True, 0.001, 49_000, GTC, cloid=cloid))
+    settle()
     assert (link.open_prices(), link.info.user_fills(link.address)) == (["49000"], [])
 
 

@@ -15,7 +15,7 @@ from venue import ALO, GTC, IOC, Link, now_ms, status, statuses, tidewater
 def test_anybody_reads_the_markets(link: Link, other: Link) -> None:
     link.rest(True, 0.002, 49_000)
     link.rest(False, 0.003, 50_101)
-    other.exchange.order("BTC", True, 0.001, 50_101, IOC)
+    other.take(True, 0.001, 50_101)
     info = Info(GATEWAYS[0] + "/", skip_ws=True)
 
     assert info.meta()["universe"] == [
@@ -103,7 +103,7 @@ def test_the_dead_man_switch_fires_unless_it_is_turned_off(link: Link, other: Li
 
 def test_books_orders_and_fills_are_followed(link: Link, other: Link) -> None:
     earlier = link.rest(False, 0.003, 50_100, cloid=Cloid.from_int(7))
-    other.exchange.order("BTC", True, 0.001, 50_100, IOC)
+    other.take(True, 0.001, 50_100)
     info, heard = Info(link.url), {}
 
     def hear(channel: str, wanted: Any = lambda _: True) -> Any:
@@ -134,7 +134,7 @@ def test_books_orders_and_fills_are_followed(link: Link, other: Link) -> None:
         assert hear("bbo", lambda it: it["bbo"][0])["bbo"][0]["px"] == "49800"
         hear("allMids", lambda it: it["mids"] == {"BTC": "49950"})
         hear("activeAssetCtx", lambda it: it["ctx"]["midPx"] == "49950")
-        other.exchange.order("BTC", True, 0.002, 50_100, IOC)
+        other.take(True, 0.002, 50_100)
         link.exchange.cancel("BTC", later)
 
         updates: list[Any] = []

@@ -3,7 +3,7 @@
 import json
 
 from test_fields import subscribed
-from venue import IOC, Link
+from venue import Link
 
 
 def until(socket, field, is_wanted):
@@ -20,7 +20,7 @@ def test_positions_and_open_orders_come_at_once_and_after_each_change(link: Link
     assert json.loads(orders.recv())["data"]["orders"] == []
 
     oid = link.rest(True, 0.003, 50_000)
-    other.exchange.order("BTC", False, 0.001, 50_000, IOC)
+    other.take(False, 0.001, 50_000)
     [held] = until(positions, "clearinghouseState", lambda it: it["assetPositions"])["assetPositions"]
     assert held["position"]["szi"] == "0.001"
     assert until(orders, "orders", lambda it: it and it[0]["sz"] == "0.002") == link.info.open_orders(link.address)

@@ -14,16 +14,17 @@ import websocket
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.signing import sign_l1_action
-from patience import CA, FOLDER, GATEWAYS, PATIENCE_S, take_turn
+from patience import CA, FOLDER, GATEWAYS, PATIENCE_S, settle
 
 GTC, ALO, IOC = ({"limit": {"tif": tif}} for tif in ("Gtc", "Alo", "Ioc"))
 
 
 def tidewater(*words: object) -> str:
-    take_turn(object(), writes=words[0] != "keygen")
     command = [os.environ["TIDEWATER"], *map(str, words)]
     done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
     assert done.returncode == 0, done
+    if words[0] != "keygen":
+        settle()
     return done.stdout
 
 
@@ -47,20 +48,9 @@ def bid(price: int, tif: Any = GTC) -> dict[str, Any]:
     return {"type": "order", "orders": [order], "grouping": "na"}
 
 
-class Socket(websocket.WebSocket):
-    def recv(self) -> Any:
-        """Passes over the notice of an outage, after which a channel resumes with no gap."""
-        while '"channel":"error"' in (heard := super().recv()) and "cannot reach" in heard:
-            pass
-        return heard
-
-
 def socket_to(url: str) -> websocket.WebSocket:
-    take_turn(object(), writes=False)
     options = {"ca_certs": CA, "cert_reqs": ssl.CERT_REQUIRED}
-    return websocket.create_connection(
-        url.replace("https", "wss", 1) + "/ws", PATIENCE_S, class_=Socket, sslopt=options
-    )
+    return websocket.create_connection(url.replace("https", "wss", 1) + "/ws", PATIENCE_S, sslopt=options)
 
 
 class Link:
@@ -117,5 +107,22 @@ class Link:
     def rest(self, is_buy: bool, size: float, price: float, **more: Any) -> int:
         return status(self.exchange.order("BTC", is_buy, size, price, GTC, **more))["resting"]["oid"]
 
+    def take(self, is_buy: bool, size: float, price: float) -> Any:
+        return status(self.exchange.order("BTC", is_buy, size, price, IOC))
+
     def open_prices(self) -> list[str]:
         return sorted(order["limitPx"] for order in self.info.open_orders(self.address))
+
+
+class Counterparty(Link):
+    """Another customer. Its reply says nothing of what the first can read yet, so it waits until all can."""
+
+    def rest(self, is_buy: bool, size: float, price: float, **more: Any) -> int:
+        oid = super().rest(is_buy, size, price, **more)
+        settle()
+        return oid
+
+    def take(self, is_buy: bool, size: float, price: float) -> Any:
+        said = super().take(is_buy, size, price)
+        settle()
+        return said

@@ -6,10 +6,10 @@ use std::io::{self, PipeWriter};
 use std::process::Stdio;
 
 use serde_json::Value;
-use tidewater_bench::clock;
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, host, in_replicas, init};
+use crate::steps::Steps;
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, room_for_a_venue, succeed,
 };
@@ -51,14 +51,10 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
     let dir = venue.dir.path().to_owned();
     fs::write(dir.join("load.toml"), LOAD).unwrap();
     succeed(&dir, "bench load.toml --step setup --cluster .");
-    // The slowest machine must have room to log in.
-    let start_us = (clock::now_us() / 1_000_000 + 60) * 1_000_000;
-    let steps = ["conduct", "generate"].map(|step| {
-        let start = start_us / 1_000_000;
-        let words = format!("bench load.toml --step {step} --cluster . --history history --start {start}");
-        Running(command(&dir, &words).stdout(Stdio::null()).spawn().unwrap())
-    });
-    eventually("the start of the load", || clock::now_us() >= start_us);
+    let steps =
+        Steps::begin(["conduct", "generate"].map(|step| {
+            command(&dir, &format!("bench load.toml --step {step} --cluster . --history history"))
+        }));
 
     let mut restart = |which: &dyn Fn(NodeId) -> bool| {
         venue.stop(which);
@@ -69,9 +65,7 @@ fn a_rolling_restart_under_load_breaks_no_safety_promise() {
     restart(&|node| matches!(node, NodeId::Follower(_)));
     restart(&|node| matches!(node, NodeId::Gateway(_)));
 
-    for mut step in steps {
-        assert!(step.0.wait().unwrap().success());
-    }
+    steps.finish();
     command(&dir, "bench load.toml --step check --history history --report report.json").output().unwrap();
     let report: Value = serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).unwrap();
     assert!(report["executed"].as_u64().unwrap() > 0);
@@ -103,7 +97,7 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
     venue.start(in_replicas(&survivors), " --force-start");
     await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
     assert_eq!(venue.capacity(), 333_000);
-    assert_eq!(venue.admin(primary, "ready"), (200, "ok\n".to_owned()));
+    eventually("a ready primary", || venue.admin(primary, "ready") == (200, "ok\n".to_owned()));
 
     venue.start(in_replicas(&[4, 5, 6]), "");
     await_status(venue.dir.path(), all_agree);

@@ -19,8 +19,7 @@ pub struct Deployment {
 
 /// No two tests share an address.
 pub fn host(number: u8) -> String {
-    let [low, high, ..] = nix::unistd::gettid().as_raw().to_le_bytes();
-    format!("127.{}.{low}.{}", high.max(1), number + 1)
+    crate::weed::subnet::own_address(number + 1).to_string()
 }
 
 pub fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {

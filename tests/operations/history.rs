@@ -350,9 +350,9 @@ fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
     let file = ClusterFile { followers: Vec::new(), ..venue.cluster.clone() };
     (0..7).for_each(|number| file.save(&venue.folder_of(primary(number))).unwrap());
     venue.await_problem("it is not in the cluster file");
-    assert!(
+    eventually("its last link end", || {
         venue.admin(follower, "metrics").1.contains(&format!("tidewater_links{{node=\"{follower}\"}} 0.0"))
-    );
+    });
 }
 
 #[test]

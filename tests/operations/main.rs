@@ -2,6 +2,8 @@
 
 mod archives;
 mod backups;
+#[path = "../calm/mod.rs"]
+mod calm;
 mod clock;
 mod deploy;
 mod deployment;
@@ -15,6 +17,8 @@ mod power;
 mod room;
 mod shards;
 mod stalls;
+#[path = "../steps/mod.rs"]
+mod steps;
 mod store;
 mod support;
 mod survivor;

@@ -58,7 +58,10 @@ fn lone_gateway(log: impl Into<Stdio>) -> (Running, ClusterFile, TempDir) {
     [&folder, &cluster.folder].into_iter().for_each(|it| cluster.save(it).unwrap());
     let mut command = command(folder.path(), "node gateway-0");
     let gateway = Running(command.env("TIDEWATER_LOG", "debug").stderr(log).spawn().unwrap());
-    eventually("its port", || TcpStream::connect(cluster.gateways[0].http.to_string()).is_ok());
+    let (entry, remote) = (&cluster.gateways[0], cluster.remote_admin_address(GATEWAY).unwrap());
+    for address in [&entry.clients, &entry.http, &entry.admin, &remote] {
+        eventually("its port", || TcpStream::connect(address.to_string()).is_ok());
+    }
     (gateway, cluster, dir)
 }
 

@@ -1,4 +1,5 @@
 use std::io::{BufRead, BufReader};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -7,6 +8,7 @@ use nix::unistd::Pid;
 use procfs::process::{Process, all_processes};
 use serde_json::Value;
 
+use crate::calm::{OUTLAST_STALLS, keep_clear_of_the_hour};
 use crate::clock::{DAY_S, ahead};
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, get, room_for_a_venue, succeed,
@@ -18,7 +20,7 @@ fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
 }
 
 fn run_up(command: &mut Command) -> (Running, Vec<String>) {
-    let mut up = Running(command.stdout(Stdio::piped()).spawn().unwrap());
+    let mut up = Running(command.envs([OUTLAST_STALLS]).stdout(Stdio::piped()).spawn().unwrap());
     let lines =
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
     let guide = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
@@ -35,7 +37,11 @@ fn children(parent: &Running) -> Vec<Process> {
 fn the_printed_commands_trade_and_the_next_run_carries_on() {
     let (_turn, dir) = (room_for_a_venue(), tempfile::tempdir().unwrap());
     let dir = dir.path();
+    keep_clear_of_the_hour();
+    // A new venue takes the lowest free block of ports. This one gets a higher, which no other wants while it is down.
+    let lowest = Vec::from_iter((7_000..9_000).step_by(100).map(|it| TcpListener::bind(("127.0.0.1", it))));
     let (mut first, guide) = up(dir, "--topology metro --still");
+    drop(lowest);
     await_status(dir, all_agree);
     let commands: Vec<&str> = guide.iter().filter_map(|line| line.strip_prefix("tidewater ")).collect();
     assert_eq!(commands.len(), 5, "{guide:?}");

@@ -76,14 +76,16 @@ impl Given {
         })
         .await;
         self.check_outcomes(venue).await;
-        let records = self.check_blocks(venue, Height(1)).await;
+        // An hour may end at any moment, so the records must end where the account was read.
+        let account = operator.account(AccountId(0)).await.unwrap();
+        let records = self.check_chain(venue, Height(1), account.height).await;
         check_state(venue, &records).await;
-        self.check_answers(venue, &records).await;
+        self.check_answers(venue, &account, &records).await;
     }
 
     async fn check_outcomes(&self, venue: &Venue) {
         let check = async |(entry, given): &(Entry, Option<Outcome>)| {
-            let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+            let fate = venue.fate(entry).await;
             let Fate::Ran { content, outcome } = fate else { panic!("{entry:?} is now {fate:?}") };
             assert_eq!(
                 (content, outcome),
@@ -102,6 +104,10 @@ impl Given {
     /// their records.
     pub async fn check_blocks(&self, venue: &Venue, first: Height) -> Vec<Record> {
         let newest = venue.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
+        self.check_chain(venue, first, newest).await
+    }
+
+    async fn check_chain(&self, venue: &Venue, first: Height, newest: Height) -> Vec<Record> {
         assert!(Some(&newest) > self.headers.keys().last());
         let blocks = stream::iter(first.0..=newest.0).map(|height| venue.block(Height(height)));
         let blocks: Vec<_> = blocks.buffered(16).collect().await;
@@ -113,7 +119,7 @@ impl Given {
         blocks.iter().flat_map(|block| block.records()).map(Result::unwrap).collect()
     }
 
-    async fn check_answers(&self, venue: &Venue, records: &[Record]) {
+    async fn check_answers(&self, venue: &Venue, account: &AccountView, records: &[Record]) {
         // An hour may have ended since.
         let funding = records.iter().map(|record| match record {
             Record::Balance(it)
@@ -130,7 +136,8 @@ impl Given {
                 (Answer::Markets(today), Answer::Markets(given)) => {
                     assert!(today.iter().map(settings).eq(given.iter().map(settings)));
                 }
-                (Answer::Account(mut today), Answer::Account(given)) => {
+                (Answer::Account(_), Answer::Account(given)) => {
+                    let mut today = account.clone();
                     (today.balance.0, today.equity.0) = (today.balance.0 - funding, today.equity.0 - funding);
                     let [initial, maintenance] = funding_held_back(venue, &today, records).await;
                     today.initial_margin.0 -= initial;

@@ -40,7 +40,6 @@ async fn an_upgrade_from_each_release_that_is_interrupted_keeps_every_word() {
         trade_on(&venue).await;
         venue.await_agreement().await;
         venue.await_archived(&["executor-0"]).await;
-        venue.await_fetched(&["executor-0"]).await;
         drop(venue);
         verify(folder.path(), "executor-0");
     }

@@ -1,6 +1,8 @@
 //! Today's binary is started on folders that earlier releases wrote, and must keep every word that they gave.
 //! The tests in this file are of release 0.1.0's.
 
+#[path = "../calm/mod.rs"]
+mod calm;
 #[path = "../../crates/upgrade/upgrade/tests/folders/mod.rs"]
 mod folders;
 mod given;
@@ -90,14 +92,12 @@ async fn trade_on(venue: &Venue) {
         price,
         size,
     });
-    // A machine that stalls begins another reopening.
-    let outcome = venue::eventually("the end of the reopening", async || {
-        venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
-        venue.control(Control::Reopen { in_ms: 0 }).await;
-        Some(venue.execute(BOB, sell.clone()).await)
-            .filter(|it| it.effect != Effect::Rejected(Rejection::Reopening))
-    })
-    .await;
+    venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
+    // This reopening cannot end by itself in time.
+    venue.control(Control::Reopen { in_ms: 600_000 }).await;
+    assert_eq!(venue.execute(BOB, sell.clone()).await.effect, Effect::Rejected(Rejection::Reopening));
+    venue.control(Control::Reopen { in_ms: 0 }).await;
+    let outcome = venue.execute(BOB, sell).await;
     assert_eq!(outcome.effect, Effect::Placed { market, filled: size, resting: Size(0) });
     let block = venue.block(outcome.height).await;
     let makers = block.records().filter_map(|record| match record.unwrap() {
@@ -155,7 +155,7 @@ async fn a_venue_that_lost_power_and_no_longer_had_its_oldest_blocks() {
     }
     let venue = Venue::start(folder.path()).await;
     for cancel in cancels {
-        let fate = venue.sender(cancel.sender).fate(cancel.key).await.unwrap();
+        let fate = venue.fate(&cancel).await;
         assert!(matches!(fate, Fate::Ran { .. }), "{cancel:?} was committed, and is now {fate:?}");
     }
     let gone = venue.sender(SenderId::OPERATOR).block(Height(20)).await;
@@ -163,6 +163,7 @@ async fn a_venue_that_lost_power_and_no_longer_had_its_oldest_blocks() {
     Given::read(folder.path()).check_blocks(&venue, Height(200)).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
+    venue.await_fetched(&["executor-0"]).await;
     drop(venue);
     verify(folder.path(), "executor-0");
 }

@@ -33,6 +33,7 @@ async fn a_released_archive_is_restored_up_to_its_last_input_and_no_further() {
     venue.await_agreement().await;
     let newest = venue.sender(tidewater_types::SenderId::OPERATOR).header(None).await.unwrap().height;
     assert_eq!(newest.epoch(), Epoch(10));
+    venue.await_fetched(&["executor-0"]).await;
     drop(venue);
     verify(dir, "executor-0");
 }

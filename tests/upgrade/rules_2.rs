@@ -49,7 +49,7 @@ async fn a_venue_that_a_waiting_take_had_crashed_for_good() {
     let venue = Venue::start(folder.path()).await;
     let mut late = 0;
     for (entry, given) in Given::verdicts(folder.path()) {
-        let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+        let fate = venue.fate(&entry).await;
         let Fate::Ran { outcome, .. } = fate else { panic!("{entry:?} is now {fate:?}") };
         assert_eq!(outcome, given.unwrap_or(outcome), "{entry:?}");
         late += usize::from(outcome.effect == Effect::Rejected(Rejection::Late));
@@ -104,7 +104,7 @@ async fn a_block_whose_bill_no_node_stored_waits_for_a_restore_which_keeps_every
     let verdicts = Given::verdicts(folder.path());
     assert!(verdicts.len() > 800);
     for (entry, given) in verdicts {
-        let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+        let fate = venue.fate(&entry).await;
         let Fate::Ran { outcome, .. } = fate else { panic!("{entry:?} is now {fate:?}") };
         assert_eq!(outcome, given.unwrap_or(outcome), "{entry:?}");
     }

@@ -77,13 +77,8 @@ async fn takes_that_waited_for_their_turn_get_one_outcome() {
     let venue = Venue::start(folder.path()).await;
     let mut carried = 0;
     for (entry, given) in Given::verdicts(folder.path()) {
-        let outcome =
-            eventually("an outcome", async || match venue.sender(ALICE).fate(entry.key).await.unwrap() {
-                Fate::Ran { outcome, .. } => Some(outcome),
-                Fate::Committed { .. } => None,
-                fate => panic!("{entry:?} is now {fate:?}"),
-            });
-        let outcome = outcome.await;
+        let fate = venue.fate(&entry).await;
+        let Fate::Ran { outcome, .. } = fate else { panic!("{entry:?} is now {fate:?}") };
         assert_eq!(outcome, given.unwrap_or(outcome), "{entry:?}");
         // The blocks of the old rules have the times of the recording.
         carried += usize::from(venue.block(outcome.height).await.header.time > entry.key.deadline());

@@ -14,8 +14,9 @@ use tidewater_types::action::Operation;
 use tidewater_types::block::Block;
 use tidewater_types::query::QueryError;
 use tidewater_types::risk::Control;
-use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
+use tidewater_types::{Action, Effect, Entry, Fate, Height, NodeId, Outcome, REPLICAS, SenderId};
 
+use crate::calm::OUTLAST_STALLS;
 use crate::room::room_for_a_venue;
 use crate::weed::{KEY_ID, Running, SECRET};
 
@@ -51,7 +52,9 @@ impl Venue {
     /// As `tidewater up` starts it, with a cluster file and certificates made afresh. It does not wait.
     pub fn spawn(folder: &Path) -> (LocalCluster, impl Any + use<>) {
         let (turn, executable) = (room_for_a_venue(), Some(BINARY.into()));
-        let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
+        let variables = vec![OUTLAST_STALLS];
+        let options =
+            tidewater_cluster::Options { executable, followers: 1, variables, ..Default::default() };
         (LocalCluster::start(folder, &options).unwrap(), turn)
     }
 
@@ -73,7 +76,7 @@ impl Venue {
     pub async fn start_nodes(folder: &Path) -> Self {
         let (turn, path) = (room_for_a_venue(), folder.join("cluster.toml"));
         // Its ports are fixed, so it gets a loopback address of its own.
-        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        let host = crate::weed::subnet::own_address(1).to_string();
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();
         let file = ClusterFile::load(&path).unwrap();
         let spawn = |node: NodeId| {
@@ -87,6 +90,7 @@ impl Venue {
                 ("AWS_SECRET_ACCESS_KEY", SECRET),
                 ("NO_PROXY", "*"),
                 ("TIDEWATER_FRUGAL", "1"),
+                OUTLAST_STALLS,
             ]);
             Running(command.spawn().unwrap())
         };
@@ -133,6 +137,15 @@ impl Venue {
         outcome.height
     }
 
+    /// Waits while the entry is committed and has yet to run.
+    pub async fn fate(&self, entry: &Entry) -> Fate {
+        eventually("an outcome", async || {
+            let fate = self.sender(entry.sender).fate(entry.key).await.unwrap();
+            Some(fate).filter(|it| !matches!(it, Fate::Committed { .. }))
+        })
+        .await
+    }
+
     /// Waits for a block that is not sealed yet, or that this gateway's replica is still fetching.
     pub async fn block(&self, height: Height) -> Block {
         eventually("a block", async || match self.sender(SenderId::OPERATOR).block(height).await {
@@ -142,13 +155,14 @@ impl Venue {
         .await
     }
 
-    /// Waits until the newest block is in those nodes' archives, which it is once a snapshot covers it.
+    /// Waits until all up to the newest block is in those nodes' archives, which it is once a snapshot covers it.
     pub async fn await_archived(&self, nodes: &[&str]) {
         let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
         self.await_all("a snapshot", nodes, |it| {
             status::metric(it, "snapshot_height") >= Some(newest.0 as f64)
         })
         .await;
+        self.await_fetched(nodes).await;
     }
 
     /// Waits until those nodes have all the old blocks that they can get. An archive has gaps until then.

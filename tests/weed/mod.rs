@@ -1,5 +1,8 @@
 //! A real S3-compatible server: SeaweedFS, on loopback.
 
+#[path = "../subnet/mod.rs"]
+pub mod subnet;
+
 use std::io::Write;
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -26,10 +29,9 @@ impl<'a> Server<'a> {
     /// Its ports stay free until it starts, since they lie below those that the kernel hands out. No other server
     /// has their numbers even at another address, because SeaweedFS names sockets in `/tmp` after them.
     pub fn new(folder: &'a Path, number: u8) -> Self {
-        let first_port = 1_100 + 20 * (std::process::id() % 256) as u16 + 10 * u16::from(number);
-        let [low, high, ..] = std::process::id().to_le_bytes();
-        let host = format!("127.{}.{low}.{}", high.max(1), 111 + number);
-        Self { folder, host, first_port }
+        let host = subnet::own_address(111 + number);
+        let first_port = 1_100 + 20 * u16::from(host.octets()[2]) + 10 * u16::from(number);
+        Self { folder, host: host.to_string(), first_port }
     }
 
     pub fn endpoint(&self) -> String {

@@ -1,5 +1,7 @@
 //! A real venue, and plain clients of its JSON API. The benchmark of the clients uses them too.
 
+#[path = "../../calm/mod.rs"]
+mod calm;
 mod link;
 #[path = "../../room/mod.rs"]
 mod room;

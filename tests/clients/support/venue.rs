@@ -13,6 +13,7 @@ use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
 use tokio::task::JoinSet;
 
+use super::calm::{OUTLAST_STALLS, keep_clear_of_the_hour};
 use super::room::{Room, room_for_a_venue};
 
 pub const ALICE: AccountId = AccountId(0);
@@ -33,10 +34,18 @@ impl Venue {
         Self::start_with(Default::default()).await
     }
 
+    /// One that calls a pause of a second an outage, as any real one does. The others outlast 30 s.
+    pub async fn start_for_faults() -> Self {
+        let variables = vec![(OUTLAST_STALLS.0, "1000")];
+        Self::start_with(tidewater_cluster::Options { variables, ..Default::default() }).await
+    }
+
     pub async fn start_with(options: tidewater_cluster::Options) -> Self {
         let (turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
         let executable = options.executable.or(Some(env!("CARGO_BIN_EXE_tidewater").into()));
-        let options = tidewater_cluster::Options { executable, ..options };
+        let variables = [&[OUTLAST_STALLS], &options.variables[..]].concat();
+        let options = tidewater_cluster::Options { executable, variables, ..options };
+        keep_clear_of_the_hour();
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
         cluster.wait_ready(Duration::from_secs(120)).unwrap();
         let (operator, oracle) = (login(&cluster, "operator", 6).await, login(&cluster, "oracle", 6).await);

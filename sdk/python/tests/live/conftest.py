@@ -1,31 +1,21 @@
 """These tests need a running venue with the keys of `tidewater up`, in the folder $TIDEWATER_DIR."""
 
-import asyncio
 import os
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from dataclasses import replace
 from pathlib import Path
-from typing import Any
 
 import pytest
 
-from tidewater import Client, Options, Outcome, Sender, SigningKey
+from tidewater import Client, Options, Sender, SigningKey
 
 
 @pytest.fixture(autouse=True)
-def outlast_reopenings(monkeypatch: pytest.MonkeyPatch) -> None:
-    """A stall of a second is an outage, after which the venue rejects takes for a while."""
-    execute = Sender.execute
-
-    async def patiently(*args: Any, **options: Any) -> Outcome:
-        async with asyncio.timeout(120):
-            while True:
-                outcome = await execute(*args, **options)
-                if getattr(outcome.effect, "reason", None) != "reopening":
-                    return outcome
-                await asyncio.sleep(0.2)
-
-    monkeypatch.setattr(Sender, "execute", patiently)
+def clear_of_the_hour() -> None:
+    """Funding changes balances as each hour ends, and candles begin anew."""
+    if (left_s := -time.time() % 3600) < 15:
+        time.sleep(left_s + 1)
 
 
 @pytest.fixture

@@ -32,8 +32,6 @@ async def test_the_public_sees_what_labelled_orders_trade(client: Client, login:
     with await public.watch_tickers(MARKET) as tickers:
         assert (await anext(tickers))[1].tickers[0].ask == Level(Decimal(101), ONE)
         take = await bob.submit(action := Place(order(1, "buy", 2, 104)))
-        while getattr((await take).effect, "reason", None) == "reopening":
-            take = await bob.submit(action)
         traded = outcomes.Details(Decimal("102.5"), Decimal(205), Decimal("0.205"))
         assert (await take).details == traded
         assert (await (await bob.submit(action, key=take.key))).details == traded
