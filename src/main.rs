@@ -19,6 +19,7 @@ struct Cli {
 
 /// Exits with 2 if the command could not run, which leaves 1 for a verdict of "no".
 fn main() -> ExitCode {
+    tidewater_types::panics::abort_after(std::panic::take_hook());
     Cli::parse().command.run().unwrap_or_else(|error| {
         commands::table::remark(format_args!("error: {error:#}"));
         ExitCode::from(2)

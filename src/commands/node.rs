@@ -161,11 +161,11 @@ fn start_logging() {
         if io::stderr().is_terminal() { logs.boxed() } else { logs.json().flatten_event(true).boxed() };
     tracing_subscriber::registry().with(filter).with(logs).init();
     // The usual hook would wait for standard error, and so leave the process half alive.
-    std::panic::set_hook(Box::new(|panic| {
+    tidewater_types::panics::abort_after(|panic| {
         let backtrace = Some(Backtrace::capture()).filter(|it| it.status() == BacktraceStatus::Captured);
         tracing::error!(backtrace = backtrace.map(|it| it.to_string()), "{panic}");
         LogQueue::drain();
-    }));
+    });
     for part in ignored {
         tracing::warn!(
             "ignoring {part:?} in TIDEWATER_LOG: the levels are off, error, warn, info, debug and trace"

@@ -33,3 +33,4 @@
 | One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](visitor-starved-a-feed.md) |
 | All gateways picked the same spare in each other region | [spare-links-piled-up](spare-links-piled-up.md) |
 | A margin feed missed what its first block did | [margin-missed-its-first-block](margin-missed-its-first-block.md) |
+| One trader's read ended all seven primaries | [one-read-ends-every-primary](one-read-ends-every-primary.md) |

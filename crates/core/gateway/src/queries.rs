@@ -12,7 +12,7 @@ use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, HolderId, Micros, NodeId, SenderId};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId};
 
 use crate::feeds::SubscriptionId;
 use crate::limits::{
@@ -54,6 +54,25 @@ struct Asked {
     lacking: Option<(NodeId, NodeId)>,
     /// An answer that lacked blocks, and its node. It is given if no node has a better.
     partial: Option<Box<(Answer, NodeId)>>,
+    losses: Losses,
+}
+
+/// The nodes that were lost while they held a query, which may be what ended them. After two it goes only to a node that
+/// has shown, by a new block, that it did not die with those. If that one is lost too the query fails, and a quorum is left.
+#[derive(Default)]
+struct Losses {
+    count: usize,
+    next: Option<(NodeId, Height)>,
+}
+
+impl Losses {
+    const MOST: usize = REPLICAS - QUORUM;
+
+    fn may_go_to(&mut self, node: NodeId, routes: &Routes) -> bool {
+        self.next.take_if(|(next, _)| *next != node);
+        self.count + 1 < Self::MOST
+            || self.next.get_or_insert((node, routes.height(node))).1 < routes.height(node)
+    }
 }
 
 #[derive(Default)]
@@ -166,6 +185,7 @@ impl Queries {
                 forgotten: false,
                 lacking: None,
                 partial: None,
+                losses: Losses::default(),
             },
         );
         self.next_id += 1;
@@ -250,13 +270,29 @@ impl Queries {
         (now_us >= asked.since_us + limit_us).then_some(id)
     }
 
-    /// Makes [`Self::poll`] send every query whose node has changed again. An audit stays while its node is
-    /// `linked`: it may be what slows that node, and would then slow each in turn.
-    pub fn routes_changed(&mut self, left: Option<NodeId>, linked: bool) {
+    /// Makes [`Self::poll`] send every query whose node has changed again. An audit stays: it may be what slows
+    /// that node, and would then slow each in turn.
+    pub fn routes_changed(&mut self, left: Option<NodeId>) {
         for asked in self.asked.values_mut().filter(|asked| asked.sent_to == left) {
-            asked.sent_to.take_if(|_| !linked || asked.question.query != Query::Audit);
+            asked.sent_to.take_if(|_| asked.question.query != Query::Audit);
         }
         self.route_from = 0;
+    }
+
+    /// Makes [`Self::poll`] send the queries that `node` held again, and returns those that must fail instead.
+    pub fn link_down(&mut self, node: NodeId) -> Vec<u64> {
+        let mut failed = Vec::new();
+        for (&id, asked) in self.asked.iter_mut().filter(|(_, asked)| asked.sent_to == Some(node)) {
+            asked.sent_to = None;
+            let is_a_clients_read =
+                matches!(asked.question.waiter, Waiter::Client { .. }) && !matches!(node, NodeId::Worker(..));
+            asked.losses.count += usize::from(is_a_clients_read);
+            if asked.losses.count == Losses::MOST {
+                failed.push(id);
+            }
+        }
+        self.route_from = 0;
+        failed
     }
 
     /// What each query's answer must show.
@@ -294,6 +330,7 @@ impl Queries {
                 Query::Audit => routes.auditor(&asked.seen),
                 _ => routes.reader_for(&asked.seen, false),
             };
+            asked.sent_to.take_if(|node| !asked.losses.may_go_to(*node, routes));
             match asked.sent_to {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),
                 Some(node) => {

@@ -260,7 +260,8 @@ impl<'a> Changes<'a> {
         Ok(())
     }
 
-    /// What an order had filled or begun with, by the time that it was removed.
+    /// What an order had filled or begun with, by the time that it was removed. A stop for the whole position can fill more
+    /// than a size holds.
     fn filled_of(&mut self, Removed { name, account, market, spot }: Removed) -> io::Result<u32> {
         let size = |&(.., change): &Noted| match change {
             Change::Filled(size) | Change::Began(size) | Change::Fired((size, ..)) => size.0,
@@ -268,7 +269,7 @@ impl<'a> Changes<'a> {
         };
         let Some(list) = slot_list(account, name, market) else {
             let (rows, _) = self.period(account, name.key, EVERYWHERE.start)?;
-            return Ok(of_order(rows, short_name(name)).iter().map(size).sum());
+            return Ok(of_order(rows, short_name(name)).iter().map(size).fold(0, u32::saturating_add));
         };
         let (mut filled, mut until) = (0, spot);
         loop {
@@ -276,7 +277,8 @@ impl<'a> Changes<'a> {
                 self.lists.rows(list, &(EVERYWHERE.start..until), true, SLOT_ROWS)?;
             let own: Vec<_> = rows.iter().filter(|(_, (of, ..))| *of == short_name(name)).collect();
             let Some(&&(oldest, _)) = own.last() else { return Ok(filled) };
-            (filled, until) = (filled + own.iter().map(|(_, row)| size(row)).sum::<u32>(), oldest);
+            (filled, until) =
+                (own.iter().map(|(_, row)| size(row)).fold(filled, u32::saturating_add), oldest);
         }
     }
 }

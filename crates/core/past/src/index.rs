@@ -88,6 +88,9 @@ pub struct Index {
     flush_bytes: usize,
     /// The lists of blocks that have the one that is being filed.
     listed: foldhash::HashSet<List>,
+    /// Set while it files, and left set by a panic. The rows in memory may then be those of half a block, so it neither
+    /// writes nor answers until the node restarts.
+    pub(crate) is_torn: bool,
 }
 
 impl Index {
@@ -107,6 +110,7 @@ impl Index {
             is_of_a_span: false,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
+            is_torn: false,
         }
     }
 
@@ -140,7 +144,7 @@ impl Index {
 
     /// Starts to write at once, if that will bring [`Self::written`] to `number`.
     pub fn write_through(&mut self, number: u64) {
-        if self.flushed.is_some_and(|flushed| flushed < number) && number <= self.last() {
+        if !self.is_torn && self.flushed.is_some_and(|flushed| flushed < number) && number <= self.last() {
             let result = self.flush();
             let _ = self.unless_damaged(result);
         }
@@ -169,10 +173,14 @@ impl Index {
 
     /// Files about `budget_bytes` of blocks, and says whether it stopped only for that.
     pub fn advance(&mut self, blocks: &dyn Blocks, budget_bytes: usize) -> bool {
+        if std::mem::replace(&mut self.is_torn, true) {
+            return false;
+        }
         self.lists.store.stored = blocks.stored();
         let result = self.try_advance(blocks, budget_bytes);
         let has_more = self.unless_damaged(result).unwrap_or(false);
         self.review_spans();
+        self.is_torn = false;
         has_more
     }
 

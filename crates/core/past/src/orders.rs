@@ -99,7 +99,7 @@ impl Index {
         for Row { item, .. } in &mut page.rows {
             let PastOrder { name, order, filled, .. } = item.order;
             let is_amendment = matches!(item.after, Some(Predecessor::Amend(_)));
-            if is_amendment && order.reduce_only && filled.0 + item.unfilled.0 < order.size.0 {
+            if is_amendment && order.reduce_only && filled.0.saturating_add(item.unfilled.0) < order.size.0 {
                 item.state.inherited = Size(changes.inherited_by(name)?);
             }
         }

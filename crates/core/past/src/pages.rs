@@ -159,6 +159,9 @@ impl Index {
         read: impl FnOnce(&Self) -> Result<T, Failure>,
     ) -> Result<T, QueryError> {
         let has_more = self.advance(blocks, CATCH_UP_BYTES);
+        if self.is_torn {
+            return Err(QueryError::Unavailable);
+        }
         let is_near = has_more && blocks.newest().height.number().saturating_sub(self.last()) < NEAR_BLOCKS;
         match read(self) {
             Ok(answer) => Ok(answer),

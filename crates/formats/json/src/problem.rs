@@ -31,6 +31,7 @@ pub enum ProblemCode {
     Busy,
     EpochEnded,
     TooManySubscriptions,
+    Failed,
     #[serde(skip_deserializing)]
     Unknown,
 }
@@ -54,6 +55,7 @@ impl Problem {
             ProblemCode::Forbidden | ProblemCode::NotLoggedIn => QueryError::Forbidden,
             ProblemCode::EpochEnded => QueryError::EpochEnded,
             ProblemCode::TooManySubscriptions => QueryError::TooManySubscriptions,
+            ProblemCode::Failed => QueryError::Failed,
             ProblemCode::Unknown => QueryError::Unknown,
             ProblemCode::TooOld => QueryError::TooOld,
             ProblemCode::Busy | ProblemCode::Throttled => QueryError::Busy,
@@ -75,6 +77,7 @@ impl From<QueryError> for Problem {
             QueryError::Forbidden => ProblemCode::Forbidden,
             QueryError::EpochEnded => ProblemCode::EpochEnded,
             QueryError::TooManySubscriptions => ProblemCode::TooManySubscriptions,
+            QueryError::Failed => ProblemCode::Failed,
             QueryError::Unknown => ProblemCode::Unknown,
             QueryError::TooOld => ProblemCode::TooOld,
             QueryError::Busy => ProblemCode::Busy,

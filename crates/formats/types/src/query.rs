@@ -212,9 +212,16 @@ pub enum QueryError {
     EpochEnded,
     #[error("too many subscriptions for this holder, or at this gateway; end some first")]
     TooManySubscriptions,
+    #[error("this read met a fault in the venue, and would meet it again; tell the operator")]
+    Failed,
     /// An error or an answer that a [later release](crate::later) added.
     #[error("the gateway's answer is newer than this client")]
     Unknown = 255,
+}
+
+impl QueryError {
+    /// How a node says [`Self::Failed`] to a gateway. One of release 0.4.0 knows this tag, and asks no other node after it.
+    pub const FAILED_BETWEEN_NODES: Self = Self::Unknown;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -45,6 +45,7 @@ fn status_of(problem: &Problem) -> StatusCode {
         }
         ProblemCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         ProblemCode::KeyInFuture | ProblemCode::Invalid => StatusCode::BAD_REQUEST,
+        ProblemCode::Failed => StatusCode::INTERNAL_SERVER_ERROR,
         ProblemCode::Unknown => StatusCode::BAD_GATEWAY,
         ProblemCode::NotLoggedIn => StatusCode::UNAUTHORIZED,
         ProblemCode::NotFound => StatusCode::NOT_FOUND,

@@ -98,6 +98,7 @@ impl From<QueryError> for Failure {
             QueryError::Forbidden => {
                 Self::new(StatusCode::FORBIDDEN, "this link's grant has been revoked, or has expired")
             }
+            QueryError::Failed => Self::new(StatusCode::INTERNAL_SERVER_ERROR, error),
             QueryError::Unknown => Self::new(StatusCode::BAD_GATEWAY, error),
             QueryError::NotFound => Self::new(StatusCode::NOT_FOUND, error),
             QueryError::TooOld | QueryError::EpochEnded => Self::new(StatusCode::GONE, error),

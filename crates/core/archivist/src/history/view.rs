@@ -91,7 +91,7 @@ impl View {
             Filed::Whole(fate) => return Ok(fate),
             Filed::In(height) => height,
         };
-        let mut searched = self.searched.lock().expect("no reader has panicked");
+        let mut searched = self.searched.lock().unwrap_or_else(std::sync::PoisonError::into_inner);
         let kept = searched.iter().position(|block| block.header.height.number() == height.number());
         let block = kept.and_then(|at| searched.remove(at)).map_or_else(|| self.block(height), Ok)?;
         let fate = fate_in(&block, height, sender, key);

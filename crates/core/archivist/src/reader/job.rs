@@ -1,6 +1,6 @@
 //! What each kind of read does, on the reader's thread.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, PoisonError};
 
 use tidewater_archive::Piece;
 use tidewater_engine::FrozenAudit;
@@ -11,7 +11,7 @@ use tidewater_types::orders::QuoteSlot;
 use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::past::{PastAnswer, PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{Fate, Height, Key, Micros, NodeId, SenderId};
+use tidewater_types::{Fate, Height, Key, Micros, NodeId, SenderId, panics};
 
 use crate::history::View;
 use crate::transfer::Loans;
@@ -72,9 +72,49 @@ fn unless_stored<T>(view: &View, read: Result<T, QueryError>) -> Result<T, Query
     })
 }
 
+impl Done {
+    fn indexed(index: &Index, has_more: bool) -> Self {
+        Self::Indexed {
+            has_more,
+            last: index.last(),
+            whole_from: index.whole_from(),
+            local_from: index.local_from(),
+            needs_from: index.needs_from(),
+            written: index.written(),
+        }
+    }
+}
+
 impl ReadJob {
     /// It comes back if it may yet succeed.
     pub fn run(self, view: &mut View, index: &mut Index, loans: &Mutex<Loans>) -> (Done, Option<Self>) {
+        let failure = self.failure();
+        panics::read(|| self.serve(view, index, loans)).unwrap_or_else(|| {
+            // What it had begun to ask of the store goes with it.
+            view.stored = None;
+            (failure.unwrap_or_else(|| Done::indexed(index, false)), None)
+        })
+    }
+
+    /// Its result if it panics. `None` for a turn of the index, which speaks for itself.
+    fn failure(&self) -> Option<Done> {
+        Some(match *self {
+            Self::Query(Question { gateway, id, .. }, ..) | Self::Audit(Question { gateway, id, .. }, _) => {
+                let answer = Answer::Error(QueryError::FAILED_BETWEEN_NODES);
+                Done::Send(gateway, ToGateway::Answer { id, answer }.into(), 0)
+            }
+            Self::LookUp(gateway, ref keys, _) => {
+                Done::Fates { gateway, found: Vec::new(), lacking: keys.clone() }
+            }
+            // The peer turns to another.
+            Self::Chunk(..) => Done::Early,
+            Self::Block(height) => Done::Loaded(Loaded::Block(height, Err(QueryError::Unavailable))),
+            Self::Replay(height) => Done::Loaded(Loaded::Replay(height, Err(QueryError::Unavailable))),
+            Self::Index { .. } => return None,
+        })
+    }
+
+    fn serve(self, view: &mut View, index: &mut Index, loans: &Mutex<Loans>) -> (Done, Option<Self>) {
         let send = |to, message: Message| {
             let bytes = borsh::object_length(&message).unwrap_or(0);
             Done::Send(to, message, bytes)
@@ -114,7 +154,7 @@ impl ReadJob {
                 Done::Fates { gateway, found, lacking }
             }
             Self::Chunk(peer, piece, chunk @ (offset, _), now_us) => {
-                let (piece, mut loans) = (piece.name(), loans.lock().expect("no job has panicked"));
+                let (piece, mut loans) = (piece.name(), loans.lock().unwrap_or_else(PoisonError::into_inner));
                 let bytes = loans.read(&*view.sound.files, (peer, &piece), chunk, now_us);
                 send(peer, ToExecutor::Repair(Repair::Chunk { piece, offset, bytes }).into())
             }
@@ -127,14 +167,7 @@ impl ReadJob {
                     index.advance(view, if is_resting { 0 } else { INDEX_STEP_BYTES }) && !is_resting;
                 index.write_through(awaited);
                 index.give_way(view.newest().height);
-                Done::Indexed {
-                    has_more,
-                    last: index.last(),
-                    whole_from: index.whole_from(),
-                    local_from: index.local_from(),
-                    needs_from: index.needs_from(),
-                    written: index.written(),
-                }
+                Done::indexed(index, has_more)
             }
         };
         has_failed |= match &done {

@@ -7,7 +7,7 @@ use tidewater_types::admin::AdminQuery;
 use tidewater_types::block::Block;
 use tidewater_types::query::past::{PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{AccountId, Fate, Height, Micros, SenderId};
+use tidewater_types::{AccountId, Fate, Height, Micros, SenderId, panics};
 
 use super::Recent;
 
@@ -21,7 +21,8 @@ pub struct Reader<'a> {
 impl Reader<'_> {
     /// `None` if the asker may ask this, and only the archive can answer.
     pub(super) fn answer(&self, asker: SenderId, query: &Query, allowance: &mut Allowance) -> Option<Answer> {
-        let answer = self.look(asker, query).unwrap_or_else(|error| Some(Answer::Error(error)));
+        let found = panics::read(|| self.look(asker, query)).unwrap_or(Err(QueryError::FAILED_BETWEEN_NODES));
+        let answer = found.unwrap_or_else(|error| Some(Answer::Error(error)));
         // Gathering an answer costs several times more than copying it.
         allowance.spend(self.now_us, 4 * borsh::object_length(&answer).unwrap_or(0));
         answer

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hasher};
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use tidewater_executor::Retention;
@@ -23,6 +24,8 @@ pub struct Lasting {
     rows: Arc<Mutex<Memory>>,
     volumes: Arc<Mutex<BTreeMap<u64, Self>>>,
     never_ends_a_write: bool,
+    /// While this is set, a scan panics.
+    pub has_a_bug: Arc<AtomicBool>,
 }
 
 impl Store for Lasting {
@@ -35,6 +38,7 @@ impl Store for Lasting {
     }
 
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_> {
+        assert!(!self.has_a_bug.load(Relaxed), "a planted bug");
         let rows: Vec<_> = self.rows.lock().unwrap().scan(keys).collect();
         Box::new(rows.into_iter())
     }

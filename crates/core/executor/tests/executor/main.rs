@@ -9,6 +9,7 @@ mod history;
 mod indexers;
 mod lasting_index;
 mod order_states;
+mod panics;
 mod past;
 mod repairs;
 mod replays;

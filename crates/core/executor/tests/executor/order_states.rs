@@ -5,6 +5,8 @@ use tidewater_types::label::Label;
 use tidewater_types::orders::{Ladder, Placement, Predecessor, QuoteSlot};
 use tidewater_types::query::past::*;
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
 use crate::venue::{ALICE, BOB, frequent};
@@ -168,4 +170,49 @@ fn an_old_order_of_a_busy_account_is_on_the_first_page_by_its_name_or_label() {
     let bobs = world.place(0, BOB, Side::Sell);
     world.run_ms(20);
     assert_eq!(states(world, Which::Named(OrderRef { sender: BOB, key: bobs })), []);
+}
+
+#[test]
+fn sums_of_a_stops_fills_stop_at_the_largest_size() {
+    const PIECE: u32 = 2_200_000_000;
+    let world = &mut world();
+    let market = MarketSpec {
+        symbol: "DUST".into(),
+        tick_micros: 1,
+        lot_micros: 1_000_000,
+        min_size: Size(1),
+        band_bps: 1_000,
+        max_leverage: 10,
+        maker_fee_ppm: 0,
+        taker_fee_ppm: 0,
+        price: Price(1_000),
+    };
+    world.operate(action::Operation::ListMarket(market));
+    for owner in [ALICE, BOB] {
+        world.operate(action::Operation::OpenAccount { owner, deposit: Money(5_000_000_000_000) });
+    }
+    let (market, mine) = (MarketId(1), AccountId(2));
+    let order = |account, side, price, size, how| Order { account, market, side, ..bid(price, size, how) };
+    run(world, SenderId::ORACLE, Action::Prices(vec![(market, Price(1_000))]));
+    for _ in 0..3 {
+        run(world, BOB, Action::Place(order(AccountId(3), Side::Sell, 1_000, PIECE, RESTS)));
+        run(world, ALICE, Action::Place(order(mine, Side::Buy, 1_000, PIECE, LAPSES)));
+    }
+    let exit = |size| Order { reduce_only: true, ..order(mine, Side::Sell, 990, size, LAPSES) };
+    let trigger = Trigger { whole_position: true, ..Trigger::stop(Price(998)) };
+    let stop =
+        run(world, ALICE, Stop::new(Order { time_in_force: TimeInForce::Market, ..exit(0) }, trigger).into());
+    for _ in 0..2 {
+        run(world, BOB, Action::Place(order(AccountId(3), Side::Buy, 997, PIECE, RESTS)));
+        for _ in 0..100 {
+            run(world, SenderId::ORACLE, Action::Prices(vec![(market, Price(998))]));
+        }
+    }
+    run(world, ALICE, amend(stop, exit(PIECE)));
+    let query = PastQuery::FullOrders { account: mine, which: Which::All, span: Span::default() };
+    let answer = world.query(executor(0), ALICE, Query::Past(query));
+    let Answer::Past(PastAnswer::FullOrders(page)) = answer else { panic!("got {answer:?}") };
+    let filled = Vec::from_iter(page.rows.iter().map(|row| row.item.order.filled.0));
+    assert_eq!(filled, [PIECE, PIECE, PIECE, u32::MAX, 0]);
+    assert_eq!(page.rows[4].item.inherited, Size(u32::MAX));
 }

@@ -126,8 +126,7 @@ impl Gateway {
             for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
                 executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
             }
-            self.queries
-                .routes_changed(self.shadow.filter(|&left| Some(left) != self.routes.executor()), true);
+            self.queries.routes_changed(self.shadow.filter(|&left| Some(left) != self.routes.executor()));
             self.shadow = shadow;
         }
 
@@ -137,7 +136,7 @@ impl Gateway {
 
     fn moved(&mut self, left: Option<NodeId>, joined: Option<NodeId>) {
         if left != joined {
-            self.queries.routes_changed(left, true);
+            self.queries.routes_changed(left);
             self.moves_total += u64::from(left.is_some());
         }
     }
@@ -259,6 +258,9 @@ impl Machine for Gateway {
                 if self.queries.pass_on(id, from, &self.routes) => {}
             ToGateway::Answer { id, ref answer }
                 if self.queries.seek_better(id, from, answer, &self.routes) => {}
+            ToGateway::Answer { id, answer: Answer::Error(QueryError::FAILED_BETWEEN_NODES) } => {
+                self.answer(now, id, Answer::Error(QueryError::Failed))
+            }
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(_) | ToGateway::Cut(..) | ToGateway::BlocksEnded { .. } => {
                 self.feeds.supply.handle_message(now.mono_us, from, message.into(), out)
@@ -266,12 +268,14 @@ impl Machine for Gateway {
         }
     }
 
-    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
         if !up {
             self.routes.link_down(peer);
             self.ailments.link_down(peer);
             self.feeds.supply.link_down(peer);
-            self.queries.routes_changed(Some(peer), false);
+            for id in self.queries.link_down(peer) {
+                self.answer(now, id, Answer::Error(QueryError::Failed));
+            }
             self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));
         }
     }

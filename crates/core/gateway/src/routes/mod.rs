@@ -106,6 +106,11 @@ impl Routes {
         choices.find(|&node| seen.is_known_to(node, self.executors.height(node)))
     }
 
+    /// The newest block of an executor or a follower.
+    pub fn height(&self, reader: NodeId) -> Height {
+        if matches!(reader, NodeId::Follower(_)) { &self.follower } else { &self.executors }.height(reader)
+    }
+
     /// The node for an audit. Its answer may be tens of megabytes, and no outcome should wait behind that.
     pub fn auditor(&self, seen: &Seen) -> Option<NodeId> {
         if self.follower.current().is_some() {

@@ -3,6 +3,7 @@
 mod books;
 mod clock;
 mod copies;
+mod failed_reads;
 mod failover;
 mod feeds;
 mod progress;
