@@ -9,12 +9,14 @@
 | A delay made a slip of 300 ms look a second long, and a sound account was liquidated | [delay-stretches-a-slip](delay-stretches-a-slip.md) |
 | When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](delayed-deleveraging.md) |
 | Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](deleveraging-past-the-move.md) |
+| A delisting liquidated an account's positions in other markets | [delisting-liquidates-other-markets](delisting-liquidates-other-markets.md) |
 | Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](doubt-stops-at-the-fourth-market.md) |
 | Profit in doubt was counted as nothing when money moved for good, so sound accounts were paid by outsiders | [doubt-taken-for-a-deficit](doubt-taken-for-a-deficit.md) |
 | A deficit in a halted market is paid by a market that never jumped | [drift-in-a-halt-drains-cover](drift-in-a-halt-drains-cover.md) |
 | After the clock was set back, an hour's funding could pass its cap | [funding-past-its-cap](funding-past-its-cap.md) |
 | A gain in a halted market made an account look safe just before it was liquidated | [gain-in-a-halt-hid-a-liquidation](gain-in-a-halt-hid-a-liquidation.md) |
 | A halt held back an open market that had no cover | [halt-holds-back-open-markets](halt-holds-back-open-markets.md) |
+| In a halt, an account that was sound at both prices was liquidated | [halt-liquidates-a-sound-account](halt-liquidates-a-sound-account.md) |
 | A halt can move a deficit from an owner's other accounts to an outsider | [halt-moves-an-owners-deficit](halt-moves-an-owners-deficit.md) |
 | One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](halt-stalls-every-block.md) |
 | One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](halted-market-pays-for-an-uptick.md) |
@@ -23,6 +25,8 @@
 | Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
 | A bankrupt position was sold at the last price that there is, and its account stayed negative for good | [limit-beyond-the-last-price](limit-beyond-the-last-price.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
+| With one of three oracles silent, or four sound ones, the mark stood still through a slide | [mark-stands-still-in-a-slide](mark-stands-still-in-a-slide.md) |
+| After a cut in leverage, one more lot liquidated an isolated position | [one-lot-liquidates-in-the-notice](one-lot-liquidates-in-the-notice.md) |
 | A pair traded with itself to put its part of a deficit on an outsider | [pair-trades-to-go-last](pair-trades-to-go-last.md) |
 | Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](path-of-prices-in-a-halt.md) |
 | A pledge outlives its loss, and pays for markets where a group is alone | [pledge-outlives-its-loss](pledge-outlives-its-loss.md) |
@@ -31,12 +35,18 @@
 | A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](rebound-blames-the-wrong-market.md) |
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](rebound-closes-a-sound-backer.md) |
 | A rebound in one market repaid another market's backer | [rebound-repays-another-market](rebound-repays-another-market.md) |
+| A tier that had been removed liquidated a sound account | [removed-tier-liquidates](removed-tier-liquidates.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |
 | A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
+| A slip of 0.3 s took 44% of a maker's deposit, in a market with no positions | [slip-in-a-market-with-no-positions](slip-in-a-market-with-no-positions.md) |
 | A slow fall in a halt used up the pledges with 3,000 bankrupt accounts | [slow-fall-uses-up-the-pledges](slow-fall-uses-up-the-pledges.md) |
 | Two accounts worth 53 stopped opening trades in an open market, for as long as another was halted | [small-account-freezes-open-markets](small-account-freezes-open-markets.md) |
+| An agent that might hold 200 moved 95,000 of margin | [small-agent-moves-all-margin](small-agent-moves-all-margin.md) |
 | A small deficit went back and forth between two hedged accounts, and held their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
 | Ten small prices in 5 ms moved the mark by 11%, and liquidated a sound account | [small-steps-pass-the-price-guard](small-steps-pass-the-price-guard.md) |
 | A transfer that added margin ran after the liquidation that it was to prevent | [top-up-ran-after-liquidation](top-up-ran-after-liquidation.md) |
+| While its market was stale, a loser moved its money out by trades | [trades-pass-the-stale-guard](trades-pass-the-stale-guard.md) |
+| Two wrong oracles of five set a new market's mark | [two-of-five-oracles-set-the-mark](two-of-five-oracles-set-the-mark.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](two-owners-on-opposite-sides.md) |
+| The margin view showed money as withdrawable that was not | [withdrawable-was-not](withdrawable-was-not.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |

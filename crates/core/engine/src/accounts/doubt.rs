@@ -19,13 +19,23 @@ impl Position {
 pub struct Swing {
     pub gains: i128,
     pub losses: i128,
+    /// A standing's maintenance margin takes each such market at the greater of its two prices. It is this much less at the
+    /// marks, and at the settled values.
+    excess: [i128; 2],
 }
 
 impl Swing {
+    pub fn at_marks(self, standing: Standing) -> Standing {
+        Standing { maintenance: standing.maintenance - self.excess[0], ..standing }
+    }
+
     /// The `standing` by which its pool is liquidated. Its equity is the lesser of two: that at the marks, and that with
-    /// frozen markets at their settled values.
+    /// frozen markets at their settled values. So is its slack.
     pub fn at_worst(self, standing: Standing) -> Standing {
-        Standing { equity: standing.equity - (self.gains - self.losses).max(0), ..standing }
+        let (gain, [at_marks, when_settled]) = (self.gains - self.losses, self.excess);
+        let (equity, slack) =
+            (standing.equity - gain.max(0), standing.slack() + at_marks.min(when_settled - gain));
+        Standing { equity, maintenance: equity - slack, ..standing }
     }
 }
 
@@ -51,7 +61,12 @@ impl Accounts {
         if markets.any_frozen() {
             for (_, position) in self.positions_in(pool) {
                 let side = position.closing_side().opposite();
-                let gain = i128::from(position.lots.abs()) * markets[position.market].frozen_gain(side);
+                let (market, lots) = (&markets[position.market], i128::from(position.lots.abs()));
+                let gain = lots * market.frozen_gain(side);
+                for (excess, each) in swing.excess.iter_mut().zip(markets.maintenances(market, position.tier))
+                {
+                    *excess += lots * (position.lot_maintenance(market) - each);
+                }
                 (swing.gains, swing.losses) = (swing.gains + gain.max(0), swing.losses - gain.min(0));
             }
         }

@@ -4,6 +4,7 @@
 //! share back. Nothing else takes from the cross pool unasked, so the position can lose only what it was given.
 
 use tidewater_types::block::Record;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::later::Delimited;
 use tidewater_types::margin::MarginChange;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side};
@@ -12,7 +13,7 @@ use super::Accounts;
 use super::account::{Position, Standing, closable};
 use super::ledger::Ledger;
 use super::pool::Pool;
-use crate::markets::{Market, Markets};
+use crate::markets::{Leverage, Market, Markets};
 
 impl Position {
     /// The most lots that the orders of one side could open.
@@ -53,9 +54,13 @@ impl Isolated {
     }
 
     /// What it lacks to grow to `lots`. Below maintenance margin it may not, or else resting orders would pay its losses from
-    /// the cross pool. A new tier counts only as far as its fills bring no margin for that.
-    pub fn lacks_to_grow(&self, market: &Market, lots: i64) -> i128 {
-        let tier = self.position.tier_with(market, lots).max(self.position.limit_for(market, 0));
+    /// the cross pool. A new tier counts only as far as its fills bring no margin for that. They bring none for the
+    /// market's own leverage, which may have been cut since the position was opened.
+    pub fn lacks_to_grow(&self, markets: &Markets, lots: i64) -> i128 {
+        let market = &markets[self.position.market];
+        let listed =
+            Leverage::at_most(markets.has(MoneyFix::GrowthInNotice).then_some(market.spec.max_leverage));
+        let tier = self.position.tier_with(market, lots).max(self.position.limit_for(market, 0).min(listed));
         i128::from(self.position.lots.abs()) * market.maintenance_at(tier) - self.standing(market).equity
     }
 

@@ -1,7 +1,33 @@
 //! The margin that one position needs, at its tier and its account's chosen leverage.
 
+use tidewater_types::MarketId;
+use tidewater_types::fixes::MoneyFix;
+
+use super::Accounts;
 use super::account::{Position, Standing};
-use crate::markets::{Leverage, Market};
+use crate::markets::{Leverage, Market, Markets};
+use crate::store::Slot;
+
+impl Accounts {
+    /// Follows a change of the market's tiers, so that no position is in a stricter one than is listed.
+    pub fn ease_tiers(&mut self, markets: &Markets, market: MarketId) {
+        for account in self.index.may_be_tiered(market) {
+            let slot = self.position(account, market);
+            self.ease_tier(markets, slot);
+        }
+    }
+
+    /// Its liquidation price stays, and only becomes safer.
+    pub(super) fn ease_tier(&mut self, markets: &Markets, slot: Slot) {
+        let before = self.positions[slot];
+        let market = &markets[before.market];
+        let after = Position { tier: before.tier_with(market, before.lots), ..before };
+        if after.tier != before.tier && markets.has(MoneyFix::TiersEase) {
+            self.store(market, slot, after);
+            self.margins[before.account.0].follow(markets, &before, &after);
+        }
+    }
+}
 
 impl Position {
     /// It shares margin, at the market's own rates, as long as its orders reach no tier.

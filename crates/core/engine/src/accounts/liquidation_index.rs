@@ -246,6 +246,17 @@ impl LiquidationIndex {
         passed.max().map(|(_, account)| account)
     }
 
+    /// The holders that are in a tier, and the distressed ones, whose tiers are not kept here.
+    pub(super) fn may_be_tiered(&mut self, market: MarketId) -> Vec<AccountId> {
+        self.catch_up(usize::MAX);
+        let heaps = self.markets[usize::from(market.0)].iter().flat_map(|it| {
+            it.by_tier
+                .values()
+                .chain([Guard::Solvency, Guard::Nothing].map(|guard| &it.by_price[guard as usize]))
+        });
+        heaps.flat_map(ByPrice::ascending).map(|Reverse((_, account))| account).collect()
+    }
+
     /// The lowest account that holds `side`.
     pub fn first_holder(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
         self.with_sizes(market, side, &[], |sizes| (sizes.total() > 0).then(|| AccountId(sizes.find(0).0)))

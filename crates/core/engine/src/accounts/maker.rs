@@ -28,6 +28,8 @@ pub struct Maker {
     /// What those steps cost its cross pool, with the funding that it owes, and no more than its free margin before either.
     lost: i128,
     least_free: i128,
+    /// For its [stale](super::stale) markets.
+    held: i128,
     /// Before the plan, once a step has needed it.
     first: Option<Appraisal>,
     isolated: Option<Box<Isolated>>,
@@ -50,7 +52,8 @@ impl Maker {
         let isolated = position.is_isolated.then(|| Box::new(accounts.isolated(markets, *position)));
         let lost = accounts.debtors().owed_by(account.into(), accounts, markets);
         let least_free = accounts.least_free(markets, account, 1);
-        Self { lots, first_lots: lots, lost, least_free, first: None, isolated }
+        let held = accounts.held_for_stale(markets, account);
+        Self { lots, first_lots: lots, lost, least_free, held, first: None, isolated }
     }
 
     /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
@@ -72,7 +75,7 @@ impl Maker {
         if self.isolated.is_some() {
             loss = self.fill_isolated((accounts, markets), order, lots, fee).ok_or(Removal::Margin)?;
         // Initial margin counts the resting orders, so no fill of them needs more.
-        } else if self.lost + loss > self.least_free
+        } else if self.lost + loss + self.held > self.least_free
             && !self.affords((accounts, markets), order, lots, loss, fee)
         {
             return Err(Removal::Margin);
@@ -123,14 +126,17 @@ impl Maker {
         let firm = |standing: Standing| Standing { equity: standing.equity - in_doubt, ..standing };
         // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
         let can_pay = || firm(after).equity >= market.doubt(lots_after);
-        let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
+        let closes = lots <= closable(self.lots, order.side);
+        let kept = if closes && market.is_thrifty(order.side, order.price) { 0 } else { self.held };
+        let covers =
+            |margin: i128| after.equity + fee.max(0) >= margin + kept && after.slack() >= 0 && can_pay();
         let may_close = || {
             let firm = accounts.without_debts(held.pool(), firm(before));
             let gain = pending_gain + market.pending_gain(self.lots) - market.pending_gain(self.first_lots);
             firm.may_close(market, &with(self.lots), lots as i64, [loss; 2], gain)
         };
         covers(first.initial)
-            || lots <= closable(self.lots, order.side) && may_close()
+            || closes && kept == 0 && may_close()
             || covers(position_margin + with(lots_after).least_initial(market) - held.least_initial(market))
     }
 
@@ -150,7 +156,7 @@ impl Maker {
         let after =
             Isolated { position, margin: before.margin_after(market, &position, order.price, profit, fee) };
         let is_safe = match closable(self.lots, order.side) {
-            0 => before.lacks_to_grow(market, position.lots) <= 0,
+            0 => before.lacks_to_grow(markets, position.lots) <= 0,
             held if held < lots => before.margin + profit >= 0,
             _ => {
                 let left =
@@ -161,9 +167,9 @@ impl Maker {
             }
         };
         let cost = after.margin - (before.margin + profit - fee);
-        let can_pay = cost <= 0 || self.lost + cost <= self.least_free || {
+        let can_pay = cost <= 0 || self.lost + cost + self.held <= self.least_free || {
             let cross = self.first((accounts, markets), order);
-            self.lost + cost <= cross.standing.equity - cross.position_margin
+            self.lost + cost + self.held <= cross.standing.equity - cross.position_margin
         };
         (is_safe && can_pay).then(|| {
             self.isolated = Some(after.into());

@@ -4,7 +4,7 @@
 //! share of equity, both at the marks and at any pending prices. Either way no run of trades adds up to more leverage than
 //! one could.
 
-use tidewater_types::{Order, Price, Size, TimeInForce};
+use tidewater_types::{Order, Price, Side, Size, TimeInForce};
 
 use super::Accounts;
 use super::account::{Position, closable};
@@ -28,6 +28,14 @@ fn loss_at(market: &Market, order: &Order, price: Price, lots: i64) -> i128 {
     }
 }
 
+/// What an order of so many lots adds to the initial margin of its account's cross pool.
+#[inline]
+fn added_margin(market: &Market, before: &Position, side: Side, lots: i64) -> i128 {
+    let mut after = *before;
+    after.open_lots[side as usize] += lots;
+    after.cross_initial(market) - before.cross_initial(market)
+}
+
 /// Each fill's fee is rounded up. An isolated position gives back a share of any allowance with each, so it needs one for
 /// every lot.
 fn rounding(market: &Market, order: &Order, position: &Position, lots: i64) -> i128 {
@@ -38,12 +46,25 @@ fn rounding(market: &Market, order: &Order, position: &Position, lots: i64) -> i
     }
 }
 
+/// Why an account cannot afford an order.
+pub enum Shortfall {
+    /// It lacks so much.
+    Margin(i128),
+    /// It has the margin only by the mark of a stale market.
+    Stale,
+}
+
+impl From<i128> for Shortfall {
+    fn from(lacking: i128) -> Self {
+        Self::Margin(lacking)
+    }
+}
+
 fn unless_lacking(margin: i128) -> Result<(), i128> {
     if margin > 0 { Err(margin) } else { Ok(()) }
 }
 
 impl Accounts {
-    /// Fails with the margin that the order lacks.
     #[inline]
     pub fn check_margin(
         &mut self,
@@ -52,25 +73,28 @@ impl Accounts {
         position: Slot,
         price: Price,
         size: Size,
-    ) -> Result<(), i128> {
+    ) -> Result<(), Shortfall> {
         let (market, before) = (&markets[order.market], self.positions[position]);
         let (side, lots) = (order.side, i64::from(size.0));
-        let mut after = before;
-        after.open_lots[side as usize] += lots;
-        let only_closes =
-            order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
+        let only_closes = order.reduce_only
+            || (before.open_lots[side as usize] + lots) as u64 <= closable(before.lots, side);
 
         let loss = match before.is_isolated {
-            true if only_closes => return self.check_closing(markets, order, &before, price, lots),
+            true if only_closes => return Ok(self.check_closing(markets, order, &before, price, lots)?),
             true => self.check_isolated(markets, order, &before, price, lots)?,
             false => loss_at(market, order, price, lots),
         };
-        let added = after.cross_initial(market) - before.cross_initial(market);
+        let added = added_margin(market, &before, side, lots);
         let needed = added + loss + self.debtors().owed_by(order.account.into(), self, markets);
         unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {
             let may_close = only_closes && self.check_closing(markets, order, &before, price, lots).is_ok();
             if may_close { Ok(()) } else { Err(lacking) }
-        })
+        })?;
+        let held = self.held_for_stale(markets, order.account);
+        let is_safe = held == 0
+            || only_closes && market.is_thrifty(side, price)
+            || needed + held <= self.standing(markets, order.account.into()).free();
+        if is_safe { Ok(()) } else { Err(Shortfall::Stale) }
     }
 
     /// Checks an isolated position's own part in an order that may open lots, and returns the cross pool's loss. That includes a
@@ -89,7 +113,7 @@ impl Accounts {
             self.check_closing(markets, order, position, price, closed)?;
         } else {
             let reached = position.lots + order.side.sign() * lots;
-            unless_lacking(self.isolated(markets, *position).lacks_to_grow(market, reached))?;
+            unless_lacking(self.isolated(markets, *position).lacks_to_grow(markets, reached))?;
         }
         let (opened, is_post_only) = (lots - closed, order.time_in_force == TimeInForce::PostOnly);
         let fee =
@@ -130,17 +154,29 @@ impl Accounts {
     }
 
     /// A market order's limit is usually further off than an isolated position's margin reaches. So if it would close one, and
-    /// cannot rest, its limit moves in to the worst price that the margin pays for.
+    /// cannot rest, its limit moves in to the worst price that the margin pays for. So does that of an order which closes a cross
+    /// position, if a [stale](super::stale) market is in its way.
     #[inline]
     pub fn affordable_limit(&self, markets: &Markets, order: &Order, slot: Slot, limit: Price) -> Price {
         let (market, position) = (&markets[order.market], &self.positions[slot]);
-        if !position.is_isolated || may_rest(order) {
+        if may_rest(order) {
             return limit;
         }
         let lots = closable(position.lots, order.side).min(order.size.0.into()) as i64;
         let (mut safe, mut most) = (0, ticks_lost(market, order, limit));
         if lots == 0 || most <= 0 {
             return limit;
+        }
+        if !position.is_isolated {
+            let (held, pool) = (self.held_for_stale(markets, order.account), position.pool());
+            let free = || self.appraise(markets, pool).free() - self.debtors().owed_by(pool, self, markets);
+            let is_safe = held == 0
+                || market.is_thrifty(order.side, limit)
+                || held
+                    + loss_at(market, order, limit, lots)
+                    + added_margin(market, position, order.side, lots)
+                    <= free();
+            return if is_safe { limit } else { market.thrifty_limit(order.side) };
         }
         while safe < most {
             let ticks = (safe + most + 1) / 2;

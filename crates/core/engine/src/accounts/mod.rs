@@ -20,6 +20,7 @@ mod margin;
 mod margin_cache;
 mod pool;
 mod settings;
+mod stale;
 mod treasury;
 
 use std::collections::BTreeSet;
@@ -36,6 +37,7 @@ use self::isolated::Isolated;
 pub use self::ledger::Ledger;
 use self::liquidation_index::LiquidationIndex;
 pub use self::maker::{Maker, Offer};
+pub use self::margin::Shortfall;
 use self::margin_cache::MarginCache;
 pub use self::pool::Pool;
 use self::settings::Setting;
@@ -426,6 +428,9 @@ impl Accounts {
 
     /// Notes whether the pool is distressed, and gives it new liquidation prices. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, pool: Pool) -> usize {
+        let open: Vec<Slot> = self.positions_in(pool).map(|(slot, _)| slot).collect();
+        // Rules 4 may have left a position in a tier that is gone.
+        open.iter().for_each(|&slot| self.ease_tier(markets, slot));
         let standing = self.standing(markets, pool);
         // Liquidation prices can't set a gain in one frozen market against a loss in another, so an account that needs that counts as
         // distressed. Its turn will find it sound.
@@ -446,7 +451,6 @@ impl Accounts {
             Guard::Solvency | Guard::Nothing => worst.equity,
         };
         let ratio_ppm = i128::from(Standing { equity: spare, ..standing }.ratio_ppm());
-        let open: Vec<Slot> = self.positions_in(pool).map(|(slot, _)| slot).collect();
         for &slot in &open {
             let mut position = self.positions[slot];
             let (market, before) = (&markets[position.market], (position.guard, position.liquidation_price));

@@ -63,7 +63,7 @@ impl Accounts {
 
     /// The most that may leave it, however much margin is free. Open profit is never paid out, also where funding has taken an
     /// isolated position's margin below zero.
-    pub fn spendable(&self, pool: Pool) -> i128 {
+    pub(super) fn spendable(&self, pool: Pool) -> i128 {
         if pool.is_cross() { self.funds(pool).min(self.balance(pool.account)) } else { self.funds(pool) }
     }
 

@@ -9,7 +9,7 @@ use super::order::{Location, Resting};
 use super::prefetch::Guesses;
 use super::stakes::Stake;
 use super::ticks::Priority;
-use crate::accounts::closable;
+use crate::accounts::{Shortfall, closable};
 use crate::incoming::{Incoming, may_rest};
 use crate::limits::{
     MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
@@ -178,7 +178,10 @@ impl Trading<'_> {
             self.check_grant_limits(sender, order, position, price, size)?;
         }
         let margin = self.accounts.check_margin(self.markets, order, position, price, size);
-        margin.map(|()| size).map_err(|lacking| self.block.lacks_margin(lacking))
+        margin.map(|()| size).map_err(|shortfall| match shortfall {
+            Shortfall::Margin(lacking) => self.block.lacks_margin(lacking),
+            Shortfall::Stale => Rejection::StaleOracle,
+        })
     }
 
     /// What the order may trade, cut to the position if it is reduce-only.

@@ -62,6 +62,7 @@ impl Loader<'_> {
             && open.max(stakes.orders_of(sender)) + ahead < MAX_OPEN_ORDERS
             && has_room_for_order(open + ahead, orders.len() + ahead as usize, self.accounts.len())
             && self.accounts.is_plain(account)
+            && self.accounts.held_for_stale(self.markets, account) == 0
             && !self.accounts.debtors().include(account);
         // As if no lot of it closed the position.
         let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(terms.mark.0))).max(0);

@@ -3,8 +3,9 @@
 //! Tiers go by lots and not by value, so that no price moves a position to another.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::margin::Tier;
-use tidewater_types::{MarketId, Rejection};
+use tidewater_types::{MarketId, Price, Rejection};
 
 use super::Markets;
 use super::market::{Market, div_up};
@@ -61,8 +62,17 @@ impl Market {
 
     #[inline(always)]
     pub fn maintenance_at(&self, tier: Leverage) -> i128 {
-        let own = || self.part_of_value(2 * u16::from(tier.0));
-        if tier == Leverage::ANY { self.maintenance } else { self.maintenance.max(own()) }.into()
+        match tier {
+            Leverage::ANY => self.maintenance.into(),
+            _ => self.maintenance_of(self.mark.max(self.firm_price()), tier),
+        }
+    }
+
+    /// Of one lot, valued at `price`.
+    #[cold]
+    fn maintenance_of(&self, price: Price, tier: Leverage) -> i128 {
+        let leverage = self.maintenance_leverage().min(tier.0.into());
+        if self.maintenance == 0 { 0 } else { div_up(self.lot_value(price), 2 * i128::from(leverage)) }
     }
 
     #[cold]
@@ -87,6 +97,14 @@ impl Market {
 }
 
 impl Markets {
+    /// A lot's maintenance margin at the mark, and at a frozen market's settled value. [`Market::maintenance_at`] is the greater.
+    pub fn maintenances(&self, market: &Market, tier: Leverage) -> [i128; 2] {
+        match market.is_frozen() && self.has(MoneyFix::SoundAtBothPrices) {
+            true => [market.mark, market.firm_price()].map(|price| market.maintenance_of(price, tier)),
+            false => [market.maintenance_at(tier); 2],
+        }
+    }
+
     /// They must have passed [`Market::check_tiers`].
     pub fn set_tiers(&mut self, market: MarketId, tiers: &[Tier]) {
         self.change(market, |market| market.tiers = tiers.into());

@@ -13,6 +13,7 @@ mod terms;
 use std::mem;
 use std::ops::Index;
 
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 
@@ -25,6 +26,7 @@ use self::oracles::Oracle;
 pub use self::oracles::Vote;
 pub use self::price_guard::Prices;
 use self::terms::OrderTerms;
+use crate::block::{OpenBlock, Switches};
 use crate::limits::{LIQUIDATION_PAUSE_MS, MAX_MARKETS};
 use crate::store::{Table, Visit, Whole, prefetch};
 
@@ -40,6 +42,9 @@ pub struct Markets {
     /// The version at which a market last left its bounds, and got new ones.
     bounded_since: u64,
     frozen: usize,
+    /// As the last seal's prices left them.
+    stale: Vec<MarketId>,
+    switches: Switches,
 }
 
 impl Default for Markets {
@@ -70,7 +75,29 @@ impl Markets {
     fn restore(table: Table<Market>, oracles: Vec<Oracle>) -> Self {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        Self { table, oracles, version: 1, terms, bounded_since: 1, frozen }
+        let (stale, switches) = Default::default();
+        Self { table, oracles, version: 1, terms, bounded_since: 1, frozen, stale, switches }
+    }
+
+    /// Derives what depends on the rules, and on the last seal's time.
+    pub fn follow(&mut self, block: &OpenBlock) {
+        self.switches = block.switches();
+        self.list_stale(block.parent().time);
+    }
+
+    #[inline(always)]
+    pub fn has(&self, fix: MoneyFix) -> bool {
+        self.switches.has(fix)
+    }
+
+    fn list_stale(&mut self, now: UnixMillis) {
+        self.stale = self.iter().filter(|it| it.is_stale(now)).map(|it| it.id).collect();
+    }
+
+    /// Those that the last seal found stale, and that have got no final price since.
+    #[inline]
+    pub fn stale(&self) -> impl Iterator<Item = &Market> {
+        self.stale.iter().map(|&id| &self[id]).filter(|it| !it.delisted)
     }
 
     #[inline]
@@ -150,6 +177,7 @@ impl Markets {
 
     /// What time changes in each market.
     pub fn tend(&mut self, now: UnixMillis) {
+        self.list_stale(now);
         for id in self.ids() {
             if self[id].old_leverages.any_ends(now) {
                 self.change(id, |market| market.old_leverages.end(now));
@@ -172,7 +200,7 @@ impl Markets {
             self.frozen -= usize::from(market.is_frozen());
             let result = change(market);
             self.frozen += usize::from(market.is_frozen());
-            market.set_margins();
+            market.set_margins(self.switches);
             self.version += u64::from(before != margins(market));
             let terms = &mut self.terms[usize::from(market.id.0)];
             match mem::replace(terms, OrderTerms::of(market)).bounds {

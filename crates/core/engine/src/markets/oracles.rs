@@ -1,16 +1,19 @@
 //! From several oracles' prices to the one that is offered to the mark.
 //!
-//! It is the median of the fresh ones, and is as old as the newest price that completes a majority. So fewer than half of
-//! the oracles can neither take it outside the others' prices, nor keep a market open, nor close one.
+//! It is as far from the mark as most of all oracles have gone, and as old as the newest price that completes a majority. So
+//! fewer than half of them can neither take it outside the others' prices, nor keep a market open, nor close one. Oracles that
+//! lie far apart on both sides of the mark do not bear it out.
 
 use std::cmp::Reverse;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Key, MarketId, Price, Rejection, SenderId, UnixMillis};
 
 use super::Markets;
 use super::market::Market;
 use super::price_guard::{Moment, Reading};
+use crate::block::Switches;
 use crate::clock::Clock;
 use crate::limits::{MAX_ORACLES, ORACLE_SILENT_MS, ORACLE_STALE_MS, in_range};
 
@@ -36,8 +39,8 @@ impl Market {
         self.prices.votes.iter().find(|it| it.oracle == oracle)
     }
 
-    /// `None` without a majority of fresh prices, or if they are split into two halves that are far apart.
-    fn median(&self, majority: usize, now: UnixMillis) -> Option<Reading> {
+    /// The fresh prices in rising order, and their date. `None` unless they are a majority.
+    fn poll(&self, majority: usize, now: UnixMillis) -> Option<(Vec<Price>, Moment)> {
         let is_fresh = |vote: &&Vote| now.saturating_sub(vote.ran) <= ORACLE_STALE_MS;
         let mut votes: Vec<&Vote> = self.prices.votes.iter().filter(is_fresh).collect();
         let mut by_majority = |time: fn(&Vote) -> UnixMillis| {
@@ -46,8 +49,26 @@ impl Market {
         };
         let as_of = Moment { ran: by_majority(|it| it.ran)?, made: by_majority(|it| it.key.created())? };
         votes.sort_unstable_by_key(|vote| vote.price);
-        let (low, high) = (votes[(votes.len() - 1) / 2].price, votes[votes.len() / 2].price);
-        self.is_near(low, high).then_some(Reading { price: Price(low.0.midpoint(high.0)), as_of })
+        Some((votes.iter().map(|vote| vote.price).collect(), as_of))
+    }
+
+    fn follow_votes(&mut self, majority: usize, is_guarded: bool, switches: Switches, now: UnixMillis) {
+        let Some((prices, as_of)) = self.poll(majority, now) else { return };
+        let (low_middle, high_middle) = (prices[(prices.len() - 1) / 2], prices[prices.len() / 2]);
+        if !switches.has(MoneyFix::MarkByMajority) {
+            if self.is_near(low_middle, high_middle) {
+                let price = Price(low_middle.0.midpoint(high_middle.0));
+                self.offer(Reading { price, as_of }, is_guarded, now);
+            }
+            return;
+        }
+        let (at_least, at_most) = (prices[prices.len() - majority], prices[majority - 1]);
+        let price = self.mark.clamp(at_least, at_most);
+        if price != self.mark || self.is_near(at_least, high_middle) && self.is_near(low_middle, at_most) {
+            self.offer(Reading { price, as_of }, is_guarded, now);
+        } else {
+            self.withdraw_pending(as_of, now);
+        }
     }
 }
 
@@ -80,7 +101,7 @@ impl Markets {
         Ok(())
     }
 
-    /// A market in which no position `is_held` takes any median at once.
+    /// Under rules 4, a market in which no position `is_held` takes any price at once.
     pub fn take_price(
         &mut self,
         id: MarketId,
@@ -98,24 +119,22 @@ impl Markets {
         }
         self.oracles.iter_mut().for_each(|it| it.counts |= it.sender == vote.oracle);
         let majority = self.oracles.iter().filter(|it| it.counts).count() / 2 + 1;
+        let (is_guarded, switches) = (is_held || self.has(MoneyFix::GuardEveryMarket), self.switches);
         self.change(id, |market| {
             market.prices.votes.retain(|it| it.oracle != vote.oracle);
             market.prices.votes.push(vote);
-            if let Some(median) = market.median(majority, clock.now()) {
-                market.offer(median, is_held, clock.now());
-            }
+            market.follow_votes(majority, is_guarded, switches, clock.now());
         });
         Ok(())
     }
 
-    /// Among the markets that need prices: in how many the oracle is silent, and in how many it is far from the median.
+    /// Among the markets that need prices: in how many the oracle is silent, and in how many it is far from the others.
     pub fn faults_of(&self, oracle: SenderId, now: UnixMillis) -> (u16, u16) {
         let (mut silent, mut far) = (0, 0);
         for market in self.iter().filter(|it| !it.halted && !it.delisted) {
-            let median = market.prices.pending().unwrap_or(market.mark);
             match market.vote_of(oracle).filter(|it| now.saturating_sub(it.ran) <= ORACLE_SILENT_MS) {
                 None => silent += 1,
-                Some(vote) => far += u16::from(!market.is_near(vote.price, median)),
+                Some(vote) => far += u16::from(!market.is_in_step(vote.price)),
             }
         }
         (silent, far)

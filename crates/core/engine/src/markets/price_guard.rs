@@ -136,9 +136,24 @@ impl Market {
         u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()
     }
 
-    pub(super) fn offer(&mut self, Reading { price, as_of }: Reading, is_held: bool, now: UnixMillis) {
+    /// Whether one oracle's price is near the others', give or take the last second's move, since each reads at its own moment.
+    pub(super) fn is_in_step(&self, price: Price) -> bool {
+        let newest = self.prices.pending.unwrap_or(self.mark);
+        let lately = self.prices.replaced.iter().map(|it| it.prices).fold(Range::at(newest), Range::join);
+        let moved = lately.high.0 - lately.low.0;
+        let nearest = newest.0.clamp(price.0.saturating_sub(moved), price.0.saturating_add(moved));
+        self.is_near(Price(nearest), newest)
+    }
+
+    /// The oracles no longer agree on any move. That makes the mark no fresher.
+    pub(super) fn withdraw_pending(&mut self, as_of: Moment, now: UnixMillis) {
+        self.prices.replace(self.mark, self.mark, Moment { ran: now, ..as_of });
+        self.prices.pending = None;
+    }
+
+    pub(super) fn offer(&mut self, Reading { price, as_of }: Reading, is_guarded: bool, now: UnixMillis) {
         self.prices.heard_at = as_of.ran;
-        if !is_held {
+        if !is_guarded {
             self.prices.replaced.clear();
             return self.set_mark(price, now);
         }

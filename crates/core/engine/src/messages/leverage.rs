@@ -1,5 +1,6 @@
 //! An account's leverage in a market, and the margin of its isolated positions.
 
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::margin::{LeverageChoice, MarginMove};
 use tidewater_types::{AccountId, Key, MarketId, Money, Rejection, SenderId};
 
@@ -7,13 +8,19 @@ use crate::Engine;
 use crate::scope::Scope;
 
 impl Engine {
-    /// Whoever may place an order there, which an agent with a limit of 0 may not.
-    fn check_trader(&self, sender: SenderId, account: AccountId, market: MarketId) -> Result<(), Rejection> {
+    /// Whoever may place an order there, which an agent with a limit of 0 may not. Returns its limits on the value of an
+    /// order and of the position.
+    fn check_trader(
+        &self,
+        sender: SenderId,
+        account: AccountId,
+        market: MarketId,
+    ) -> Result<[i128; 2], Rejection> {
         let limits = self.access.authorise(&self.accounts, sender, account, market)?;
         self.markets.get(market)?;
-        let only_reads =
-            limits.is_some_and(|it| [it.max_order_value, it.max_position_value].contains(&Some(Money(0))));
-        if only_reads { Err(Rejection::GrantLimit) } else { Ok(()) }
+        let most = limits.map_or([None; 2], |it| [it.max_order_value, it.max_position_value]);
+        let most = most.map(|value| value.map_or(i128::MAX, |it| it.0));
+        if most.contains(&0) { Err(Rejection::GrantLimit) } else { Ok(most) }
     }
 
     /// Bots repeat their choice before each order, so that succeeds whatever the account holds.
@@ -47,17 +54,24 @@ impl Engine {
         Ok(())
     }
 
-    /// Either way it may take what a withdrawal from that pool could.
+    /// Either way it may take what a withdrawal from that pool could. An agent's limits bound the move and the margin, as
+    /// they do an order and the position.
     pub(crate) fn check_margin_move(
         &mut self,
         sender: SenderId,
         MarginMove { account, market, amount: Money(amount) }: MarginMove,
     ) -> Result<(), Rejection> {
-        self.check_trader(sender, account, market)?;
+        let [most_moved, most_held] = self.check_trader(sender, account, market)?;
         self.controls.check_open()?;
         let position = self.accounts.position_in(account, market);
         if !position.is_isolated || position.lots == 0 {
             return Err(Rejection::NotIsolated);
+        }
+        let greater_margin = self.accounts.funds(position.pool()).saturating_add(amount.max(0));
+        if self.block.has(MoneyFix::GrantBoundsMargin)
+            && (amount.saturating_abs() > most_moved || greater_margin > most_held)
+        {
+            return Err(Rejection::GrantLimit);
         }
         self.check_free(
             if amount > 0 { account.into() } else { position.pool() },

@@ -45,6 +45,7 @@ impl Engine {
         self.markets.listed(*market)?.check_tiers(tiers)?;
         self.controls.decide(Setting::Tiers(*market), key, &self.clock)?;
         self.markets.set_tiers(*market, tiers);
+        self.accounts.ease_tiers(&self.markets, *market);
         Ok(())
     }
 

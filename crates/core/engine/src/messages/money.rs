@@ -43,11 +43,16 @@ impl Engine {
         amount: Money,
     ) -> Result<(), Rejection> {
         self.accounts.check_owner(sender, account)?;
-        self.access.check_unfrozen(account)?;
-        self.controls.check_open()?;
+        self.check_exit(account)?;
         self.check_free(account, amount)?;
         self.ledger().withdraw(account, amount);
         Ok(())
+    }
+
+    /// Whether the operator and the venue let any money leave the account.
+    pub(crate) fn check_exit(&self, account: AccountId) -> Result<(), Rejection> {
+        self.access.check_unfrozen(account)?;
+        self.controls.check_open()
     }
 
     pub(super) fn check_opening(&self, deposit: Money) -> Result<(), Rejection> {
@@ -68,25 +73,16 @@ impl Engine {
     }
 
     /// Whether the pool can spare this much, once it has paid its funding.
-    ///
-    /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
     pub(super) fn check_free(&mut self, pool: impl Into<Pool>, amount: Money) -> Result<(), Rejection> {
         let pool @ Pool { account, .. } = pool.into();
         in_range(amount.0 > 0)?;
-        if self
-            .accounts
-            .positions_in(pool)
-            .any(|(_, position)| self.markets[position.market].is_stale(self.clock.now()))
-        {
-            return Err(Rejection::StaleOracle);
-        }
+        let wanted = self.accounts.spare(&self.markets, pool, amount.0)?;
         self.ledger().pay_all_funding(pool);
         let most = loop {
             let free = self.accounts.standing(&self.markets, pool).free();
-            let held = self.accounts.spendable(pool).min(self.accounts.treasury().deposits());
             // Overdue timers are fired only if their orders' margin is in the way.
-            if free >= amount.0.min(held) || !self.trading().fire_overdue_in(Scope::of_account(account)) {
-                break free.min(held);
+            if free >= wanted || !self.trading().fire_overdue_in(Scope::of_account(account)) {
+                break free.min(wanted);
             }
         };
         if amount.0 > most {

@@ -321,7 +321,7 @@ fn funding_after(venue: &mut Venue, long: Trader, cents: u32, seconds: u64) -> i
 #[test]
 fn funding_is_exact_on_a_small_lot() {
     let (mut venue, ann, bob) = pair(100_000);
-    venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(1))]));
+    venue.move_marks(&[(A, 1)]);
     venue.send(bob.0, Action::Place(post_only(bob.1, Sell, 1_000_001, 1)));
     venue.run(ann.0, Action::Place(order(ann.1, Buy, 1_000_001, 1)));
     // A lot of 0.01 owes an eighth of a millionth.

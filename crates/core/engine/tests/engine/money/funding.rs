@@ -46,3 +46,19 @@ fn equity_that_is_owed_as_funding_cannot_be_given_away() {
         assert!(venue.lots(ann, A) == 100 && venue.account(ann).equity.0 > 0);
     }
 }
+
+#[test]
+fn the_view_counts_funding_from_when_its_rate_is_set() {
+    let mut venue = Venue::new();
+    (0..3 * FUNDING_STEPS_PER_BLOCK).for_each(|_| _ = venue.open(0));
+    let [ann, bob] = [RICH; 2].map(|deposit| venue.open(deposit));
+    venue.trade(A, ann, bob, 8_000);
+    sample(&mut venue, 719);
+    let before = venue.account(ann);
+    sample(&mut venue, 1);
+    let view = venue.engine.margin_view(ann.1);
+    assert_eq!((view.balance, view.equity.0), (before.balance, before.equity.0 - 10 * DOLLAR));
+    for (amount, effect) in [(view.withdrawable, Effect::Done), (Money(1), Effect::Rejected(Rejection::Margin))] {
+        assert_eq!(venue.run(ann.0, Action::Withdraw { account: ann.1, amount }), effect);
+    }
+}

@@ -73,7 +73,7 @@ fn one_of_three_moves_nothing_and_the_market_is_stale_30_s_after_the_others_stop
         assert_eq!((second(&mut venue, &[(a, 10_010)]), is_stale(&venue)), (10_000, elapsed_s > 30));
     }
     assert_eq!((second(&mut venue, &[(b, 5_000)]), is_stale(&venue)), (10_000, true));
-    assert_eq!((second(&mut venue, &[(b, 10_020)]), is_stale(&venue)), (10_015, false));
+    assert_eq!((second(&mut venue, &[(b, 10_020)]), is_stale(&venue)), (10_010, false));
 }
 
 #[test]

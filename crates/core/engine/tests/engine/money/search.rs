@@ -82,8 +82,8 @@ impl Search {
         gang.push((gang[0].0, AccountId(2 + gang.len() as u32)));
         venue.deposits += STAKE;
         venue.fund_insurance(*[0, 1_000_000 * DOLLAR].choose(&mut rng).unwrap());
-        let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), Price(price)));
-        venue.run(SenderId::ORACLE, Action::Prices(first.collect()));
+        let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), price));
+        venue.move_marks(&Vec::from_iter(first));
         gang.shuffle(&mut rng);
         let more = (0..2).filter(|_| seed % 7 == 6).map(|_| venue.add_oracle());
         let oracles = [SenderId::ORACLE].into_iter().chain(more).collect();
@@ -159,10 +159,11 @@ impl Search {
     /// The saver could withdraw all of its deposit, even after everyone else had withdrawn all that they may.
     fn check_savings(&self) -> Verdict {
         let may_take = |&(_, account): &Trader| {
-            // Funding that is due first fills any shortfall, which `withdrawable` shows as 0.
+            // A stop or a stale market only puts a withdrawal off, so this counts what `withdrawable` then leaves out.
             let view = self.venue.engine.margin_view(account);
-            let spare = view.withdrawable.0.min(view.equity.0 - view.initial_margin.0).min(view.balance.0);
-            (spare - self.watch.unbooked(account)).max(0)
+            let balance = self.watch.audit.accounts[account.0 as usize].0.0.min(view.balance.0);
+            let spare = (view.equity.0 - view.initial_margin.0).min(balance - self.watch.unbooked(account));
+            spare.max(view.withdrawable.0)
         };
         let others: i128 = self.gang.iter().chain([&self.outsider]).map(may_take).sum();
         let is_safe = may_take(&self.saver) == SAVINGS && self.venue.deposits - others >= SAVINGS;

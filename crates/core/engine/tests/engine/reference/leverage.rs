@@ -11,6 +11,7 @@ use tidewater_types::later::Delimited;
 use tidewater_types::margin::*;
 use tidewater_types::*;
 
+use super::risk::ceil;
 use super::trading::direction;
 use super::{Account, Exchange, ensure};
 
@@ -78,30 +79,67 @@ impl Exchange {
 
     fn leverage(&self, holder: AccountId, market: MarketId, size: i128) -> i128 {
         let chosen = self.choice(holder, market).0.map_or(UNLIMITED, i128::from);
-        chosen.min(self.tier(holder, market)).min(self.listed_tier(market, size))
+        chosen.min(self.listed_tier(market, size))
+    }
+
+    /// That at which an isolated position last brought its margin.
+    fn had_leverage(&self, holder: AccountId, market: MarketId) -> i128 {
+        self.leverage(holder, market, 0).min(self.tier(holder, market))
     }
 
     /// Whatever leverage was chosen.
     pub fn lot_initial(&self, holder: AccountId, market: MarketId) -> i128 {
         let listed = self.listed_tier(market, self.size(holder, market));
-        self.market(market).initial_at(listed.min(self.tier(holder, market)))
+        self.market(market).initial_at(listed)
     }
 
     pub fn lot_maintenance(&self, holder: AccountId, market: MarketId) -> i128 {
         self.market(market).maintenance_at(self.tier(holder, market))
     }
 
+    pub fn maintenance_in(&self, holder: AccountId, id: MarketId, price: i128) -> i128 {
+        let market = self.market(id);
+        self.size(holder, id).abs() * market.maintenance_of(price * market.tick(), self.tier(holder, id))
+    }
+
+    /// The value of its positions in stale markets.
+    fn stale_value(&self, account: AccountId) -> i128 {
+        let positions = self.account(account).positions.iter().map(|(&id, it)| (self.market(id), it.0));
+        positions.filter(|it| it.0.was_stale && !it.0.delisted).map(|it| it.1.abs() * it.0.lot()).sum()
+    }
+
+    /// How many ticks a closing order may lose, whatever stale markets its account is in.
+    fn thrift(&self, id: MarketId) -> i128 {
+        ceil(self.market(id).maintenance_at(UNLIMITED), 2 * self.market(id).tick())
+    }
+
+    /// What the account lacks for its initial margin, with this order open and after this loss.
+    fn lacks_with(&self, order: Order, loss: i128) -> i128 {
+        let Order { account, market, side, size, .. } = order;
+        let added = self.initial_with(account, market, direction(side) * i128::from(size.0))
+            - self.initial_in(account, market);
+        self.initial(account) + added - (self.equity(account) - loss)
+    }
+
     pub fn initial_in(&self, whose: AccountId, market: MarketId) -> i128 {
+        self.initial_with(whose, market, 0)
+    }
+
+    /// With one more order, which would have `bought` so much.
+    fn initial_with(&self, whose: AccountId, market: MarketId, bought: i128) -> i128 {
         let (account, terms) = (parent(whose), self.market(market));
         let holder = self.holder(account, market);
         let size = self.size(holder, market);
         let each = |size| terms.initial_at(self.leverage(holder, market, size));
-        let long = size + self.open_size(account, market, Side::Buy);
-        let short = size - self.open_size(account, market, Side::Sell);
+        let long = size + self.open_size(account, market, Side::Buy) + bought.max(0);
+        let short = size - self.open_size(account, market, Side::Sell) + bought.min(0);
         let (worst, opening) = (long.abs().max(short.abs()), (long - size.max(0)).max(size.min(0) - short));
         match (whose == account, whose == holder) {
             (true, true) => worst * each(worst),
-            (true, false) if opening > 0 => (size.abs() + opening) * each(worst) - size.abs() * each(0),
+            (true, false) if opening > 0 => {
+                (size.abs() + opening) * each(worst)
+                    - size.abs() * terms.initial_at(self.had_leverage(holder, market))
+            }
             (false, true) => size.abs() * each(size),
             _ => 0,
         }
@@ -124,6 +162,10 @@ impl Exchange {
         ensure(tiers.len() <= 16, BadTiers)?;
         self.decide(format!("tiers {market}"), key)?;
         self.leverages.tiers.insert(market, tiers);
+        for holder in self.account_ids() {
+            let listed = self.listed_tier(market, self.size(holder, market));
+            self.leverages.held.insert((holder, market), self.tier(holder, market).max(listed));
+        }
         Ok(())
     }
 
@@ -152,9 +194,6 @@ impl Exchange {
 
         let mut new = self.clone();
         new.leverages.choices.insert((account, market), (leverage, isolated, newest));
-        new.leverages
-            .held
-            .insert((holder, market), self.tier(holder, market).max(self.listed_tier(market, size)));
         let empty = Account { balance: 0, positions: BTreeMap::new(), ..self.account(account).clone() };
         match isolated {
             true => _ = new.leverages.pockets.entry(pocket(account, market)).or_insert(empty),
@@ -174,6 +213,13 @@ impl Exchange {
         self.check_open()?;
         let holder = self.holder(account, market);
         ensure(holder != account && self.size(holder, market) != 0, NotIsolated)?;
+        let limits = self.limits.get(&(account, sender)).copied().unwrap_or_default();
+        let margins = [0, amount].map(|it| self.account(holder).balance.saturating_add(it));
+        ensure(limits.max_order_value.is_none_or(|most| amount.saturating_abs() <= most.0), GrantLimit)?;
+        ensure(
+            limits.max_position_value.is_none_or(|most| margins.iter().all(|&it| it <= most.0)),
+            GrantLimit,
+        )?;
         self.check_spare(if amount > 0 { account } else { holder }, amount.saturating_abs())?;
         self.fund_pocket(holder, amount);
         Ok(())
@@ -225,7 +271,7 @@ impl Exchange {
     }
 
     pub fn earlier(&self, holder: AccountId, market: MarketId) -> Earlier {
-        let (size, leverage) = (self.size(holder, market), self.leverage(holder, market, 0));
+        let (size, leverage) = (self.size(holder, market), self.had_leverage(holder, market));
         Earlier { size, balance: self.account(holder).balance, equity: self.equity(holder), leverage }
     }
 
@@ -235,11 +281,7 @@ impl Exchange {
         let (size, held) = (self.size(holder, market), self.tier(holder, market));
         let kept = if size * was.size > 0 { size.abs().min(was.size.abs()) } else { 0 };
         let (opened, listed) = (size.abs() - kept, self.listed_tier(market, size));
-        let tier = match (kept, opened) {
-            (0, _) => listed,
-            (_, 0) => held.max(listed),
-            _ => held.min(listed),
-        };
+        let tier = if opened > 0 { listed } else { held.max(listed) };
         self.leverages.held.insert((holder, market), tier);
 
         let (terms, balance) = (self.market(market), self.account(holder).balance);
@@ -248,7 +290,7 @@ impl Exchange {
         } else if opened > 0 {
             let cost =
                 size.signum() * opened * (i128::from(fill.price.0) - terms.mark) * terms.tick() + party.fee.0;
-            let more = size.abs() * terms.initial_at(self.leverage(holder, market, 0))
+            let more = size.abs() * terms.initial_at(self.leverage(holder, market, size))
                 - kept * terms.initial_at(was.leverage);
             let stays = if kept > 0 { was.balance } else { 0 };
             more + cost.max(0) - (balance + party.fee.0 - stays)
@@ -282,9 +324,9 @@ impl Exchange {
 
     fn lacks_to_grow(&self, holder: AccountId, market: MarketId, by: i128) -> i128 {
         let size = self.size(holder, market).abs();
-        let reached = self.listed_tier(market, size + by).min(self.tier(holder, market));
-        size * self.market(market).maintenance_at(reached.max(self.leverage(holder, market, 0)))
-            - self.equity(holder)
+        let reached = self.listed_tier(market, size + by);
+        let had = self.had_leverage(holder, market).min(self.market(market).spec.max_leverage.into());
+        size * self.market(market).maintenance_at(reached.max(had)) - self.equity(holder)
     }
 
     /// The limit of an order that would close an isolated position, as near the mark as its margin needs.
@@ -293,8 +335,18 @@ impl Exchange {
         let size = (-sign * self.size(holder, order.market)).min(order.size.0.into());
         let (mark, rests) =
             (self.market(order.market).mark, matches!(order.time_in_force, GoodTillCancelled | PostOnly));
-        if holder == order.account || size <= 0 || rests || sign * (limit - mark) <= 0 {
+        if size <= 0 || rests || sign * (limit - mark) <= 0 {
             return limit;
+        }
+        if holder == order.account {
+            let (closing, stale) = (Order { size: Size(size as u32), ..*order }, self.stale_value(holder));
+            let is_free =
+                stale == 0 || self.lacks_with(closing, self.losses(order, limit, size)[0]) + stale <= 0;
+            return if is_free {
+                limit
+            } else {
+                mark + sign * self.thrift(order.market).min(sign * (limit - mark))
+            };
         }
         (0..32).rev().fold(mark, |afforded, bit| {
             let further = afforded + (sign << bit);
@@ -307,12 +359,7 @@ impl Exchange {
     }
 
     /// The order has the size that it may trade, and is not yet open.
-    pub fn check_margin(
-        &mut self,
-        name: block::OrderRef,
-        order: Order,
-        limit: i128,
-    ) -> Result<(), Rejection> {
+    pub fn check_margin(&mut self, order: Order, limit: i128) -> Result<(), Rejection> {
         let (Order { account, market, side, .. }, size) = (order, i128::from(order.size.0));
         let holder = self.holder(account, market);
         let against = -direction(side) * self.size(holder, market);
@@ -332,10 +379,13 @@ impl Exchange {
             loss = self.losses(&order, limit, size - closed)[1]
                 + self.fee(market, limit, size - closed, ppm.max(0));
         }
-        self.open.push(super::Open { name, order });
-        self.lacking = self.initial(account) - (self.equity(account) - loss);
-        self.open.pop();
-        ensure(self.lacking <= 0 || only_closes && self.lacks_to_close(&order, limit, size) <= 0, Margin)
+        self.lacking = self.lacks_with(order, loss);
+        ensure(self.lacking <= 0 || only_closes && self.lacks_to_close(&order, limit, size) <= 0, Margin)?;
+        let (stale, lost) = (self.stale_value(account), direction(side) * (limit - self.market(market).mark));
+        ensure(
+            stale == 0 || self.lacking + stale <= 0 || only_closes && lost <= self.thrift(market),
+            StaleOracle,
+        )
     }
 
     /// Whether the fill that has turned `before` into this was safe for its maker.
@@ -349,9 +399,12 @@ impl Exchange {
             && before
                 .share(holder, market, size)
                 .is_some_and(|[now, then]| before.equity(holder) - left <= now.min(then));
+        let stale = self.stale_value(account);
         if holder == account {
-            let has_margin = left + fill.maker.fee.0.max(0) >= self.position_margin(account);
-            return is_fair
+            let lost = direction(fill.taker_side) * (self.market(market).mark - i128::from(fill.price.0));
+            let kept = if size <= against && lost <= self.thrift(market) { 0 } else { stale };
+            let has_margin = left + fill.maker.fee.0.max(0) >= self.position_margin(account) + kept;
+            return is_fair && kept == 0
                 || has_margin && self.slack(account) >= 0 && self.firm_equity(account, |_| true) >= 0;
         }
         let pocket_can_pay = match against {
@@ -363,7 +416,7 @@ impl Exchange {
             }
             _ => is_fair || left >= self.position_margin(holder),
         };
-        pocket_can_pay && (moved <= 0 || self.equity(account) >= self.position_margin(account))
+        pocket_can_pay && (moved <= 0 || self.equity(account) >= self.position_margin(account) + stale)
     }
 
     /// It has no liquidation prices.
@@ -381,21 +434,21 @@ impl Exchange {
                 liquidation_price: None,
                 leverage: terms.spec.max_leverage.min(limit as u16),
                 initial_margin: Money(size.abs() * terms.initial_at(limit)),
-                maintenance_margin: Money(size.abs() * self.lot_maintenance(holder, market)),
+                maintenance_margin: Money(self.maintenance_in(holder, market, terms.mark)),
                 isolated_margin: isolated.then(|| Money(self.account(holder).balance)),
             })
         };
         let (equity, balance) = (self.equity(account), self.whole_balance(account));
+        let is_barred = self.check_open().is_err() || self.stale_value(account) > 0;
+        let spare = (equity - self.initial(account)).min(self.account(account).balance);
         MarginView {
             account,
             height,
             balance: Money(balance),
             equity: Money(equity),
             initial_margin: Money(self.initial(account)),
-            maintenance_margin: Money(self.maintenance(account) + equity - self.worst_equity(account)),
-            withdrawable: Money(
-                (equity - self.initial(account)).min(self.account(account).balance).min(balance).max(0),
-            ),
+            maintenance_margin: Money(self.worst_maintenance(account) + equity - self.worst_equity(account)),
+            withdrawable: Money(if is_barred { 0 } else { spare.min(balance).min(self.deposits).max(0) }),
             positions: self.market_ids().into_iter().filter_map(position).collect(),
         }
     }

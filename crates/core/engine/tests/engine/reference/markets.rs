@@ -10,7 +10,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::oracles::{Votes, median};
+use super::oracles::{Votes, agreed};
 use super::risk::ceil;
 use super::trading::direction;
 use super::{Exchange, ensure};
@@ -29,6 +29,8 @@ pub struct Market {
     pub settled: i128,
     pub is_unsettled: bool,
     pub is_frozen: bool,
+    /// At the last seal.
+    pub was_stale: bool,
     pub halted: bool,
     pub delisted: bool,
     pause: Pause,
@@ -83,6 +85,7 @@ impl Market {
             settled: 0,
             is_unsettled: false,
             is_frozen: false,
+            was_stale: false,
             halted: false,
             delisted: false,
             pause: Pause::default(),
@@ -106,11 +109,12 @@ impl Market {
         self.pending = None;
     }
 
-    fn hear(&mut self, price: i128, now: u64, made: u64) {
+    fn hear(&mut self, price: Option<i128>, now: u64, made: u64) {
         let last_in_slot = |at: u64| self.earlier.iter().rfind(|it| it.2 / 100 == at / 100).unwrap();
         let is_recent = |last: &(_, _, u64, u64)| now - last.2 < 1_000 || made < last.3 + 1_000;
         self.earlier = self.earlier.iter().copied().filter(|it| is_recent(last_in_slot(it.2))).collect();
-        self.earlier.push((self.pending.unwrap_or(self.mark), self.mark, now, made));
+        self.earlier.push((self.pending.take().unwrap_or(self.mark), self.mark, now, made));
+        let Some(price) = price else { return };
         let moves =
             Vec::from_iter(self.earlier.iter().map(|it| it.0).chain([price]).map(|it| it - self.mark));
         if moves.iter().all(|it| it * moves[0] > 0) {
@@ -286,7 +290,7 @@ impl Exchange {
         block::OrderRef { sender, key }: block::OrderRef,
     ) -> Result<(), Rejection> {
         self.check_listed(id)?;
-        let (now, is_held) = (self.now, self.open_interest(id) > 0);
+        let now = self.now;
         let market = &mut self.markets[usize::from(id.0)];
         check_price(&market.spec, price)?;
         let newest = market.votes.get(&sender).map(|it| it.1).unwrap_or_default();
@@ -296,14 +300,11 @@ impl Exchange {
         }
         market.votes.insert(sender, (price.0.into(), key, now));
         self.oracles.insert(sender, true);
-        if let Some((price, ran, made)) = median(&market.votes, &self.oracles, market.leverage, now) {
-            market.heard_at = ran;
-            if is_held {
-                market.hear(price, now, made);
-            } else {
-                market.set_mark(price, now);
-                market.earlier.clear();
-            }
+        if let Some((price, ran, made)) =
+            agreed(&market.votes, &self.oracles, (market.mark, market.leverage), now)
+        {
+            market.heard_at = price.map_or(market.heard_at, |_| ran);
+            market.hear(price, now, made);
         }
         Ok(())
     }
@@ -333,6 +334,7 @@ impl Exchange {
     pub fn tend_markets(&mut self) {
         let now = self.now;
         for market in &mut self.markets {
+            market.was_stale = market.is_stale(now);
             market.replaced.retain(|&(_, at)| now < at.saturating_add(3_600_000));
             market.leverage =
                 market.replaced.iter().map(|it| it.0).fold(market.spec.max_leverage.into(), i128::max);

@@ -1,4 +1,4 @@
-//! The median of the oracles' prices.
+//! The price that most oracles have reached.
 
 use std::collections::BTreeMap;
 
@@ -7,13 +7,13 @@ use tidewater_types::{Key, SenderId};
 /// Each oracle's newest price, its key, and when it ran.
 pub type Votes = BTreeMap<SenderId, (i128, Key, u64)>;
 
-/// With the latest time since which a majority have run, and that since which a majority were made.
-pub fn median(
+/// The price, unless they are split. With the latest time since which a majority have run, and that since which a majority were made.
+pub fn agreed(
     votes: &Votes,
     oracles: &BTreeMap<SenderId, bool>,
-    leverage: i128,
+    (mark, leverage): (i128, i128),
     now: u64,
-) -> Option<(i128, u64, u64)> {
+) -> Option<(Option<i128>, u64, u64)> {
     let fresh = oracles.keys().filter_map(|it| votes.get(it)).filter(|it| now - it.2 <= 30_000);
     let electors = oracles.values().filter(|&&counts| counts).count();
     let latest = |times: Vec<u64>| {
@@ -26,10 +26,21 @@ pub fn median(
     let ran = latest(fresh.clone().map(|it| it.2).collect())?;
     let made = latest(fresh.clone().map(|it| it.1.created()).collect())?;
     let mut prices: Vec<i128> = fresh.map(|it| it.0).collect();
+    let reached = |sign: i128| {
+        let is_reached =
+            |it: &i128| 2 * prices.iter().filter(|&other| sign * other >= *it).count() > electors;
+        sign * prices.iter().map(|it| sign * it).filter(is_reached).max().unwrap()
+    };
+    let (up, down) = (reached(1), reached(-1));
     prices.sort();
     while prices.len() > 2 {
         prices = prices[1..prices.len() - 1].to_vec();
     }
-    let (low, high) = (prices[0], prices[prices.len() - 1]);
-    ((high - low) * 4 * leverage <= high).then_some(((low + high) / 2, ran, made))
+    let are_near = |low: i128, high: i128| (high - low) * 4 * leverage <= high;
+    let price = match () {
+        () if up > mark => Some(up),
+        () if down < mark => Some(down),
+        () => (are_near(up, prices[prices.len() - 1]) && are_near(prices[0], down)).then_some(mark),
+    };
+    Some((price, ran, made))
 }

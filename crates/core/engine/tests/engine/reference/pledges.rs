@@ -6,8 +6,8 @@ use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
 use tidewater_types::*;
 
-use super::Exchange;
 use super::risk::{BILLION, ceil, split};
+use super::{Exchange, Market};
 
 /// The debtor, the market, and the backer unless that is the cover.
 pub type Pledge = (AccountId, MarketId, Option<AccountId>);
@@ -48,6 +48,17 @@ impl Exchange {
 
     pub fn worst_equity(&self, account: AccountId) -> i128 {
         self.frozen_equity(account).min(self.equity(account))
+    }
+
+    /// What that must be, for the account to be sound both at the marks and with frozen markets at their settled values.
+    pub fn worst_maintenance(&self, account: AccountId) -> i128 {
+        let at = |price: fn(&Market) -> i128| -> i128 {
+            let markets = self.account(account).positions.keys();
+            markets.map(|&id| self.maintenance_in(account, id, price(self.market(id)))).sum()
+        };
+        let slack = (self.equity(account) - at(|it| it.mark))
+            .min(self.frozen_equity(account) - at(Market::firm_price));
+        self.worst_equity(account) - slack
     }
 
     /// One that can pay its losses in the open markets is only closed there.

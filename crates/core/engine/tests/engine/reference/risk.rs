@@ -30,6 +30,11 @@ pub fn split(amount: i128, own: i128, all: i128) -> i128 {
     ceil(amount.max(0) * ceil(own * 1_000_000, all.max(1)), 1_000_000).min(own)
 }
 
+/// `equity` in millionths of `maintenance`.
+fn ratio(equity: i128, maintenance: i128) -> i128 {
+    floor(equity * 1_000_000, maintenance.max(1)).clamp(i32::MIN.into(), i32::MAX.into())
+}
+
 impl Market {
     pub fn tick(&self) -> i128 {
         i128::from(self.spec.tick_micros) * i128::from(self.spec.lot_micros) / 1_000_000
@@ -50,7 +55,11 @@ impl Market {
     }
 
     pub fn maintenance_at(&self, leverage: i128) -> i128 {
-        ceil(self.margined_lot(), 2 * self.leverage.min(leverage))
+        self.maintenance_of(self.margined_lot(), leverage)
+    }
+
+    pub fn maintenance_of(&self, lot: i128, leverage: i128) -> i128 {
+        if self.delisted { 0 } else { ceil(lot, 2 * self.leverage.min(leverage)) }
     }
 
     pub fn initial_at(&self, leverage: i128) -> i128 {
@@ -214,15 +223,15 @@ impl Exchange {
         }
     }
 
-    /// `equity` in millionths of maintenance margin.
-    fn ratio(&self, account: AccountId, equity: i128) -> i128 {
-        floor(equity * 1_000_000, self.maintenance(account).max(1)).max(i32::MIN.into())
-    }
-
     /// The most that closing `size` lots may lose, if the account is short of initial margin: by the marks, and by the pending
     /// prices.
     pub fn share(&self, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
-        self.share_of(self.firm_equity(account, |other| other != market), account, market, size)
+        self.share_of(
+            [self.firm_equity(account, |other| other != market), self.maintenance(account)],
+            account,
+            market,
+            size,
+        )
     }
 
     fn pending_gain(&self, account: AccountId, is_ignored: impl Fn(&Market) -> bool) -> i128 {
@@ -233,12 +242,18 @@ impl Exchange {
         self.market_ids().into_iter().map(gain).sum()
     }
 
-    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<[i128; 2]> {
+    fn share_of(
+        &self,
+        [equity, maintenance]: [i128; 2],
+        account: AccountId,
+        market: MarketId,
+        size: i128,
+    ) -> Option<[i128; 2]> {
         let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
         let released = size * self.lot_maintenance(account, market);
-        let share = |equity| released * self.ratio(account, equity).min(2_000_000) / 1_000_000;
+        let share = |equity| released * ratio(equity, maintenance).min(2_000_000) / 1_000_000;
         let then = equity + self.pending_gain(account, |it| it.is_frozen);
-        let spare = share(then).max(then - self.maintenance(account) + released).max(0);
+        let spare = share(then).max(then - maintenance + released).max(0);
         let forgone = self.size(account, market).signum() * size * self.market(market).pending_move();
         Some([share(equity), spare - forgone])
     }
@@ -309,7 +324,11 @@ impl Exchange {
         }
         accounts.sort_by_key(|&account| {
             let equity = self.worst_equity(account);
-            (equity >= 0, equity < 0 && self.has_doubt(account), self.ratio(account, equity))
+            (
+                equity >= 0,
+                equity < 0 && self.has_doubt(account),
+                ratio(equity, self.worst_maintenance(account)),
+            )
         });
         while !accounts.is_empty() {
             accounts = accounts
@@ -351,7 +370,7 @@ impl Exchange {
         let mut markets: Vec<MarketId> = self.account(account).positions.keys().copied().collect();
         let is_flat = markets.is_empty();
         markets.retain(|&market| self.liquidates_in(market));
-        if self.worst_equity(account) >= self.maintenance(account) || markets.is_empty() && !is_flat {
+        if self.worst_equity(account) >= self.worst_maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
         self.sweep_holder(account);
@@ -420,12 +439,12 @@ impl Exchange {
     }
 
     fn reduce(&mut self, account: AccountId, market: MarketId) {
-        let equity = self.worst_equity(account);
-        if equity < self.maintenance(account)
+        let (equity, needed) = (self.worst_equity(account), self.worst_maintenance(account));
+        if equity < needed
             && !self.is_winner(account, market)
             && let (firm, size) = (equity - self.doubt(account, |_| true), self.size(account, market).abs())
-            && let Some([share, _]) = self.share_of(firm, account, market, 1)
-            && let Some([_, most]) = self.share_of(firm, account, market, size)
+            && let Some([share, _]) = self.share_of([firm, needed], account, market, 1)
+            && let Some([_, most]) = self.share_of([firm, needed], account, market, size)
         {
             let (share, maintenance) = (share.min(floor(most, size)), self.lot_maintenance(account, market));
             let (filled, gain) = self.offer(account, market, 0, share);

@@ -137,7 +137,7 @@ impl Exchange {
 
         self.check_grant(name.sender, &order, limit)?;
 
-        self.check_margin(name, order, limit)?;
+        self.check_margin(order, limit)?;
 
         let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
         let paid_for = self.cut_at.get(&name).and_then(|cost| match time_in_force {

@@ -159,7 +159,7 @@ impl Reference {
             equity: Money(exchange.equity(id) + isolated),
             initial_margin: Money(exchange.initial(id) + isolated),
             maintenance_margin: Money(
-                exchange.maintenance(id) + exchange.equity(id) - exchange.worst_equity(id) + isolated,
+                exchange.worst_maintenance(id) + exchange.equity(id) - exchange.worst_equity(id) + isolated,
             ),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
