@@ -38,11 +38,13 @@
 | A tier that had been removed liquidated a sound account | [removed-tier-liquidates](removed-tier-liquidates.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |
 | A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
+| The fund paid a millionth in a market that had no cover | [rounding-became-cover](rounding-became-cover.md) |
 | A slip of 0.3 s took 44% of a maker's deposit, in a market with no positions | [slip-in-a-market-with-no-positions](slip-in-a-market-with-no-positions.md) |
 | A slow fall in a halt used up the pledges with 3,000 bankrupt accounts | [slow-fall-uses-up-the-pledges](slow-fall-uses-up-the-pledges.md) |
 | Two accounts worth 53 stopped opening trades in an open market, for as long as another was halted | [small-account-freezes-open-markets](small-account-freezes-open-markets.md) |
 | An agent that might hold 200 moved 95,000 of margin | [small-agent-moves-all-margin](small-agent-moves-all-margin.md) |
 | A small deficit went back and forth between two hedged accounts, and held their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
+| A payment of 4 erased 19,900 of a market's cover | [small-payment-erases-the-cover](small-payment-erases-the-cover.md) |
 | Ten small prices in 5 ms moved the mark by 11%, and liquidated a sound account | [small-steps-pass-the-price-guard](small-steps-pass-the-price-guard.md) |
 | A transfer that added margin ran after the liquidation that it was to prevent | [top-up-ran-after-liquidation](top-up-ran-after-liquidation.md) |
 | While its market was stale, a loser moved its money out by trades | [trades-pass-the-stale-guard](trades-pass-the-stale-guard.md) |

@@ -2,6 +2,7 @@
 
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Fill, Party};
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, Money};
 
 use super::Accounts;
@@ -54,6 +55,12 @@ impl Ledger<'_> {
             moved.map(|moved| (account, moved))
         });
         moves.into_iter().flatten().for_each(|(account, moved)| self.record_margin(account, market, moved));
-        self.accounts.treasury.earn_fees(market, fill.maker.fee.0 + fill.taker.fee.0);
+        let fees = fill.maker.fee.0 + fill.taker.fee.0;
+        // A forced fill's are only rounding, which the next may take back.
+        if fill.maker.order.is_none() && self.block.has(MoneyFix::RoundingIsNoCover) {
+            self.accounts.treasury.add_to_fees(fees);
+        } else {
+            self.accounts.treasury.earn_fees(market, fees);
+        }
     }
 }

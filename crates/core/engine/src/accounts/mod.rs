@@ -102,7 +102,7 @@ impl Index<AccountId> for Accounts {
 
 impl Accounts {
     pub fn sections(&mut self, visit: &mut Visit) {
-        visit("treasury", &mut Whole(&mut self.treasury));
+        self.treasury.sections(visit);
         visit("collection", &mut Whole(&mut self.collection));
         visit("accounts", &mut self.accounts);
         visit("positions", &mut self.positions);

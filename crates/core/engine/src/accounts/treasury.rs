@@ -4,16 +4,20 @@
 //! does. So a market's *cover* is only what its own traders have paid in fees and penalties, unless the
 //! operator sets more.
 
+use std::collections::BTreeMap;
+use std::mem;
 use std::ops::{Index, IndexMut};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::{Cause, Transfer};
 use tidewater_types::block::Record;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Money, Rejection};
 
 use super::ledger::Ledger;
 use super::pool::Pool;
 use crate::limits::{FUND_PARTS, MAX_DEPOSITS, in_range};
+use crate::store::{Visit, Whole};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Treasury {
@@ -23,6 +27,9 @@ pub struct Treasury {
     /// How many there have been.
     withdrawals: u64,
     cover: Cover,
+    /// What markets had beyond their part of the fund when they drew on it. None is 0.
+    #[borsh(skip)]
+    cut_covers: BTreeMap<MarketId, i128>,
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -47,6 +54,13 @@ impl IndexMut<MarketId> for Cover {
 }
 
 impl Treasury {
+    pub(super) fn sections(&mut self, visit: &mut Visit) {
+        let mut cut_covers = mem::take(&mut self.cut_covers);
+        visit("treasury", &mut Whole(self));
+        visit("cut_covers", &mut Whole(&mut cut_covers));
+        self.cut_covers = cut_covers;
+    }
+
     pub(super) fn add_market(&mut self) {
         self.cover.markets.push(0);
     }
@@ -107,6 +121,12 @@ impl Treasury {
     fn add_to_fund(&mut self, amount: i128) {
         self.insurance += amount;
         self.cover.reserve += amount / FUND_PARTS;
+        self.cut_covers.retain(|&market, cut| {
+            let returned = (amount / FUND_PARTS).clamp(0, *cut);
+            self.cover[market] += returned;
+            *cut -= returned;
+            *cut > 0
+        });
     }
 
     /// The most that the fund would pay now towards the market's deficits.
@@ -116,6 +136,7 @@ impl Treasury {
 
     pub fn set_cover(&mut self, market: MarketId, cover: Money) {
         self.cover[market] = cover.0;
+        self.cut_covers.remove(&market);
     }
 }
 
@@ -152,11 +173,16 @@ impl Ledger<'_> {
 
     /// Pays what the market's cover allows of `deficit`, and returns that.
     pub fn draw_cover(&mut self, pool: Pool, market: MarketId, deficit: i128) -> i128 {
-        let paid = deficit.min(self.accounts.treasury.cover(market));
+        let treasury = &mut self.accounts.treasury;
+        let available = treasury.cover(market);
+        let paid = deficit.min(available);
         if paid > 0 {
             // Cut to what was available, or else each payment would find a new part of the fund.
-            self.accounts.treasury.cover[market] = self.accounts.treasury.cover(market) - paid;
-            self.accounts.treasury.insurance -= paid;
+            let cut = mem::replace(&mut treasury.cover[market], available - paid) - available;
+            if cut > 0 && self.block.has(MoneyFix::CoverReturns) {
+                *treasury.cut_covers.entry(market).or_default() += cut;
+            }
+            treasury.insurance -= paid;
             self.book_insurance(pool, paid, Cause::Insurance);
         }
         paid

@@ -2,6 +2,8 @@
 
 fixes! {
     MoneyFix:
+    /// Cover that was cut to a quarter of the fund returns as the fund grows.
+    CoverReturns,
     /// A position with a final price needs no maintenance margin.
     DelistedNeedsNoMargin,
     /// A grant's limits bound the margin that its agent moves.
@@ -12,6 +14,8 @@ fixes! {
     GuardEveryMarket,
     /// The mark moves exactly as far as most of all oracles agree.
     MarkByMajority,
+    /// What rounding leaves of a forced fill adds nothing to its market's cover.
+    RoundingIsNoCover,
     /// In a halt, equity is set against the maintenance margin at the same prices.
     SoundAtBothPrices,
     /// No trade spends what a position in a stale market may have lost.

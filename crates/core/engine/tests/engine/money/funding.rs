@@ -58,7 +58,9 @@ fn the_view_counts_funding_from_when_its_rate_is_set() {
     sample(&mut venue, 1);
     let view = venue.engine.margin_view(ann.1);
     assert_eq!((view.balance, view.equity.0), (before.balance, before.equity.0 - 10 * DOLLAR));
-    for (amount, effect) in [(view.withdrawable, Effect::Done), (Money(1), Effect::Rejected(Rejection::Margin))] {
+    for (amount, effect) in
+        [(view.withdrawable, Effect::Done), (Money(1), Effect::Rejected(Rejection::Margin))]
+    {
         assert_eq!(venue.run(ann.0, Action::Withdraw { account: ann.1, amount }), effect);
     }
 }

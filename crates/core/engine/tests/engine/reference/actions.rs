@@ -307,7 +307,7 @@ impl Exchange {
             }
             Operation::FundInsurance { amount } => {
                 self.insurance += self.take_in(amount)?;
-                self.reserve += amount.0 / 4;
+                self.share_out(amount.0);
             }
             Operation::ListMarket(spec) => return self.list(spec),
             Operation::Halt { market } => self.halt(market, true, key)?,

@@ -40,6 +40,7 @@ pub struct Market {
     replaced: Vec<(i128, u64)>,
     pub max_open_interest: i128,
     pub cover: i128,
+    pub cut_cover: i128,
     premiums: Vec<i128>,
     pub last_funding: (i128, u64),
 }
@@ -93,6 +94,7 @@ impl Market {
             replaced: vec![],
             max_open_interest: 10i128.pow(15),
             cover: 0,
+            cut_cover: 0,
             premiums: vec![],
             last_funding: (0, 0),
             spec,
@@ -238,7 +240,7 @@ impl Exchange {
                 terms.maker_fee_ppm.inspect(|&ppm| new.spec.maker_fee_ppm = ppm);
                 terms.taker_fee_ppm.inspect(|&ppm| new.spec.taker_fee_ppm = ppm);
                 terms.max_open_interest.inspect(|most| new.max_open_interest = most.0);
-                terms.cover.inspect(|cover| new.cover = cover.0);
+                terms.cover.inspect(|cover| (new.cover, new.cut_cover) = (cover.0, 0));
                 check_terms(&new.spec)?;
                 for amount in [terms.max_open_interest, terms.cover].into_iter().flatten() {
                     ensure(amount.0 >= 0 && amount.0 <= 1 << 90, OutOfRange)?;

@@ -287,6 +287,15 @@ impl Exchange {
         self.market(market).cover.min(self.insurance / 4).max(0)
     }
 
+    /// Follows a payment into the fund.
+    pub fn share_out(&mut self, amount: i128) {
+        self.reserve += amount / 4;
+        for market in &mut self.markets {
+            let back = market.cut_cover.min(amount / 4);
+            (market.cover, market.cut_cover) = (market.cover + back, market.cut_cover - back);
+        }
+    }
+
     /// Those that liquidation will look at.
     pub fn distressed(&self) -> Vec<AccountId> {
         let firm = |it| self.equity(it) - self.frozen_profit(it);
@@ -450,7 +459,7 @@ impl Exchange {
             let (filled, gain) = self.offer(account, market, 0, share);
             let penalty = (filled * maintenance / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
-            self.reserve += penalty / 4;
+            self.share_out(penalty);
             self.pay_from_fund(account, -penalty);
         }
     }
@@ -517,6 +526,7 @@ impl Exchange {
     fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.clamp(0, self.cover(market));
         if paid > 0 {
+            self.market_mut(market).cut_cover += self.market(market).cover - self.cover(market);
             self.market_mut(market).cover = self.cover(market) - paid;
             self.pay_from_fund(account, paid);
             self.note_paid(account, market, None, paid);

@@ -290,7 +290,7 @@ impl Exchange {
             }
             let cause = Cause::Fill { market: fill.market, kind, profit: Money(profit) };
             self.credit(holder, profit - party.fee.0, cause);
-            self.market_mut(fill.market).cover += party.fee.0;
+            self.market_mut(fill.market).cover += fill.maker.order.map_or(0, |_| party.fee.0);
             self.fees += party.fee.0;
         }
         followed
