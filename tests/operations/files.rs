@@ -1,27 +1,38 @@
 //! A node whose own files are of no use.
 
-use std::fs;
+use std::path::PathBuf;
 use std::process::Command;
+use std::{fs, io};
 
 use tidewater_config::{Folder, HostList};
 
-#[test]
-fn a_node_that_cannot_use_its_files_asks_for_a_person() {
+/// Starts a gateway with each of its files spoilt in turn.
+fn assert_exits_with(code: i32, spoil: impl Fn(PathBuf) -> io::Result<()>) {
     for file in ["cluster.toml", "ca.pem", "certs/gateway-1.key", "certs/gateway-1.pem"] {
         let folder = tempfile::tempdir().unwrap();
         let list = folder.path().join("hosts.toml");
         fs::write(&list, include_str!("../../deploy/hosts.toml").replace("\"10.", "\"127.")).unwrap();
         let cluster = HostList::load(&list).unwrap().provision(&Folder::new(folder.path())).unwrap();
         let host = cluster.folder.host("127.0.1.30");
-        fs::write(host.path().join(file), "").unwrap();
+        spoil(host.path().join(file)).unwrap();
         let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
         let output = command.args(["node", "gateway-1", "--dir"]).arg(host.path()).output().unwrap();
         let log = String::from_utf8_lossy(&output.stderr);
         assert!(
-            output.status.code() == Some(78) && log.starts_with('{') && log.contains(file),
+            output.status.code() == Some(code) && log.starts_with('{') && log.contains(file),
             "{file}: {log}"
         );
     }
+}
+
+#[test]
+fn a_node_that_cannot_use_its_files_asks_for_a_person() {
+    assert_exits_with(78, |path| fs::write(path, ""));
+}
+
+#[test]
+fn a_node_whose_files_the_system_will_not_read_may_be_started_again() {
+    assert_exits_with(1, |path| fs::remove_file(&path).and_then(|()| fs::create_dir(path)));
 }
 
 #[test]

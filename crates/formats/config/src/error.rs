@@ -1,4 +1,5 @@
 use std::fmt::Display;
+use std::io;
 use std::path::{Path, PathBuf};
 
 /// A file that cannot be used, and why.
@@ -6,6 +7,9 @@ use std::path::{Path, PathBuf};
 pub enum Error {
     #[error("{}: {problem}", path.display())]
     File { path: PathBuf, problem: String },
+    /// The system would not give it, which says nothing of its content.
+    #[error("{}: {failure}", path.display())]
+    Unread { path: PathBuf, failure: io::Error },
     /// `problem` starts with the key, where there is one.
     #[error("{}:{line}: {problem}", path.display())]
     Line { path: PathBuf, line: usize, problem: String },

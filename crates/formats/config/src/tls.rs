@@ -157,13 +157,17 @@ fn credentials(
     let key_path = folder.certificate_key(node);
     Ok((
         certificates(&folder.certificate(node))?,
-        PrivateKeyDer::from_pem_file(&key_path).map_err(Error::at(&key_path))?,
+        PrivateKeyDer::from_pem_slice(&read(&key_path)?).map_err(Error::at(&key_path))?,
     ))
+}
+
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    std::fs::read(path).map_err(|failure| Error::Unread { path: path.to_owned(), failure })
 }
 
 fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
     let found: Vec<_> =
-        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(Error::at(path))?;
+        CertificateDer::pem_slice_iter(&read(path)?).collect::<Result<_, _>>().map_err(Error::at(path))?;
     if found.is_empty() {
         return Err(Error::at(path)("it holds no PEM certificate"));
     }

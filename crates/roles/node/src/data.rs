@@ -47,7 +47,8 @@ impl Data {
 
     /// Fails unless the folder is this node's, or new.
     pub(crate) fn check_owner(&self) -> Result<()> {
-        let (names, Self { path, owner, .. }) = (names(&self.path)?, self);
+        let Self { path, owner, .. } = self;
+        let names = names(path).with_context(|| self.unreadable())?;
         if let Some(name) = names.iter().find(|&name| name.starts_with(OWNER_PREFIX) && name != owner) {
             bail!(
                 "{} belongs to another node or venue: it is marked {name}, not {owner}. To put a copy of one \
@@ -65,10 +66,14 @@ impl Data {
         Ok(())
     }
 
+    fn unreadable(&self) -> String {
+        format!("cannot read {}", self.path.display())
+    }
+
     /// Fails if the folder has been through an upgrade to a later release.
     pub(crate) fn check_rules(&self) -> Result<()> {
-        let marked = get_name(&self.path, RULES_PREFIX)?.and_then(|it| it.parse().ok());
-        release::can_run(marked.map(Rules).unwrap_or_default())
+        let marked = get_name(&self.path, RULES_PREFIX).with_context(|| self.unreadable())?;
+        release::can_run(marked.and_then(|it| it.parse().ok()).map(Rules).unwrap_or_default())
             .with_context(|| format!("cannot use {}", self.path.display()))
     }
 

@@ -1,8 +1,8 @@
 //! The ways in which a process ends, other than by a failure that a restart may mend.
 
-use std::env;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
+use std::{env, io};
 
 use tidewater_types::Epoch;
 use tidewater_types::machine::Halt;
@@ -19,8 +19,13 @@ pub(crate) enum Stop {
 }
 
 impl Stop {
-    pub(crate) fn for_good(error: anyhow::Error) -> Self {
-        Self::ForGood(format!("{error:#}"))
+    /// For a failed check of the node's files. One that could not read them has found nothing, and a restart may get further.
+    pub(crate) fn for_good(error: anyhow::Error) -> anyhow::Error {
+        let is_unread = error.chain().any(|cause| {
+            cause.downcast_ref::<io::Error>().is_some_and(|it| it.raw_os_error().is_some())
+                || matches!(cause.downcast_ref(), Some(tidewater_config::Error::Unread { .. }))
+        });
+        if is_unread { error } else { Self::ForGood(format!("{error:#}")).into() }
     }
 }
 
