@@ -3,12 +3,13 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::bail;
+use anyhow::{Context, bail};
 use tidewater_archive::spans::Mark;
-use tidewater_archive::{Archive, Piece};
-use tidewater_archivist::{Named, join_epochs, join_recent};
+use tidewater_archive::{Archive, Piece, SPANS};
+use tidewater_archivist::{Named, Which, join_epochs, join_recent, stored_folders};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::{ClusterFile, Store};
+use tidewater_node::backup::lineage_of;
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
@@ -80,12 +81,20 @@ pub fn open(source: &str, dir: &Path, is_recent: bool) -> anyhow::Result<Arc<dyn
     let is_needed = path.exists() && (is_recent || !stored.is_named);
     let cluster =
         is_needed.then(|| ClusterFile::load(&path)).transpose()?.filter(|it| stored.is_of(&it.genesis()));
-    let restored = cluster.as_ref().and_then(|it| it.restore.as_ref()).map(|it| it.epoch).unwrap_or_default();
-    let named = if stored.is_named { Named::ByPath } else { Named::ByClusterFile(restored) };
-    Ok(match cluster.filter(|_| is_recent).map(|it| it.history.span_blocks()) {
-        Some(span) => {
-            join_recent(|from| stored.folders(from), named, |name| stored.file_of_spans(name), span)?
+    let restored = cluster.as_ref().map(|it| it.restore.as_ref().and_then(lineage_of).unwrap_or_default());
+    let StoredEpochs { epochs, is_named, history, bucket } = stored;
+    let named =
+        if is_named { Named::ByPath } else { Named::ByClusterFile(restored.unwrap_or_default().epoch) };
+    let which = match history {
+        Some(part) => {
+            Which::parse(&part).with_context(|| format!("{part} is neither attempt-N nor history-TAG"))?
         }
-        None => join_epochs(&stored.folders([0; 3]), named)?,
+        None => restored.filter(|_| !is_named).map_or(Which::Only, Which::Restored),
+    };
+    let store: Arc<dyn tidewater_archive::Store> = Arc::new(bucket);
+    let folders = |from| stored_folders(&store, epochs.iter().copied(), which, from);
+    Ok(match cluster.filter(|_| is_recent).map(|it| it.history.span_blocks()) {
+        Some(span) => join_recent(folders, named, |name| store.get(SPANS, name), span)?,
+        None => join_epochs(&folders([0; 3])?, named)?,
     })
 }

@@ -33,6 +33,11 @@ impl Archive {
         Ok(Self { catalog: Catalog::of(&files.list()?), files })
     }
 
+    /// Reads that piece alone, whatever others overlap it.
+    pub fn of_one(files: Arc<dyn Files>, piece: Piece) -> Self {
+        Self { files, catalog: Catalog::of(&[(piece.name(), 0)]) }
+    }
+
     pub fn replay(&self, height: Height) -> Result<Replay, ReadError> {
         self.read(Kind::Input, height.number(), input::decode)
     }

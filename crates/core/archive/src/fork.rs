@@ -34,6 +34,15 @@ impl Archive {
         Ok(found)
     }
 
+    /// The history of the block with this number, or of the last that settled the piece of fates with this time. Fates from
+    /// before any tag count as of epoch 0.
+    pub fn history_at(&self, kind: Kind, point: u64) -> Result<EpochTag, ReadError> {
+        match kind {
+            Kind::Fates => Ok(self.tags_at(kind, point)?.pop().unwrap_or_default()),
+            _ => self.tag_of(self.any_header(point)?.ok_or(ReadError::Missing(kind, point))?.height),
+        }
+    }
+
     /// The tags of the piece that holds `point`.
     pub fn tags_at(&self, kind: Kind, point: u64) -> Result<Vec<EpochTag>, ReadError> {
         self.read(kind, point, |table, _| Ok(table.tags.iter().copied().collect()))

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use tidewater_types::epoch::Epoch;
 
-/// Two histories can have one epoch, as after an upgrade that was undone. The later one's files then lie in the same
+/// Two histories can have one epoch, as a drill and a restore may. The later one's files then lie in the same
 /// folder under this prefix, and so on. The first attempt, 0, has none.
 pub fn attempt_prefix(attempt: u32) -> String {
     if attempt == 0 { String::new() } else { format!("attempt-{attempt}-") }
@@ -38,15 +38,6 @@ pub trait Store: Send + Sync {
     /// For a file that is too large to hold in memory.
     fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
         Ok(Box::new(io::Cursor::new(self.get(epoch, name)?)))
-    }
-
-    /// All of the folder of an epoch that has ended. It may hold blocks that were undone.
-    fn list_ended(&self, epoch: Epoch) -> io::Result<Vec<(String, u64)>> {
-        self.list(epoch, "", None)
-    }
-
-    fn get_ended(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
-        self.get(epoch, name)
     }
 
     /// The file appears whole or not at all.

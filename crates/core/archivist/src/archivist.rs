@@ -11,7 +11,7 @@ use tidewater_past::{Index, Memory};
 use tidewater_runner::Runner;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Disk;
-use tidewater_types::epoch::EpochTag;
+use tidewater_types::epoch::{EpochTag, Lineage};
 use tidewater_types::machine::{Context, Halt, Links, Outbox, Status};
 use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::retention::Retention;
@@ -89,10 +89,10 @@ pub struct Archivist {
     /// Whom to ask for a snapshot or a piece, best first.
     peers: Vec<NodeId>,
     round_trip_us: Micros,
+    lineage: Lineage,
     /// The rest is what the executor has said.
     newest: BlockHeader,
     sealed_us: Option<Micros>,
-    forks: Forks,
     conditions: Conditions,
     links: Links,
 }
@@ -113,7 +113,8 @@ impl Archivist {
         let enough = has_shelves.then(|| surveyor.enough_for_a_start(&recent)).flatten();
         let (surveys_later, listing) = (enough.is_some(), enough.map_or_else(|| disk.list(), Ok)?);
         let limit_mb = retention.discard_beyond_mb.filter(|_| !retention.everything);
-        let history = History::open(&*disk, &listing, limit_mb, runner.retired_until());
+        let history =
+            History::open(&*disk, &listing, limit_mb, runner.retired_until(), surveyor.forks.clone());
         let tail = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
         let ((queue, inbox), round_trip_us) = (queue::open(), layout.farthest_round_trip_us());
         let archivist = Self {
@@ -141,9 +142,9 @@ impl Archivist {
             disk,
             peers,
             round_trip_us,
+            lineage: Lineage::default(),
             newest: runner.header(),
             sealed_us: None,
-            forks: Forks::of(&runner.engine),
             conditions: Conditions::default(),
             links: Links::new(),
         };
@@ -153,7 +154,7 @@ impl Archivist {
 
     /// Fails if the newest snapshot is of a rival of the history that this node is `known` to be in.
     pub fn check_history(&self, known: EpochTag) -> io::Result<()> {
-        match self.snapshots.newest().filter(|_| known.has_rival_in(&self.forks.tags)) {
+        match self.snapshots.newest().filter(|_| known.has_rival_in(&self.history.forks.tags)) {
             None => Ok(()),
             Some((name, _)) => Err(io::Error::other(format!(
                 "{} is of another restore or forced start that also began epoch {}. Take it out of this node's \
@@ -176,10 +177,17 @@ impl Archivist {
         self
     }
 
+    /// Says which epoch and restore the node is in, which its blocks may not show yet. It comes before [`Self::with_store`].
+    pub fn with_lineage(mut self, lineage: Lineage) -> Self {
+        self.lineage = lineage;
+        self
+    }
+
     /// Keeps the archive in `store`, and only its newest part here, unless this node is to keep everything. A node of a lower
     /// `rank` uploads sooner.
     pub fn with_store(mut self, store: Arc<dyn Store>, scratch: Box<dyn Scratch>, rank: u64) -> Self {
-        self.repairs.mirror = Some(Mirror::new(store.clone(), self.disk.background_queue(), rank));
+        self.repairs.mirror =
+            Some(Mirror::new(store.clone(), self.disk.background_queue(), rank, self.lineage));
         if !self.retention.everything {
             let cache = Arc::new(Cache::new(scratch, self.retention.cache_bytes()));
             let span_blocks = self.retention.span_blocks();
@@ -329,7 +337,7 @@ impl Archivist {
         let (history, height) = (&mut self.history, self.newest.height);
         let is_reclaiming = headroom != Headroom::None
             && history.writer.is_background_idle()
-            && self.reclaim.poll(history, &mut self.snapshots, height, &self.forks);
+            && self.reclaim.poll(history, &mut self.snapshots, height);
         (history.kept_from, history.index_written) =
             (self.reader.index_needs_from, self.reader.index_written);
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };

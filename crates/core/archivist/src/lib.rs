@@ -37,7 +37,7 @@ mod task;
 mod transfer;
 
 pub use archivist::{Archivist, STALLED_US, Start};
-pub use epochs::{Forks, Named, SetAside, join_epochs, join_recent};
+pub use epochs::{Forks, Named, SetAside, Which, join_epochs, join_recent, stored_folders};
 pub use given_hashes::Served;
 pub use history::{Backlog, Item};
 pub use indexers::HEAVY_PER_S;

@@ -136,14 +136,20 @@ pub fn check(input: impl Read) -> io::Result<()> {
     Ok(())
 }
 
-fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
-    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
-    let (magic, genesis) = <([u8; 8], Genesis)>::deserialize_reader(&mut input)?;
+/// Reads only the start of the file, and so checks nothing.
+pub fn anchor_of(input: &mut impl Read) -> io::Result<(Genesis, Anchor)> {
+    let (magic, genesis) = <([u8; 8], Genesis)>::deserialize_reader(input)?;
     let anchor = match magic {
-        MAGIC => Anchor::deserialize_reader(&mut input)?,
-        MAGIC_OF_RULES_1 => AnchorOfRules1::deserialize_reader(&mut input)?.into(),
+        MAGIC => Anchor::deserialize_reader(input)?,
+        MAGIC_OF_RULES_1 => AnchorOfRules1::deserialize_reader(input)?.into(),
         _ => return Err(io::Error::other("not a snapshot of version 1 or 2")),
     };
+    Ok((genesis, anchor))
+}
+
+fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
+    let (genesis, anchor) = anchor_of(&mut input)?;
     tidewater_types::release::can_run(anchor.required_rules()).map_err(io::Error::other)?;
     let engine = AnyEngine::restore(&genesis, input)?;
     Ok((genesis, Runner::new(engine, Arc::new(anchor))))

@@ -85,7 +85,7 @@ impl Bucket {
             self.doublings.store(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
             return Err(io::Error::new(io::ErrorKind::TimedOut, format!("an upload took over {patience:?}")));
         };
-        Ok(result?)
+        result.map_err(classify)
     }
 
     /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
@@ -120,6 +120,16 @@ impl Bucket {
 
     fn get_at(&self, path: &Path) -> io::Result<Bytes> {
         Ok(self.runtime.block_on(async { self.client.get(path).await?.bytes().await })?)
+    }
+}
+
+/// The library keeps only "not found" apart.
+fn classify(error: object_store::Error) -> io::Error {
+    match error {
+        object_store::Error::PermissionDenied { .. } => {
+            io::Error::new(io::ErrorKind::PermissionDenied, error)
+        }
+        error => error.into(),
     }
 }
 

@@ -1,9 +1,11 @@
 //! Listing a store that nodes are still writing to.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::net::TcpListener;
+use std::sync::Arc;
 use std::thread;
 
+use tidewater_archivist::{Which, stored_folders};
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 
 const FOLDER: &str = "venue-1/epoch-0000/";
@@ -43,6 +45,13 @@ fn open(url: &str, page: fn(&str, usize) -> String) -> Bucket {
     Bucket::open(url, &endpoint, "us-east-1", credentials).unwrap()
 }
 
+/// The files of the history that the bucket's path names.
+fn listing(bucket: Bucket) -> io::Result<Vec<(String, u64)>> {
+    let StoredEpochs { epochs, history, bucket, .. } = StoredEpochs::find(bucket)?;
+    let which = history.map_or(Which::Only, |it| Which::parse(&it).unwrap());
+    stored_folders(&(Arc::new(bucket) as _), epochs, which, [0; 3])?[0].1.list()
+}
+
 /// The epoch has had two histories, each of which left one file.
 fn page_of_two_histories(request: &str, _: usize) -> String {
     if request.contains("delimiter=") {
@@ -58,8 +67,8 @@ fn page_of_two_histories(request: &str, _: usize) -> String {
 #[test]
 fn of_two_histories_of_one_epoch_the_path_must_name_one() {
     let newest = |path: &str| {
-        let found = StoredEpochs::find(open(&format!("s3://record/venue-1{path}"), page_of_two_histories));
-        found.map(|it| it.folders([0; 3])[0].1.list().unwrap().remove(0).0).map_err(|error| error.to_string())
+        let found = listing(open(&format!("s3://record/venue-1{path}"), page_of_two_histories));
+        found.map(|mut it| it.remove(0).0).map_err(|error| error.to_string())
     };
     for path in ["", "/epoch-0000", "/epoch-0000/attempt-2"] {
         assert!(newest(path).unwrap_err().contains("epoch 0 has had 2 histories"), "{path}");
@@ -71,7 +80,7 @@ fn of_two_histories_of_one_epoch_the_path_must_name_one() {
 #[test]
 fn a_listing_shows_all_that_its_snapshots_rest_on() {
     let bucket = open("s3://record/venue-1", page);
-    let listing = StoredEpochs::find(bucket).unwrap().folders([0; 3])[0].1.list().unwrap();
+    let listing = listing(bucket).unwrap();
     let counts = ["snapshot", "records", "fates", "input"]
         .map(|kind| listing.iter().filter(|(name, _)| name.starts_with(kind)).count());
     assert!(counts[0] > 0 && counts.is_sorted(), "{counts:?}");

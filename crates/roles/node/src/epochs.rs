@@ -4,7 +4,6 @@
 //! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
 
 pub(crate) mod set_aside;
-pub(crate) mod store;
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};

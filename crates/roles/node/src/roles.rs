@@ -21,7 +21,6 @@ use tidewater_worker::Worker;
 use crate::archivist::{self, Bell};
 use crate::driver::Driver;
 use crate::epochs::set_aside::Discarded;
-use crate::epochs::store::StoreFrom;
 use crate::shutdown::Shutdown;
 use crate::stop::Stop;
 use crate::{Options, epochs, gateway, incarnation, roll_call};
@@ -76,8 +75,12 @@ pub(crate) fn run(
             archivist
                 .check_history(driver.epochs.lineage.epoch_tag())
                 .map_err(|it| Stop::for_good(it.into()))?;
-            if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
-                archivist = archivist.with_store(store, scratch, replica.0.into());
+            if let Some(store) = open_store(cluster)? {
+                archivist = archivist.with_lineage(driver.epochs.lineage).with_store(
+                    store,
+                    scratch,
+                    replica.0.into(),
+                );
             }
             archivist::run((executor, archivist), bell, driver, shutdown)
         }
@@ -111,8 +114,14 @@ pub(crate) fn run(
             if follower.archive {
                 other_archives(cluster, id).for_each(|archive| driver.out.dial(archive));
             }
-            match open_store(cluster, driver.epochs.lineage.epoch) {
-                Ok(Some(store)) => archivist = archivist.with_store(store, scratch, REPLICAS as u64),
+            match open_store(cluster) {
+                Ok(Some(store)) => {
+                    archivist = archivist.with_lineage(driver.epochs.lineage).with_store(
+                        store,
+                        scratch,
+                        REPLICAS as u64,
+                    )
+                }
                 Ok(None) => {}
                 // The operator need not trust a follower with the store's keys.
                 Err(error) => tracing::warn!("{error:#}; this follower gets only what other nodes keep"),
@@ -128,12 +137,12 @@ fn other_archives(cluster: &ClusterFile, id: FollowerId) -> impl Iterator<Item =
     earlier.take(MOST_ARCHIVES_DIALLED).map(NodeId::Follower)
 }
 
-/// The venue's store, if it has one, for a node that is in `epoch`.
-fn open_store(cluster: &ClusterFile, epoch: Epoch) -> Result<Option<Arc<dyn tidewater_archive::Store>>> {
+/// The venue's store, if it has one.
+fn open_store(cluster: &ClusterFile) -> Result<Option<Arc<dyn tidewater_archive::Store>>> {
     let Some(Store { url, endpoint, region }) = &cluster.store else { return Ok(None) };
     let bucket = Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
     let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
-    Ok(Some(Arc::new(StoreFrom { store: bucket.of_venue(&cluster.genesis()), epoch })))
+    Ok(Some(Arc::new(bucket.of_venue(&cluster.genesis()))))
 }
 
 fn suitable_threads(cluster: &ClusterFile, node: NodeId) -> usize {

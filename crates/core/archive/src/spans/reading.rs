@@ -11,9 +11,11 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::{io, iter};
 
 use tidewater_types::disk::{self, Files};
+use tidewater_types::epoch::EpochTag;
 
 use super::rows::{self, Page};
 use super::{Cache, LIST_BYTES, Manifest, Mark, RowKey, RowsFile, Span};
+use crate::table::invalid;
 use crate::{Archive, Catalog, Extent, Fault, Kind, Piece, ReadError, SPANS, Store};
 
 /// Pieces are fetched in stretches of this size, since a block takes several small reads.
@@ -43,6 +45,8 @@ impl From<Unread> for io::Error {
 pub struct Reading {
     /// Where the spans end.
     pub mark: Mark,
+    /// Of the reader's chain.
+    tags: Arc<[EpochTag]>,
     cache: Arc<Cache>,
     state: Arc<Mutex<State>>,
 }
@@ -58,7 +62,12 @@ struct State {
 
 impl Reading {
     pub fn new(cache: Arc<Cache>, mark: Mark) -> Self {
-        Self { mark, cache, state: Arc::default() }
+        Self { mark, tags: Arc::default(), cache, state: Arc::default() }
+    }
+
+    /// Takes a piece for damaged if a rival of one of these histories has written over it.
+    pub fn on_chain(self, tags: &[EpochTag]) -> Self {
+        Self { tags: tags.into(), ..self }
     }
 
     pub fn wants_more(&self) -> bool {
@@ -177,7 +186,8 @@ impl Reading {
         for stored in manifest.pieces.iter().filter(|it| it.piece.range().contains(&point)) {
             catalog.insert(stored.piece, stored.length);
         }
-        match read(&Archive { files: Arc::new(Pieces(self.clone(), manifest.clone())), catalog }) {
+        let archive = Archive { files: Arc::new(Pieces(self.clone(), manifest.clone())), catalog };
+        match self.check_history(&archive, manifest.span.until, kind, point).and_then(|()| read(&archive)) {
             Ok(found) => Ok(Some(found)),
             Err(ReadError::Missing(..)) => Ok(None),
             Err(ReadError::Damaged(piece, error)) => {
@@ -186,6 +196,21 @@ impl Reading {
                 }
                 Err(Unread.into())
             }
+        }
+    }
+
+    /// A span before a fork is shared, so its pieces may go on into any history of a later epoch.
+    fn check_history(&self, pieces: &Archive, span: Mark, kind: Kind, point: u64) -> Result<(), ReadError> {
+        let tags = &self.tags[..self.tags.partition_point(|it| it.epoch <= span.height.epoch())];
+        let Some(piece) = pieces.catalog.covering(kind, point).filter(|_| !tags.is_empty()) else {
+            return Ok(());
+        };
+        match pieces.history_at(kind, point) {
+            Ok(history) if history.has_rival_in(tags) => {
+                Err(ReadError::Damaged(piece, invalid("it is of another history")))
+            }
+            Ok(_) | Err(ReadError::Missing(..)) => Ok(()),
+            Err(error) => Err(error),
         }
     }
 

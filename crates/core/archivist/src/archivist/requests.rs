@@ -48,7 +48,7 @@ impl Archivist {
                 history.push(disk, *sealed, now_us);
             }
             Request::Epoch { first, retired_until, forks } => {
-                self.forks = forks;
+                history.forks = forks;
                 history.begin_epoch(disk, first, retired_until)?;
             }
             Request::Snapshot(anchor, state) => {
@@ -67,7 +67,7 @@ impl Archivist {
             }
             Request::Jumped { header, retired_until, forks } => {
                 assert!(header.height > self.newest.height, "an executor never goes back");
-                (self.newest, self.forks, history.loaded_fates_end) = (header, forks, retired_until);
+                (self.newest, history.forks, history.loaded_fates_end) = (header, forks, retired_until);
                 (self.download, self.conditions.needs_snapshot) = (None, None);
                 history.note_loss();
                 history.flush(disk);

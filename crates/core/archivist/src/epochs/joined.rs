@@ -52,7 +52,7 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], named: Named) -> io::Res
     for (ended, files) in older {
         let (chain, former) = (joined.archive()?, Former::open(files.clone())?);
         let last = chain.last_shared_with(&former.archive).map_err(io::Error::other)?;
-        if matches!(named, Named::ByClusterFile(restored) if restored <= *ended)
+        if matches!(named, Named::ByClusterFile(restored) if (restored..*epoch).contains(ended))
             && last < former.last_number()
         {
             return Err(io::Error::other(format!(
@@ -76,7 +76,7 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], named: Named) -> io::Res
 }
 
 impl Joined {
-    fn archive(&self) -> io::Result<Archive> {
+    pub(super) fn archive(&self) -> io::Result<Archive> {
         Ok(Archive { catalog: Catalog::of(&self.list()?), files: Arc::new(self.clone()) })
     }
 

@@ -8,9 +8,14 @@
 //! | `set_aside` | a node takes back what it set aside |
 //! | `stored` | a node fetches from the store's earlier folders |
 //! | `undone` | a node finds an undone history's files among its own |
+//! | `claims` | a history gets an attempt of its own in its epoch's folder |
+//! | `folder`, `chains` | the files of such a folder are sorted by whose they are |
 //! | `joined` | a reader sees the store's folders as one archive |
 //! | `recent` | or as much of that as a restore needs |
 
+mod chains;
+mod claims;
+mod folder;
 mod joined;
 mod recent;
 mod set_aside;
@@ -20,13 +25,15 @@ mod undone;
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Whole, cut};
 use tidewater_rules::AnyEngine;
-use tidewater_types::Height;
 use tidewater_types::disk::Files;
 use tidewater_types::epoch::EpochTag;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
+use tidewater_types::{Epoch, Height};
 
+pub use self::chains::{Which, stored_folders};
+pub use self::claims::Owner;
 pub use self::joined::{Named, join_epochs};
 pub use self::recent::join_recent;
 pub use self::set_aside::{Reclaim, SetAside};
@@ -63,7 +70,7 @@ impl Inherited {
 }
 
 /// What a state says of the epochs before its own.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Forks {
     /// How far restores and forced starts have raised the epoch.
     undoings: i64,
@@ -76,6 +83,30 @@ impl Forks {
         let undoings = i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs());
         let tags = engine.live().map_or_else(Vec::new, |engine| engine.epoch_tags().to_vec());
         Self { undoings, epoch_ends: engine.epoch_ends(), tags }
+    }
+
+    /// This chain's history of that epoch.
+    pub(crate) fn history_of(&self, epoch: Epoch) -> EpochTag {
+        self.tags.iter().copied().find(|it| it.epoch == epoch).unwrap_or(EpochTag { epoch, tag: 0 })
+    }
+
+    /// Whether a sound file shows by itself that what it says of the blocks up to the number `last` is not of this chain.
+    pub(crate) fn disowns(&self, piece: Piece, file: &[u8], last: u64) -> bool {
+        if self.tags.is_empty() {
+            return false;
+        }
+        let is_fates = piece.kind == Kind::Fates;
+        let last = if is_fates { last } else { last.min(piece.end - 1) };
+        let alone = Archive::of_one(Arc::new(Whole(file.to_vec())), piece);
+        alone.history_at(piece.kind, if is_fates { piece.start } else { last }).is_ok_and(|history| {
+            let is_later =
+                self.epoch_ends.iter().any(|end| end.epoch() < history.epoch && last <= end.number());
+            let is_undone =
+                self.epoch_ends.iter().any(|end| history.epoch <= end.epoch() && end.number() < last);
+            let is_rivals = history.has_rival_in(&self.tags);
+            // Whoever went on after `last` changed no fate that was settled by then.
+            if is_fates { is_rivals && !is_later } else { is_rivals || is_later || is_undone }
+        })
     }
 }
 
@@ -130,8 +161,13 @@ impl Former {
         let expired = shifted + fork.time.saturating_sub(KEY_LIFETIME_MS);
         let pieces =
             self.archive.catalog.reaching_into(Piece::new(Kind::Fates, 0..expired)).map(|(piece, _)| piece);
-        let is_undone =
-            |&piece: &Piece| self.archive.last_block_in(piece).ok().is_none_or(|it| it > fork.height);
+        let is_undone = |&piece: &Piece| {
+            self.archive.last_block_in(piece).ok().is_none_or(|it| it > fork.height)
+                || self
+                    .archive
+                    .history_at(piece.kind, piece.start)
+                    .is_ok_and(|it| it.epoch > fork.height.epoch())
+        };
         Ok(pieces.rev().take(FATES_TO_READ).filter(is_undone).last().map_or(expired, |piece| piece.start))
     }
 }

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use tidewater_archive::spans::{Manifest, Mark};
 use tidewater_archive::{Archive, Fault, Kind, Piece, Whole};
-use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
 
+use super::chains::Folders;
 use super::joined::Joined;
 use super::{Named, join_epochs};
 use crate::repair::longest_piece;
@@ -16,20 +16,22 @@ use crate::snapshot::Name;
 /// As [`join_epochs`], with only the newest snapshot and what follows the last span before it. `folders` list no piece that
 /// starts before the given point of its kind, so this takes as long at any age.
 pub fn join_recent(
-    folders: impl Fn([u64; 3]) -> Vec<(Epoch, Arc<dyn Files>)>,
+    folders: impl Fn([u64; 3]) -> io::Result<Folders>,
     named: Named,
     manifest: impl Fn(&str) -> io::Result<Vec<u8>>,
     span_blocks: u64,
 ) -> io::Result<Arc<dyn Files>> {
     let mut snapshot = None;
-    for (_, files) in folders([u64::MAX; 3]) {
+    for (_, files) in folders([u64::MAX; 3])? {
         snapshot = snapshot.or(files.list()?.iter().filter_map(|(file, _)| Name::parse(file)).max());
     }
     let number = snapshot.map_or(0, |name| name.height.number());
     let [oldest, listed] =
         [1, 3].map(|pieces| number.saturating_sub(span_blocks + pieces * longest_piece(Kind::Input)));
-    let blocks = Archive::open(join_epochs(&folders([listed, listed, u64::MAX]), named)?)?;
-    for end in (oldest.max(1)..=number).rev().filter(|end| end.is_multiple_of(span_blocks)) {
+    let blocks = Archive::open(join_epochs(&folders([listed, listed, u64::MAX])?, named)?)?;
+    // If this history has stored no snapshot yet, that one may be undone or a rival's.
+    let is_true = blocks.files.list()?.iter().any(|(file, _)| Name::parse(file) == snapshot);
+    for end in (oldest.max(1)..=number).rev().filter(|end| is_true && end.is_multiple_of(span_blocks)) {
         let Some(last) = blocks.any_header(end).map_err(io::Error::other)? else { continue };
         let name = Mark::new(&last, 0).manifest_name(0);
         let Manifest { span, pieces, .. } =
@@ -41,12 +43,14 @@ pub fn join_recent(
             .iter()
             .rfind(|it| it.piece.kind == Kind::Fates)
             .map_or(span.until.fates_end, |it| it.piece.start);
-        let files =
-            join_epochs(&folders([listed, listed, fates.saturating_sub(longest_piece(Kind::Fates))]), named)?;
+        let files = join_epochs(
+            &folders([listed, listed, fates.saturating_sub(longest_piece(Kind::Fates))])?,
+            named,
+        )?;
         return after(span.until, Archive::open(files)?);
     }
     // The venue is young, or its spans are still being made.
-    join_epochs(&folders([0; 3]), named)
+    join_epochs(&folders([0; 3])?, named)
 }
 
 /// What a node holds that has adopted `mark`.

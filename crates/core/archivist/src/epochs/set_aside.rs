@@ -71,13 +71,7 @@ impl Reclaim {
     }
 
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
-    pub fn poll(
-        &mut self,
-        history: &mut History,
-        snapshots: &mut Snapshots,
-        height: Height,
-        forks: &Forks,
-    ) -> bool {
+    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, height: Height) -> bool {
         for inherited in finished(&mut self.trying).into_iter().flatten() {
             inherited.names().for_each(|name| _ = Arc::make_mut(&mut self.unproven).remove(&name));
             inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
@@ -98,7 +92,7 @@ impl Reclaim {
                 archive: history.archive(),
                 gaps: history.gaps(height.number()),
                 height,
-                forks: forks.clone(),
+                forks: history.forks.clone(),
                 newest_snapshot: snapshots.newest().map(|(name, _)| name),
                 unproven: self.unproven.clone(),
             };

@@ -1,14 +1,18 @@
-//! Fetches from the store's folders of earlier epochs, as far as this node's own chain shows them to be true.
+//! Fetches from the store's other folders, as far as this node's own chain shows them to be true: those of earlier epochs, and
+//! the attempts that its history has left.
 
 use std::collections::BTreeMap;
 use std::io;
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 
-use tidewater_archive::{Archive, Fault, Piece, ReadError, Store, attempt_prefix, check};
+use tidewater_archive::{Archive, Fault, Piece, ReadError, Store, check};
 use tidewater_types::Epoch;
-use tidewater_types::disk::{self, Files};
+use tidewater_types::disk::Files;
+use tidewater_types::epoch::EpochTag;
 
-use super::{Former, Named, join_epochs};
+use super::chains::chains_in;
+use super::claims::Claims;
+use super::{Forks, Former, Named, Which, join_epochs, stored_folders};
 
 /// What a node lacks. A search that found nothing need not be made again until this changes.
 #[derive(Clone, PartialEq, Eq)]
@@ -25,16 +29,6 @@ pub struct EndedEpochs {
     pub sought_in_vain: Option<Sought>,
 }
 
-/// One history of an epoch.
-struct Folder {
-    store: Arc<dyn Store>,
-    epoch: Epoch,
-    prefix: String,
-    listing: Vec<(String, u64)>,
-    /// A store gives only whole files, and a header takes several reads of one.
-    last_read: Mutex<(String, Vec<u8>)>,
-}
-
 impl Sought {
     pub fn new(gaps: &[Piece], local: &Archive) -> Self {
         Self { gaps: gaps.to_vec(), starts: local.numbers().iter().map(|run| run.start).collect() }
@@ -46,25 +40,25 @@ impl Sought {
 }
 
 impl EndedEpochs {
-    /// A checked piece that fills some of what is `sought`, from an epoch before `epoch`.
+    /// A checked piece that fills some of what is `sought`, for a node that is in `epoch`.
     pub fn fetch(
         &mut self,
         store: &Arc<dyn Store>,
         epoch: Epoch,
-        local: &Archive,
+        (local, forks): (&Archive, &Forks),
         sought: &Sought,
     ) -> io::Result<Option<(Piece, Vec<u8>)>> {
-        let mut fetched = self.take_offered(sought)?;
+        let mut fetched = self.take_offered(forks, sought)?;
         if fetched.is_none() {
-            self.search(store, epoch, local, sought)?;
-            fetched = self.take_offered(sought)?;
+            self.search(store, epoch, (local, forks), sought)?;
+            fetched = self.take_offered(forks, sought)?;
         }
         self.sought_in_vain = fetched.is_none().then(|| sought.clone());
         Ok(fetched)
     }
 
     /// Newest first, so that what the node holds stays in one run.
-    fn take_offered(&mut self, sought: &Sought) -> io::Result<Option<(Piece, Vec<u8>)>> {
+    fn take_offered(&mut self, forks: &Forks, sought: &Sought) -> io::Result<Option<(Piece, Vec<u8>)>> {
         for &gap in &sought.gaps {
             while let Some(&piece) = self.offered.keys().rfind(|&&piece| gap.overlaps(piece)) {
                 let file = self.offered[&piece].read(&piece.name(), 0, usize::MAX);
@@ -74,6 +68,7 @@ impl EndedEpochs {
                 };
                 self.offered.remove(&piece);
                 match file {
+                    Ok(file) if forks.disowns(piece, &file, u64::MAX) => {}
                     Ok(file) => return Ok(Some((piece, file))),
                     Err(cause) => tracing::warn!(%piece, %cause, "an earlier epoch's piece is of no use"),
                 }
@@ -86,20 +81,23 @@ impl EndedEpochs {
         &mut self,
         store: &Arc<dyn Store>,
         epoch: Epoch,
-        local: &Archive,
+        (local, forks): (&Archive, &Forks),
         sought: &Sought,
     ) -> io::Result<()> {
         self.offered.clear();
-        for ended in (0..epoch.0).rev().map(Epoch) {
-            let folders = Folder::all(store, ended)?;
-            let has_one_chain = folders.len() == 1;
-            for folder in folders {
-                let former = Former::open(Arc::new(folder))?;
+        let may_have_moved =
+            forks.history_of(epoch).tag != 0 && Claims::list(&**store, epoch)?.attempts(&**store, epoch)? > 1;
+        for folder in (0..epoch.0 + u16::from(may_have_moved)).rev().map(Epoch) {
+            let chains = chains_in(store, folder, |_| [0; 3])?;
+            let has_one_chain = chains.len() == 1;
+            for chain in chains {
+                let needs_link = !has_one_chain && !forks.tags.contains(&chain.history);
+                let former = Former::open(Arc::new(chain.files))?;
                 if sought.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {
                     continue;
                 }
                 let last = local.last_shared_with(&former.archive).map_err(io::Error::other)?;
-                if !has_one_chain && !is_linked(local, &former.archive, last).map_err(io::Error::other)? {
+                if needs_link && !is_linked(local, &former.archive, last).map_err(io::Error::other)? {
                     continue;
                 }
                 let inherited = former.up_to(last, |piece| sought.overlaps(piece))?;
@@ -116,13 +114,13 @@ impl EndedEpochs {
 }
 
 /// One history of `epoch`, with all that it has inherited from the earlier folders.
-pub fn all_stored(store: &Arc<dyn Store>, epoch: Epoch, attempt: u32) -> io::Result<Archive> {
-    let mut folders = Vec::from_iter(Folder::all(store, epoch)?.into_iter().nth(attempt as usize));
-    for ended in (0..epoch.0).rev().map(Epoch) {
-        folders.extend(Folder::all(store, ended)?.into_iter().rev());
-    }
-    let folders: Vec<(_, Arc<dyn Files>)> =
-        folders.into_iter().map(|it| (it.epoch, Arc::new(it) as _)).collect();
+pub fn all_stored(
+    store: &Arc<dyn Store>,
+    EpochTag { epoch, tag }: EpochTag,
+    attempt: u32,
+) -> io::Result<Archive> {
+    let which = if tag == 0 { Which::Attempt(attempt) } else { Which::Tag(tag) };
+    let folders = stored_folders(store, (0..=epoch.0).rev().map(Epoch), which, [0; 3])?;
     Archive::open(join_epochs(&folders, Named::ByPath)?)
 }
 
@@ -131,36 +129,4 @@ fn is_linked(local: &Archive, other: &Archive, number: u64) -> Result<bool, Read
     let Some(theirs) = other.any_header(number)? else { return Ok(false) };
     let is_parent = local.any_header(number + 1)?.is_some_and(|next| next.parent == theirs.digest());
     Ok(is_parent || local.any_header(number)? == Some(theirs))
-}
-
-impl Folder {
-    fn all(store: &Arc<dyn Store>, epoch: Epoch) -> io::Result<Vec<Self>> {
-        let all = store.list_ended(epoch)?;
-        let folders = (0..).map(attempt_prefix).map(|prefix| {
-            let names =
-                all.iter().filter_map(|(name, length)| Some((name.strip_prefix(&prefix)?.into(), *length)));
-            Self {
-                store: store.clone(),
-                epoch,
-                listing: names.collect(),
-                prefix,
-                last_read: Mutex::default(),
-            }
-        });
-        Ok(folders.take_while(|folder| !folder.listing.is_empty()).collect())
-    }
-}
-
-impl Files for Folder {
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        Ok(self.listing.clone())
-    }
-
-    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut last_read = self.last_read.lock().expect("no reader panics");
-        if last_read.0 != name {
-            *last_read = (name.into(), self.store.get_ended(self.epoch, &format!("{}{name}", self.prefix))?);
-        }
-        Ok(disk::slice(&last_read.1, offset, length))
-    }
 }

@@ -14,7 +14,7 @@ use std::io::Write;
 use std::ops::Range;
 use std::sync::{Arc, mpsc};
 
-use tidewater_archive::{Archive, Catalog, Kind, Piece, cut};
+use tidewater_archive::{Archive, Kind, Piece, cut};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::epoch::EpochTag;
@@ -252,7 +252,7 @@ impl Folder {
     }
 
     fn alone(&self, piece: Piece) -> Archive {
-        Archive { files: self.files.clone(), catalog: Catalog::of(&[(piece.name(), 0)]) }
+        Archive::of_one(self.files.clone(), piece)
     }
 
     fn header(&self, piece: Piece, number: u64) -> Option<BlockHeader> {
@@ -299,7 +299,7 @@ impl Folder {
     }
 }
 
-fn strands(mut pieces: Vec<Piece>) -> Vec<Vec<Piece>> {
+pub(super) fn strands(mut pieces: Vec<Piece>) -> Vec<Vec<Piece>> {
     pieces.sort_unstable();
     let (mut strands, mut by_end) = (Vec::<Vec<Piece>>::new(), BTreeMap::new());
     for piece in pieces {

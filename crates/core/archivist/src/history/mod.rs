@@ -55,6 +55,7 @@ use self::unindexed::Unindexed;
 pub use self::view::View;
 pub use self::writer::Backlog;
 use self::writer::Writer;
+use crate::epochs::Forks;
 
 /// Further reports are dropped, and made again by the next reader.
 const MOST_DAMAGE_REPORTS: usize = 64;
@@ -68,6 +69,8 @@ pub struct History {
     pub unindexed: Unindexed,
     local: LocalPieces,
     pub stored: StoredPast,
+    /// Of the newest block's chain.
+    pub forks: Forks,
     /// Until the [survey](crate::survey) has ended.
     pub is_partial: bool,
     /// For all that may wait: records, fates, repairs and checks.
@@ -108,8 +111,10 @@ impl History {
         listing: &[(String, u64)],
         limit_mb: Option<u64>,
         loaded_fates_end: u64,
+        forks: Forks,
     ) -> Self {
         Self {
+            forks,
             writer: Writer::new(disk),
             unindexed: Unindexed::default(),
             local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
@@ -166,7 +171,7 @@ impl History {
                 .max(first_kept.map_or(0, |first| first.start))
                 .max(self.stored.mark.fates_end),
             newest,
-            stored: self.stored.open(),
+            stored: self.stored.open(&self.forks),
             is_stored_elsewhere: self.stored.is_elsewhere,
             sound: self.archive(),
             damaged: Archive { files: self.background.files(), catalog: self.local.damaged.clone() },
@@ -183,6 +188,11 @@ impl History {
     }
 
     pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed, now_us: Micros) {
+        // An epoch that an earlier release began gets its tag at the upgrade.
+        let history = sealed.replay.anchor.epoch_tag();
+        if history.tag != 0 && !self.forks.tags.contains(&history) {
+            self.forks.tags.push(history);
+        }
         self.unindexed.push(sealed.block.clone());
         self.writer.push(disk, &self.local.sound, sealed, now_us);
     }

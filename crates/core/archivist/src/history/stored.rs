@@ -8,6 +8,7 @@ use tidewater_past::Stored;
 use tidewater_types::Height;
 
 use super::History;
+use crate::epochs::Forks;
 
 /// Spans that are further behind are still being made of an archive from before there were any.
 const MOST_SPANS_BEHIND: u64 = 2;
@@ -34,9 +35,13 @@ pub struct StoredPast {
 
 impl StoredPast {
     /// For one reader.
-    pub fn open(&self) -> Option<Stored> {
+    pub fn open(&self, forks: &Forks) -> Option<Stored> {
         let (cache, span_blocks) = self.cache.clone()?;
-        Some(Stored { reading: Reading::new(cache, self.mark), span_blocks, checked: self.checked })
+        Some(Stored {
+            reading: Reading::new(cache, self.mark).on_chain(&forks.tags),
+            span_blocks,
+            checked: self.checked,
+        })
     }
 }
 

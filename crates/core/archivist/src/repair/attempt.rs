@@ -8,7 +8,7 @@ use tidewater_types::Epoch;
 
 use super::chain::{header_in, is_on_chain, newest_comparable};
 
-/// The history of `epoch` that a node takes up when it starts: the latest that agrees with its own blocks, or else the
+/// The attempt that a node takes up in an epoch with no tag: the latest that agrees with its own blocks, or else the
 /// latest of all. The first may be long abandoned, and have no block left to compare.
 pub fn choose(store: &dyn Store, epoch: Epoch, local: &Archive) -> io::Result<u32> {
     let mut latest = 0;

@@ -2,21 +2,73 @@
 
 use std::cmp::Reverse;
 use std::sync::Arc;
+use std::{fmt, io};
 
-use tidewater_archive::{Archive, Catalog, Kind, Piece, Whole};
-use tidewater_types::Height;
+use tidewater_archive::{Archive, Catalog, Kind, Piece, Store, Whole, check};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::seal::Rules;
+use tidewater_types::{Epoch, Height};
+
+use crate::epochs::Forks;
+
+/// Begins the name of a piece that an abandoned upgrade left, once it has been moved out of readers' sight.
+pub const ABANDONED: &str = "abandoned-";
 
 /// Each start reads at most so much of the store in search of an abandoned upgrade.
 const MOST_SUSPECTS: usize = 256;
 const MOST_SUSPECT_BYTES: u64 = 1 << 30;
 
+/// The cause of a failure that makes a history move on to another attempt.
+#[derive(Debug)]
+pub struct Intruded(Piece);
+
+impl fmt::Display for Intruded {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "another history has written {} among this one's files", self.0)
+    }
+}
+
+impl std::error::Error for Intruded {}
+
+impl Intruded {
+    pub fn is(error: &io::Error) -> bool {
+        error.get_ref().is_some_and(|cause| cause.is::<Self>())
+    }
+}
+
+/// What a node in `epoch` judges the files of its attempt by. Release 0.4.0 heeds no claim, so some may be a rival's only copy.
+#[derive(Clone, Copy)]
+pub struct OwnChain<'a> {
+    pub epoch: Epoch,
+    pub local: &'a Archive,
+    pub forks: &'a Forks,
+}
+
+impl OwnChain<'_> {
+    fn has_claim(self) -> bool {
+        self.forks.history_of(self.epoch).tag != 0
+    }
+
+    /// Fails with [`Intruded`] if this sound file is another history's.
+    pub fn check(self, piece: Piece, file: &[u8]) -> io::Result<()> {
+        let is_anothers =
+            || self.forks.disowns(piece, file, u64::MAX) || is_off_chain(self.local, piece, file, piece.end);
+        if self.has_claim() && is_anothers() { Err(io::Error::other(Intruded(piece))) } else { Ok(()) }
+    }
+
+    /// Likewise for what an upload of `piece` would replace in that `attempt`.
+    pub fn check_name(self, attempt: &dyn Store, piece: Piece) -> io::Result<()> {
+        match self.has_claim().then(|| attempt.get(self.epoch, &piece.name())) {
+            Some(Ok(file)) if check(piece, &file).is_ok() => self.check(piece, &file),
+            Some(Err(error)) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
+    }
+}
+
 /// The header of a block in a piece's file.
 pub fn header_in(piece: Piece, file: &[u8], number: u64) -> Option<BlockHeader> {
-    let stored =
-        Archive { files: Arc::new(Whole(file.to_vec())), catalog: Catalog::of(&[(piece.name(), 0)]) };
-    stored.any_header(number).ok().flatten()
+    Archive::of_one(Arc::new(Whole(file.to_vec())), piece).any_header(number).ok().flatten()
 }
 
 /// The newest of `stored`'s blocks that `local` holds, or whose child it holds, and the piece that has it.

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use tidewater_archive::{Archive, Kind, Piece, Store, attempt_prefix};
 use tidewater_types::disk::Disk;
-use tidewater_types::epoch::Epoch;
+use tidewater_types::epoch::{Epoch, Lineage};
 use tidewater_types::machine::Status;
 use tidewater_types::{Height, Micros};
 
 use super::attempt::Attempt;
 use super::remote::{Remote, Troubles, Turn};
-use crate::epochs::Sought;
+use crate::epochs::{Owner, Sought};
 use crate::history::History;
 use crate::snapshot::Snapshots;
 use crate::task::{Pending, finished};
@@ -30,6 +30,9 @@ pub struct Mirror {
     store: Arc<dyn Store>,
     queue: Box<dyn Disk>,
     wait_us: Micros,
+    lineage: Lineage,
+    /// The attempt in which the spans' keeper has met another history's file.
+    pub intruded: Option<(Epoch, u32)>,
     remote: Remote,
     turn: Option<Pending<(Remote, io::Result<()>)>>,
     turn_us: Micros,
@@ -49,11 +52,13 @@ pub struct Mirror {
 
 impl Mirror {
     /// A node of a lower `rank` uploads sooner.
-    pub fn new(store: Arc<dyn Store>, queue: Box<dyn Disk>, rank: u64) -> Self {
+    pub fn new(store: Arc<dyn Store>, queue: Box<dyn Disk>, rank: u64, lineage: Lineage) -> Self {
         Self {
             store,
             queue,
             wait_us: rank * WAIT_PER_RANK_US,
+            lineage,
+            intruded: None,
             remote: Remote::default(),
             turn: None,
             turn_us: 0,
@@ -132,8 +137,16 @@ impl Mirror {
         if self.turn.is_some() || now_us < self.turn_us || newest == Height(0) {
             return;
         }
-        if self.remote.epoch != newest.epoch() {
-            (self.remote, self.wanted, self.sought) = (Remote::of(newest.epoch()), None, None);
+        // Until its first new block, a restored node cannot say whose history it is.
+        if newest.epoch() < self.lineage.epoch {
+            return;
+        }
+        let owner = Owner { history: history.forks.history_of(newest.epoch()), restore: self.lineage.backup };
+        if self.remote.owner != owner {
+            (self.remote, self.wanted, self.sought) = (Remote::of(owner), None, None);
+        }
+        if self.intruded.take() == Some((self.remote.epoch, self.remote.attempt)) {
+            self.remote.move_on();
         }
         self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
         let store =
@@ -148,6 +161,7 @@ impl Mirror {
             store,
             from,
             local,
+            forks: history.forks.clone(),
             snapshots: snapshots.names(),
             wanted,
             sought: self.sought.take(),

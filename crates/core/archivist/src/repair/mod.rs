@@ -26,7 +26,7 @@ use tidewater_types::peer::Repair;
 use tidewater_types::{Height, Micros, NodeId};
 
 pub use self::attempt::Attempt;
-pub use self::chain::{header_in, is_off_chain};
+pub use self::chain::{ABANDONED, Intruded, OwnChain, header_in, is_off_chain, is_on_chain};
 pub use self::kept::KeptSnapshots;
 pub use self::mirror::Mirror;
 use self::peers::Peers;

@@ -9,8 +9,8 @@ use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
 use super::streams::{check_snapshot, put_snapshot};
-use super::{attempt, chain};
-use crate::epochs::{EndedEpochs, Sought};
+use super::{ABANDONED, Intruded, OwnChain, attempt, chain};
+use crate::epochs::{EndedEpochs, Forks, Owner, Sought};
 use crate::history::FailedRead;
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
@@ -34,8 +34,9 @@ pub fn longest_piece(kind: Kind) -> u64 {
 /// What is known of the store. It goes to the store's thread for each turn.
 #[derive(Clone, Default)]
 pub struct Remote {
+    pub owner: Owner,
     pub epoch: Epoch,
-    /// How many other histories have this epoch.
+    /// Where in the epoch's folder this node writes.
     pub attempt: u32,
     has_chosen: bool,
     pub catalog: Catalog,
@@ -85,6 +86,7 @@ pub struct Troubles {
 pub struct Turn {
     pub store: Arc<dyn Store>,
     pub local: Archive,
+    pub forks: Forks,
     pub snapshots: Vec<Name>,
     /// The first of each kind that this node holds or wants.
     pub from: [u64; 3],
@@ -100,34 +102,58 @@ pub struct Turn {
 }
 
 impl Remote {
-    pub fn of(epoch: Epoch) -> Self {
-        Self { epoch, ..Self::default() }
+    pub fn of(owner: Owner) -> Self {
+        Self { owner, epoch: owner.history.epoch, ..Self::default() }
+    }
+
+    /// Leaves this attempt to another history.
+    pub fn move_on(&mut self) {
+        tracing::warn!(epoch = %self.epoch, "the store holds another history of this epoch; this one goes beside it");
+        self.take_up(self.attempt + 1, self.owner.history.tag == 0);
+    }
+
+    fn take_up(&mut self, attempt: u32, has_chosen: bool) {
+        *self = Self { attempt, has_chosen, has_more: true, ..Self::of(self.owner) };
+    }
+
+    fn chain<'a>(&self, turn: &'a Turn) -> OwnChain<'a> {
+        OwnChain { epoch: self.epoch, local: &turn.local, forks: &turn.forks }
     }
 
     pub fn take_turn(&mut self, turn: &Turn) -> io::Result<()> {
+        match self.work(turn) {
+            Err(error) if Intruded::is(&error) => self.move_on(),
+            result => result?,
+        }
+        Ok(())
+    }
+
+    fn work(&mut self, turn: &Turn) -> io::Result<()> {
         self.has_more = false;
-        if !self.has_chosen {
-            (self.attempt, self.has_chosen) =
-                (attempt::choose(&*turn.whole_store, self.epoch, &turn.local)?, true);
-            if self.attempt > 0 {
-                self.has_more = true;
-                return Ok(());
+        let is_stale = self.listed_us.is_some_and(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US);
+        let chosen = match self.owner.history.tag {
+            0 if !self.has_chosen => attempt::choose(&*turn.whole_store, self.epoch, &turn.local)?,
+            // Peers may have moved on since, or the store have lost the claim.
+            1.. if !self.has_chosen || is_stale => {
+                self.owner.claim(&turn.whole_store, self.attempt, &turn.local)?
             }
+            _ => self.attempt,
+        };
+        self.has_chosen = true;
+        if chosen != self.attempt {
+            self.take_up(chosen, true);
+            return Ok(());
         }
         self.find_lacking(turn);
         let is_due = |since_us: &Micros| turn.now_us >= since_us + turn.wait_us;
         let reaches_further = turn.from.iter().zip(self.listed_from).any(|(&from, listed)| from < listed);
-        if reaches_further
-            || self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US)
-        {
+        if reaches_further || is_stale || self.listed_us.is_none() {
             self.list_all(turn)?;
         } else if !self.is_ours || self.since_us.values().any(is_due) {
             self.list_new(turn)?;
         }
         if self.is_anothers(turn)? {
-            tracing::warn!(epoch = %self.epoch, "the store holds another history of this epoch; this one goes beside it");
-            *self =
-                Self { attempt: self.attempt + 1, has_chosen: true, has_more: true, ..Self::of(self.epoch) };
+            self.move_on();
             return Ok(());
         }
         if let Some(piece) = turn.wanted {
@@ -136,7 +162,8 @@ impl Remote {
         // Neither holds up the other: an earlier folder may be unreadable, and the keys may be only for reading.
         let tended = self.tend(turn);
         if let Some(sought) = &turn.sought {
-            self.fetched = self.ended.fetch(&turn.whole_store, self.epoch, &turn.local, sought)?;
+            self.fetched =
+                self.ended.fetch(&turn.whole_store, self.epoch, (&turn.local, &turn.forks), sought)?;
         }
         tended
     }
@@ -196,7 +223,7 @@ impl Remote {
             {
                 self.delete_snapshot(turn, name);
             }
-            turn.store.put(self.epoch, &format!("abandoned-{piece}"), &mut &file[..])?;
+            turn.store.put(self.epoch, &format!("{ABANDONED}{piece}"), &mut &file[..])?;
             if !self.delete(turn, &piece.name()) {
                 self.damaged.insert(piece);
             }
@@ -363,7 +390,7 @@ impl Remote {
     fn fetch(&mut self, turn: &Turn, piece: Piece) -> io::Result<Option<Vec<u8>>> {
         let cause = match turn.store.get(self.epoch, &piece.name()) {
             Ok(file) => match check(piece, &file) {
-                Ok(()) => return Ok(Some(file)),
+                Ok(()) => return self.chain(turn).check(piece, &file).map(|()| Some(file)),
                 Err(cause) if Fault::of(&cause) == Fault::OtherVersion => {
                     tracing::warn!(%piece, %cause, "the store's copy of a piece is left as it is");
                     self.of_other_version.insert(piece);
@@ -390,6 +417,7 @@ impl Remote {
                 return Ok(());
             }
         };
+        self.chain(turn).check_name(&*turn.store, piece)?;
         turn.store.put(self.epoch, &piece.name(), &mut &file[..])?;
         self.catalog.insert(piece, file.len() as u64);
         self.since_us.remove(&piece);

@@ -99,7 +99,10 @@ impl Walk<'_> {
     fn take_fates(&mut self) -> io::Result<()> {
         let mut times = self.span.range(Kind::Fates);
         while !times.is_empty() {
-            let stored = self.sources.take(Kind::Fates, times.start, 0)?.map(|(stored, _)| stored);
+            let stored = self
+                .sources
+                .take(Kind::Fates, times.start, self.span.until.number())?
+                .map(|(stored, _)| stored);
             times.start =
                 stored.map_or_else(|| self.sources.after_gone_fates(times.start), |it| Ok(it.piece.end))?;
             self.pieces.extend(stored);

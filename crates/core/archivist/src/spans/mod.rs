@@ -91,6 +91,7 @@ impl Keeper {
         if let Some(outcome) = finished(&mut self.turn) {
             mirror.troubles.damaged_files += outcome.mended;
             mirror.troubles.failed_deletes += outcome.failed_deletes;
+            mirror.intruded = outcome.intruded.or(mirror.intruded);
             self.collect(outcome, history, now_us);
         }
         let mark = history.stored.mark;
@@ -121,6 +122,7 @@ impl Keeper {
             cache: self.cache.clone(),
             folder: mirror.folder(),
             local: history.archive(),
+            forks: history.forks.clone(),
             snapshots,
             gone: Kind::ALL.map(|kind| history.gone(kind)),
             archive_from: history.stored.archive_from,

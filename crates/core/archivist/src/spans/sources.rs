@@ -10,7 +10,7 @@ use tidewater_types::block::BlockHeader;
 
 use super::turn::{Turn, if_sound};
 use crate::epochs::all_stored;
-use crate::repair::{Attempt, header_in, is_off_chain, longest_piece};
+use crate::repair::{ABANDONED, Attempt, OwnChain, header_in, is_off_chain, longest_piece};
 
 pub struct Sources<'a> {
     turn: &'a Turn,
@@ -31,13 +31,20 @@ impl<'a> Sources<'a> {
 
     /// Learns which pieces this history's folder has of `range`.
     pub fn list(&mut self, range: Piece) -> io::Result<()> {
-        let store = Attempt { store: self.turn.store.clone(), prefix: attempt_prefix(self.attempt) };
         let [after, before] = [range.start.saturating_sub(longest_piece(range.kind)), range.end]
             .map(|start| Piece { start, end: 0, ..range }.name());
-        for (name, length) in store.list_between(self.epoch, &after, &before)? {
+        for (name, length) in self.own_folder().list_between(self.epoch, &after, &before)? {
             self.known.extend(Piece::parse(&name).map(|piece| self.stored(piece, length)));
         }
         Ok(())
+    }
+
+    fn own_folder(&self) -> Attempt {
+        Attempt { store: self.turn.store.clone(), prefix: attempt_prefix(self.attempt) }
+    }
+
+    fn chain(&self) -> OwnChain<'a> {
+        OwnChain { epoch: self.epoch, local: &self.turn.local, forks: &self.turn.forks }
     }
 
     fn stored(&self, piece: Piece, length: u64) -> StoredPiece {
@@ -77,7 +84,10 @@ impl<'a> Sources<'a> {
                 return Ok(Some((stored, file)));
             }
         }
-        if is_only_there {
+        // After a fork, another of this history's folders may have it.
+        if is_only_there
+            && (self.epoch == Epoch(0) || self.everything()?.catalog.covering(kind, point).is_none())
+        {
             let cause = format!("the store's only {} piece that holds {point} is damaged", kind.name());
             return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
         }
@@ -90,6 +100,7 @@ impl<'a> Sources<'a> {
         let file = read(source, piece)?;
         let stored = self.stored(piece, file.len() as u64);
         turn.check(stored, &file, last)?;
+        self.chain().check_name(&self.own_folder(), piece)?;
         turn.put(stored.epoch, &stored.name(), &file)?;
         self.known.push(stored);
         Ok(Some((stored, file)))
@@ -103,13 +114,14 @@ impl<'a> Sources<'a> {
             && let Some(file) = if_sound(store.get(epoch, &bad.name()))?
         {
             if check(bad.piece, &file).is_ok() {
+                self.chain().check(bad.piece, &file)?;
                 // A span may use its start, or another node has just replaced it.
                 if bad.piece.start < mark.end(bad.piece.kind)
                     || !is_off_chain(local, bad.piece, &file, bad.piece.end)
                 {
                     return Ok(());
                 }
-                turn.put(epoch, &format!("{}abandoned-{}", attempt_prefix(self.attempt), bad.piece), &file)?;
+                turn.put(epoch, &format!("{}{ABANDONED}{}", attempt_prefix(self.attempt), bad.piece), &file)?;
             }
             turn.failed_deletes.update(|count| count + u64::from(store.delete(epoch, &bad.name()).is_err()));
         }
@@ -125,8 +137,10 @@ impl<'a> Sources<'a> {
 
     fn everything(&mut self) -> io::Result<&Archive> {
         let everything = self.everything.take();
-        let everything =
-            everything.map_or_else(|| all_stored(&self.turn.store, self.epoch, self.attempt), Ok)?;
+        let everything = everything.map_or_else(
+            || all_stored(&self.turn.store, self.turn.forks.history_of(self.epoch), self.attempt),
+            Ok,
+        )?;
         Ok(self.everything.insert(everything))
     }
 }

@@ -11,7 +11,8 @@ use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::{Epoch, Height};
 
 use super::sources::Sources;
-use crate::repair::{Attempt, check_snapshot, is_off_chain, put_snapshot};
+use crate::epochs::Forks;
+use crate::repair::{Attempt, Intruded, check_snapshot, is_off_chain, put_snapshot};
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
 /// Under all rules since the first, a block retires the keys that are this much older.
@@ -26,6 +27,7 @@ pub struct Turn {
     /// This history's epoch and attempt in the store, once those are known.
     pub folder: Option<(Epoch, u32)>,
     pub local: Archive,
+    pub forks: Forks,
     pub snapshots: Vec<Name>,
     /// What this node lacks, and no peer will give it.
     pub gone: [Ranges; 3],
@@ -56,6 +58,8 @@ pub struct Outcome {
     pub failed_deletes: u64,
     pub failure: Option<io::Error>,
     pub is_store_down: bool,
+    /// This node's folder, if another history's file was met there.
+    pub intruded: Option<(Epoch, u32)>,
 }
 
 pub struct Checked {
@@ -98,6 +102,8 @@ impl Turn {
         let checked = self.read_next_back();
         let mended = self.mend_all(&mut outcome);
         let results = [next.map(|it| outcome.next = it), checked.map(|it| outcome.checked = it), mended];
+        outcome.intruded =
+            self.folder.filter(|_| results.iter().any(|it| it.as_ref().is_err_and(Intruded::is)));
         outcome.failed_deletes = self.failed_deletes.get();
         Outcome { failure: results.into_iter().filter_map(Result::err).next_back(), ..outcome }
     }
@@ -109,7 +115,7 @@ impl Turn {
     /// Stores a file, and reads it back.
     pub fn put(&self, folder: Epoch, name: &str, file: &[u8]) -> io::Result<()> {
         self.store.put(folder, name, &mut &*file)?;
-        let is_same = self.store.get_ended(folder, name)? == file;
+        let is_same = self.store.get(folder, name)? == file;
         if is_same {
             Ok(())
         } else {
@@ -133,7 +139,7 @@ impl Turn {
 
     /// The file, unless it is damaged or has a block up to `last` that is not of this node's chain.
     pub fn piece(&self, stored: StoredPiece, last: u64) -> io::Result<Vec<u8>> {
-        let file = self.store.get_ended(stored.epoch, &stored.name())?;
+        let file = self.store.get(stored.epoch, &stored.name())?;
         self.check(stored, &file, last).map(|()| file)
     }
 
@@ -144,7 +150,10 @@ impl Turn {
         last: u64,
     ) -> io::Result<()> {
         check(piece, file).map_err(|error| io::Error::new(error.kind(), format!("{piece}: {error}")))?;
-        if file.len() as u64 != length || is_off_chain(&self.local, piece, file, last + 1) {
+        if file.len() as u64 != length
+            || self.forks.disowns(piece, file, last)
+            || is_off_chain(&self.local, piece, file, last + 1)
+        {
             return Err(io::Error::new(ErrorKind::InvalidData, format!("another file has the name {piece}")));
         }
         Ok(())

@@ -1,5 +1,7 @@
 //! The copy of the archive in a store.
 
+mod rivals;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;

@@ -90,6 +90,7 @@ pub struct World {
     pub heavy_per_s: Option<u64>,
     pub archive_from: Option<u64>,
     pub restored_into: Epoch,
+    pub lineage: epoch::Lineage,
     pub store: Option<Arc<dyn Store>>,
     pub index: Option<crate::lasting_index::Lasting>,
     /// For the next node to start.
@@ -122,6 +123,7 @@ impl World {
             narrow: None,
             tamper: |_, _| {},
             restored_into: Epoch(0),
+            lineage: Default::default(),
             backlog: Backlog::default(),
             heavy_per_s: None,
             archive_from: None,
@@ -151,7 +153,7 @@ impl World {
             Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
         archivist = archivist.with_backlog(self.backlog).with_an_archive_from(self.archive_from);
         if let Some(store) = self.store.clone() {
-            archivist = archivist.with_store(
+            archivist = archivist.with_lineage(self.lineage).with_store(
                 store,
                 Box::new(InMemory),
                 id.replica().map_or(0, |replica| replica.0.into()),

@@ -24,7 +24,7 @@ use tidewater_types::{NodeId, ReplicaId};
 use tidewater_verify::{RolledForward, fold_tail};
 
 pub use self::manifest::Manifest;
-pub use self::restore::{Restored, has_run_here, plans_here, restore};
+pub use self::restore::{Restored, has_run_here, lineage_of, plans_here, restore};
 pub use self::take::{back_up, back_up_archive, is_running, source_node};
 
 /// The nodes whose certificates are in the cluster file's folder.

@@ -100,7 +100,7 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: E
 }
 
 /// Where a node stands that has been given this restore. `None` if the backup's hash is malformed.
-fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
+pub fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
     let tag = backup.rsplit('-').next()?;
     let backup = u32::from_str_radix(tag.get(..8)?, 16).ok()?;
     Some(Lineage { epoch: *epoch, backup, since: *epoch, ..Lineage::default() })
