@@ -14,8 +14,13 @@
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](ended-orders-still-counted.md) |
 | Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](false-key-reused-in-a-new-market.md) |
+| An owner's cancel said that a filled order had never run | [filled-order-never-ran](filled-order-never-ran.md) |
 | One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](future-cancel-all-bars-orders.md) |
+| One sender's order was taken for another's with the same key | [key-without-its-sender](key-without-its-sender.md) |
+| The reference model gave a label to an order that replaced itself | [model-labelled-a-self-replace](model-labelled-a-self-replace.md) |
 | An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](owners-cancel-missed-a-chain.md) |
+| A mass quote that made a quote smaller removed the stop tied to it | [requote-dropped-its-stop](requote-dropped-its-stop.md) |
 | 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](resorted-level-stalls.md) |
+| An order filled after a supervisor had cancelled it | [supervisors-cancel-was-undone](supervisors-cancel-was-undone.md) |
 | A take, or a second sweep, cleared a large sweep's dead orders all at once | [sweeps-cleared-at-once](sweeps-cleared-at-once.md) |
 | A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |

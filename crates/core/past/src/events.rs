@@ -76,7 +76,8 @@ impl Event {
 
 /// Gives `visit` each event of `block`, in order.
 pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io::Result<()> {
-    let mut labelled = None;
+    // Both are of the message whose `Ran` comes next.
+    let (mut labelled, mut cancelled) = (None, None);
     let mut records = (0..).zip(block.records()).peekable();
     while let Some((place, record)) = records.next() {
         let cursor = Cursor { height: block.header.height, place };
@@ -92,6 +93,7 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
             Record::Balance(change) => emit(change.account, Event::Balance(change)),
             Record::Removed { order, account, market, cause, .. } => {
                 let status = if cause == Removal::Cancelled {
+                    cancelled = Some(order.key);
                     OrderStatus::Cancelled
                 } else {
                     OrderStatus::Removed(cause)
@@ -130,7 +132,10 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 if entry.sender.operates() {
                     emit(Party::HIDDEN.account, Event::Operated);
                 }
-                if let Some((account, event)) = account.zip(of_message(&entry, effect, labelled.take())) {
+                // An owner's cancel of its agent's order has a record that names the order in full.
+                let is_told = cancelled.take().is_some_and(|order| entry.action == Action::Cancel { order });
+                let event = of_message(&entry, effect, labelled.take()).filter(|_| !is_told);
+                if let Some((account, event)) = account.zip(event) {
                     emit(account, event);
                 }
             }

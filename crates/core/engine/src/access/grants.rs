@@ -4,14 +4,15 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
 use super::versions::Versions;
-use crate::clock::Timers;
+use crate::clock::{KEY_LEAD_MS, Timers};
 use crate::limits::{MAX_GRANTS_PER_OWNER, MAX_SUPERVISORS};
-use crate::store::{Bits, Keyed, Row, Table, prefetch};
+use crate::store::{Bits, Keyed, Ordered, Row, Table, prefetch};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct GrantTerms {
@@ -57,6 +58,8 @@ impl Row for Grant {}
 #[derive(Default)]
 pub struct Grants {
     pub table: Table<Grant>,
+    /// Owners and agents whose row has been dropped, by the latest deadline that an order under it can have. Rules 4 have none.
+    pub former: Ordered<(UnixMillis, SenderId, SenderId)>,
     expiries: Timers<(AccountId, SenderId)>,
     /// Rows without terms, by the deadline of their latest key.
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
@@ -66,7 +69,7 @@ pub struct Grants {
     supervised: BTreeSet<(SenderId, AccountId)>,
     /// How many are in force, by owner.
     counts: BTreeMap<SenderId, u32>,
-    /// How many rows there are for each owner and agent.
+    /// How many rows there are for each owner and agent, with the former ones.
     agents: BTreeMap<(SenderId, SenderId), u32>,
     /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
     owners: Bits,
@@ -76,9 +79,11 @@ pub struct Grants {
 }
 
 impl Grants {
-    pub fn restore(table: &Table<Grant>, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
+    pub fn restore(read: &mut Self, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
         let mut grants = Self::default();
-        table
+        read.former.derive();
+        read.former.iter().for_each(|&(until, owner, agent)| grants.keep_former(until, owner, agent));
+        read.table
             .sorted()
             .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
         grants
@@ -146,6 +151,10 @@ impl Grants {
 
     pub fn supervisors(&self, account: AccountId) -> impl Iterator<Item = SenderId> {
         self.supervisors.range((account, SenderId(0))..=(account, SenderId(u32::MAX))).map(|it| it.1)
+    }
+
+    pub fn is_supervisor(&self, account: AccountId, sender: SenderId) -> bool {
+        self.supervisors.contains(&(account, sender))
     }
 
     #[inline]
@@ -216,9 +225,32 @@ impl Grants {
 
     /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a
     /// queued grant runs even if its deadline passes before the seal.
-    pub fn forget(&mut self, now: UnixMillis) {
+    pub fn forget(&mut self, now: UnixMillis, keeps_former: bool) {
+        while let Some((_, owner, agent)) = self.former.pop_first_if(|(until, ..)| *until < now) {
+            self.uncount(owner, agent);
+        }
         while let Some(&(_, account, agent)) = self.ended.first().filter(|(at, ..)| *at < now) {
-            self.take(account, agent);
+            if let Some(grant) = self.take(account, agent).filter(|_| keeps_former) {
+                self.keep_former(now.saturating_add(KEY_LEAD_MS + KEY_LIFETIME_MS), grant.owner, agent);
+            }
+        }
+    }
+
+    fn keep_former(&mut self, until: UnixMillis, owner: SenderId, agent: SenderId) {
+        if self.former.insert((until, owner, agent)) {
+            self.count(owner, agent);
+        }
+    }
+
+    fn count(&mut self, owner: SenderId, agent: SenderId) {
+        *self.agents.entry((owner, agent)).or_default() += 1;
+        self.owners.insert(owner.0);
+    }
+
+    fn uncount(&mut self, owner: SenderId, agent: SenderId) {
+        match self.agents.entry((owner, agent)) {
+            Entry::Occupied(rows) if *rows.get() == 1 => _ = rows.remove(),
+            rows => _ = rows.and_modify(|rows| *rows -= 1),
         }
     }
 
@@ -239,8 +271,7 @@ impl Grants {
         } else {
             self.ended.insert((grant.latest.deadline(), account, agent));
         }
-        *self.agents.entry((grant.owner, agent)).or_default() += 1;
-        self.owners.insert(grant.owner.0);
+        self.count(grant.owner, agent);
         self.table.insert(grant);
     }
 
@@ -261,10 +292,7 @@ impl Grants {
         } else {
             self.ended.remove(&(grant.latest.deadline(), account, agent));
         }
-        match self.agents.entry((grant.owner, agent)) {
-            Entry::Occupied(rows) if *rows.get() == 1 => _ = rows.remove(),
-            rows => _ = rows.and_modify(|rows| *rows -= 1),
-        }
+        self.uncount(grant.owner, agent);
         Some(grant)
     }
 }

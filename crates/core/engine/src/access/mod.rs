@@ -60,6 +60,7 @@ impl Access {
         visit("protectors", &mut self.protectors.table);
         visit("operators", &mut self.operators);
         visit("grants", &mut self.grants.table);
+        visit("former_agents", self.grants.former.section());
         visit("holder_fees", &mut self.fees);
         visit("registry", &mut self.registry.table);
         visit("timer_turns", &mut Whole(&mut self.turns));
@@ -69,7 +70,7 @@ impl Access {
         self.senders = Senders::restore(mem::take(&mut self.senders.table));
         self.links = Links::restore(&self.links.table);
         self.protectors = Protectors::restore(mem::take(&mut self.protectors.table));
-        self.grants = Grants::restore(&self.grants.table, |account| accounts[account].owner);
+        self.grants = Grants::restore(&mut self.grants, |account| accounts[account].owner);
         self.registry = Registry::restore(&self.registry.table);
         self.advance(now);
         self.note_overdue(now);
@@ -101,9 +102,9 @@ impl Access {
     }
 
     /// Drops the rows that can no longer bar anything. Call only between blocks.
-    pub fn forget(&mut self, now: UnixMillis) {
+    pub fn forget(&mut self, now: UnixMillis, keeps_former_agents: bool) {
         self.links.forget(now);
-        self.grants.forget(now);
+        self.grants.forget(now, keeps_former_agents);
     }
 
     /// The limits of the sender's grant, if it may trade this account in this market.

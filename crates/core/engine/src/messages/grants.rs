@@ -1,11 +1,12 @@
 //! An owner's messages about who may act for it: minting and retiring keys, grants and revocations.
 
 use tidewater_types::block::Removal;
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::orders::Limits;
 use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
-use crate::access::GrantTerms;
+use crate::access::{Access, GrantTerms};
 use crate::scope::Scope;
 
 /// What a grant lets its agent do, besides reading the account.
@@ -25,6 +26,22 @@ impl Engine {
         self.accounts.check_owner(sender, account)?;
         self.access.senders().check(agent)?;
         if agent == sender { Err(Rejection::OutOfRange) } else { Ok(()) }
+    }
+
+    /// The cancels that the agent has sent keep the authority that they had.
+    fn change_role<T>(
+        &mut self,
+        (account, agent): (AccountId, SenderId),
+        change: impl FnOnce(&mut Access) -> T,
+    ) -> T {
+        let was_supervisor = self.access.grants().is_supervisor(account, agent);
+        let result = change(&mut self.access);
+        if self.block.has(OrderFix::CancelKeepsItsAuthority)
+            && self.access.grants().is_supervisor(account, agent) != was_supervisor
+        {
+            self.fences.note_role_change((account, agent), was_supervisor, self.clock.now());
+        }
+        result
     }
 
     pub(super) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
@@ -76,7 +93,7 @@ impl Engine {
         terms.markets.shrink_to_fit();
         let left_out = self.trading().left_out(account, agent, &terms);
         let has_expired = self.access.grants().is_overdue(account, agent);
-        self.access.grant(sender, account, agent, key, terms)?;
+        self.change_role((account, agent), |access| access.grant(sender, account, agent, key, terms))?;
         if has_expired {
             self.trading().sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
         }
@@ -102,7 +119,7 @@ impl Engine {
         let owner = if acts_for_owner { self.accounts.owner(account)? } else { sender };
         self.check_delegation(owner, account, agent)?;
         self.trading().fire_overdue_in(Scope::of_agent(account, agent));
-        self.access.revoke(owner, account, agent, key);
+        self.change_role((account, agent), |access| access.revoke(owner, account, agent, key));
         Ok(Effect::Swept {
             orders: self.trading().sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32,
         })

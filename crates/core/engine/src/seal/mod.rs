@@ -6,6 +6,7 @@ mod takes;
 use std::mem;
 
 use tidewater_types::block::{Block, OrderRef};
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::peer::{ClockOrder, Notice};
 use tidewater_types::seal::Seal;
 use tidewater_types::{Action, Entry, Fate, GatewayId, Height, UnixMillis};
@@ -63,7 +64,7 @@ impl Engine {
         self.trading().drop_ended_links();
         self.keys.retire(self.clock.now());
         self.fences.forget(self.clock.now());
-        self.access.forget(self.clock.now());
+        self.access.forget(self.clock.now(), self.block.has(OrderFix::CancelKnowsFormerAgents));
         self.trading().note_overdue();
         self.accounts.assert_balanced();
         assert_eq!(self.queues.len(), self.queues.of(Phase::Takes).len(), "only takes wait for a later seal");

@@ -5,6 +5,7 @@ mod bits;
 mod change;
 mod heap;
 mod index;
+mod ordered;
 mod pages;
 mod reads;
 mod section;
@@ -18,6 +19,7 @@ pub use bits::Bits;
 pub use change::{Change, Rows};
 pub use heap::{Heap, Places};
 pub use index::{hash_of, or_hash_of};
+pub use ordered::Ordered;
 pub use pages::{Frozen, Pages};
 #[cfg(test)]
 pub use reads::READS;

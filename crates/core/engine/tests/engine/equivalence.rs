@@ -224,10 +224,9 @@ fn run(seed: u64) -> BTreeSet<String> {
     trial.seen
 }
 
-/// The engine rejects it as `OutOfRange`, where the model next records a label.
+/// It replaces nothing, so it takes no label from an agent's order of the same key.
 #[test]
-#[should_panic(expected = "seed 58522, block 55")]
-fn known_issue_an_order_that_replaces_itself_has_the_models_records() {
+fn an_order_that_replaces_itself_has_the_models_records() {
     run(58_522);
 }
 

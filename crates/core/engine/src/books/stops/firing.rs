@@ -7,6 +7,7 @@
 //! one does not lapse for a thin book.
 
 use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::later::Delimited;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::stops::{Fired, Trigger};
@@ -159,8 +160,12 @@ impl Trading<'_> {
             (rest.filled.0, rest.misses) = (rest.filled.0.saturating_add(filled), 0);
             rest.order.size.0 = size.0 - filled;
         }
-        let may_pass =
-            |why| matches!(why, Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit);
+        let may_pass = |why| {
+            matches!(
+                why,
+                Rejection::Margin | Rejection::OpenInterest | Rejection::GrantLimit | Rejection::StaleOracle
+            )
+        };
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0
             && result.map_or_else(may_pass, |_| is_market || order.size < size);
@@ -199,7 +204,10 @@ impl Trading<'_> {
             && key.deadline() >= self.block.parent().time
             && let Ok(owner) = self.accounts.owner(stop.order.account)
         {
-            self.fences.cancel_for_owner(owner, key);
+            match self.block.has(OrderFix::FiringNamesSender) {
+                true => self.fences.cancel_named(owner, OrderRef { key, ..stop.name }, self.now),
+                false => self.fences.cancel_for_owner(owner, key),
+            }
         }
     }
 

@@ -19,7 +19,8 @@ impl Reference {
             let owned = self.exchange.orders_and_stops().into_iter().filter(|open| {
                 open.name.key == own.key && self.exchange.owner(open.order.account) == Ok(own.sender)
             });
-            let is_own = self.is_open(own) || self.is_queued(own) && own != name(entry);
+            let owned = owned.filter(|_| !self.was_sent(own));
+            let is_own = self.is_open(own) || self.is_queued(own);
             self.labels.get(&if is_own { own } else { owned.map(|open| open.name).min()? }).copied()
         });
         match &entry.action {

@@ -212,7 +212,7 @@ impl Exchange {
                 && self.afforded(&order, mark + sign * ticks) == mark + sign * ticks
                 && !matches!(
                     self.clone().place(name, Order { price: price(ticks), ..order }),
-                    Err(Margin | GrantLimit)
+                    Err(Margin | GrantLimit | StaleOracle)
                 )
         };
         price((0..32).rev().fold(most.min(0), |ticks, bit| {
@@ -405,11 +405,7 @@ impl Reference {
         for (key, cause) in [(trigger.entry, Removal::ENTRY), (placed_pair, Removal::PAIR)] {
             match key.map(|key| stop.other(key)) {
                 Some(other) if exchange.find(other).is_some() => exchange.remove(other, cause),
-                Some(other) => {
-                    _ = self
-                        .barred
-                        .insert(OrderRef { sender: exchange.owner(order.account).unwrap(), ..other })
-                }
+                Some(other) => _ = self.named.insert((other, exchange.owner(order.account).unwrap(), vec![])),
                 None => {}
             }
         }
@@ -435,7 +431,7 @@ impl Reference {
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
             Effect::Placed { filled, .. } => (filled.0, is_market || is_piece),
-            _ => (0, [Margin, OpenInterest, GrantLimit].map(Effect::Rejected).contains(&effect)),
+            _ => (0, [Margin, OpenInterest, GrantLimit, StaleOracle].map(Effect::Rejected).contains(&effect)),
         };
         if filled > 0 {
             (stop.filled, stop.misses) = (stop.filled.saturating_add(filled), 0);
