@@ -1,0 +1,206 @@
+//! Clients that trade and follow a feed all through an upgrade, and then hold the venue to what it told them.
+
+use std::sync::{Arc, Mutex};
+
+use tidewater_client::{Client, Failure, Options, Sender};
+use tidewater_config::keys;
+use tidewater_types::action::Operation;
+use tidewater_types::block::BlockHeader;
+use tidewater_types::client::{Topic, Update};
+use tidewater_types::orders::Ladder;
+use tidewater_types::query::past::Span;
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+use tokio::runtime::Runtime;
+use tokio::task::JoinHandle;
+
+use crate::venue::{PATIENCE, Venue, eventually};
+
+const MARKET: MarketId = MarketId(0);
+const MARK: u32 = 50_000;
+const MAKERS: AccountId = AccountId(0);
+const TAKERS: AccountId = AccountId(1);
+const PROBES: AccountId = AccountId(2);
+
+#[derive(Default)]
+struct Told {
+    /// By the place of each key's sender.
+    fates: Vec<(usize, Key, Result<Outcome, Failure>)>,
+    headers: Vec<BlockHeader>,
+    lots_in_the_feed: u64,
+    must_stop: bool,
+}
+
+pub struct Traders {
+    /// The owners of the three accounts.
+    senders: Vec<Sender>,
+    told: Arc<Mutex<Told>>,
+    trading: JoinHandle<()>,
+    following: JoinHandle<()>,
+    runtime: Runtime,
+}
+
+fn order(account: AccountId, side: Side, price: u32, time_in_force: TimeInForce) -> Order {
+    let (price, size, self_trade) = (Price(price), Size(1), Default::default());
+    Order { account, market: MARKET, side, time_in_force, reduce_only: false, self_trade, price, size }
+}
+
+/// The last release calls a stall of this machine an outage, and refuses messages meanwhile. One that was refused or
+/// expired never runs.
+async fn execute(sender: &Sender, action: Action) -> Effect {
+    loop {
+        match sender.execute(action.clone()).await {
+            Err(Failure::Refused(Refusal::Unavailable) | Failure::Expired) => {}
+            fate => return fate.unwrap().effect,
+        }
+    }
+}
+
+async fn open(venue: &Venue) -> (Sender, Vec<Sender>) {
+    let key = |name| keys::read_or_generate(&venue.cluster.folder.sender_key(name)).unwrap();
+    let login = async |name| {
+        let options = Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster).unwrap() };
+        Client::connect(options).await.unwrap().login(key(name)).await.unwrap()
+    };
+    let operator = login("operator").await;
+    let operate = async |operation| execute(&operator, Action::Operate(Box::new(operation))).await;
+    operate(Operation::ListMarket(MarketSpec {
+        symbol: "BTC-PERP".into(),
+        tick_micros: 1_000_000,
+        lot_micros: 1_000,
+        min_size: Size(1),
+        band_bps: 1_000,
+        max_leverage: 20,
+        maker_fee_ppm: 100,
+        taker_fee_ppm: 400,
+        price: Price(MARK),
+    }))
+    .await;
+    let mut senders = Vec::new();
+    for name in ["maker", "taker", "probe"] {
+        let onboarded = operate(Operation::Onboard { public_key: keys::public(&key(name)), weight: 1 }).await;
+        let Effect::Registered { sender: owner } = onboarded else { panic!("{onboarded:?}") };
+        operate(Operation::OpenAccount { owner, deposit: Money(10i128.pow(15)) }).await;
+        senders.push(operator.client().login(key(name)).await.unwrap());
+    }
+    (login("oracle").await, senders)
+}
+
+async fn trade(oracle: Sender, senders: Vec<Sender>, told: Arc<Mutex<Told>>) {
+    let send = async |place: usize, action| {
+        let pending = senders[place].submit(action).await;
+        let (key, fate) = (pending.key(), pending.await);
+        told.lock().unwrap().fates.push((place, key, fate));
+        key
+    };
+    while !told.lock().unwrap().must_stop {
+        oracle.submit(Action::Prices(vec![(MARKET, Price(MARK))])).await;
+        let ask = Order { size: Size(2), ..order(MAKERS, Side::Sell, MARK, TimeInForce::PostOnly) };
+        let ask = send(0, Action::Place(ask)).await;
+        send(1, Action::Place(order(TAKERS, Side::Buy, MARK, TimeInForce::ImmediateOrCancel))).await;
+        send(0, Action::Cancel { order: ask }).await;
+        let header = senders[0].header(None).await.unwrap();
+        told.lock().unwrap().headers.push(header);
+    }
+}
+
+impl Traders {
+    pub fn start(venue: &Venue) -> Self {
+        let (runtime, told) = (Runtime::new().unwrap(), Arc::<Mutex<Told>>::default());
+        let (oracle, senders) = runtime.block_on(open(venue));
+        let first = runtime.block_on(senders[0].header(None)).unwrap().height;
+        let mut feed = runtime.block_on(senders[0].subscribe(Topic::Trades(MARKET), Some(first))).unwrap();
+        let heard = told.clone();
+        let following = runtime.spawn(async move {
+            loop {
+                if let (_, Update::Trades(trades)) = feed.next().await.unwrap() {
+                    heard.lock().unwrap().lots_in_the_feed +=
+                        trades.iter().map(|it| u64::from(it.2.0)).sum::<u64>();
+                }
+            }
+        });
+        let trading = runtime.spawn(trade(oracle, senders.clone(), told.clone()));
+        Self { senders, told, trading, following, runtime }
+    }
+
+    /// Waits until the feed, which comes through the relays, has shown some more trades. Returns a height before them.
+    pub fn await_trades(&self) -> Height {
+        let height = self.runtime.block_on(self.senders[0].header(None)).unwrap().height;
+        let lots = || self.told.lock().unwrap().lots_in_the_feed;
+        let wanted = self.position() + 5;
+        eventually(|| {
+            assert!(!self.trading.is_finished() && !self.following.is_finished());
+            if lots() >= wanted {
+                Ok(())
+            } else {
+                Err(format!("{:?}", self.told.lock().unwrap().fates.last_chunk::<3>()))
+            }
+        });
+        height
+    }
+
+    fn position(&self) -> u64 {
+        let account = self.runtime.block_on(self.senders[1].account(TAKERS)).unwrap();
+        account.positions.first().map_or(0, |position| position.size.unsigned_abs())
+    }
+
+    /// Whether a stop follows its entry to a new quote, as it does from rules 5 on.
+    pub fn has_the_new_rules(&self) -> bool {
+        let probe = &self.senders[2];
+        let quote = async |lots| {
+            let bids = vec![(Price(MARK - 100), Size(lots))];
+            let ladder =
+                Ladder { account: PROBES, market: MARKET, bids, asks: Vec::new(), cancels_only: false };
+            execute(probe, Action::Quote(ladder.into())).await;
+            probe.open_orders(PROBES).await.unwrap()[0].order.key
+        };
+        self.runtime.block_on(async {
+            let trigger = Trigger { entry: Some(quote(10).await), ..Trigger::stop(Price(MARK - 500)) };
+            let exit =
+                Order { reduce_only: true, ..order(PROBES, Side::Sell, MARK - 600, TimeInForce::Market) };
+            assert_eq!(execute(probe, Stop::new(exit, trigger).into()).await, Effect::Done);
+            let smaller = quote(8).await;
+            probe.stops(PROBES).await.unwrap().iter().any(|stop| stop.trigger.entry == Some(smaller))
+        })
+    }
+
+    /// Every fate and header stands, and the feed and the past each show every trade once.
+    pub fn stop_and_check(mut self) -> u64 {
+        self.told.lock().unwrap().must_stop = true;
+        self.runtime.block_on(&mut self.trading).unwrap();
+        let position = self.position();
+        let in_the_feed = || self.told.lock().unwrap().lots_in_the_feed;
+        eventually(|| if in_the_feed() >= position { Ok(()) } else { Err("the feed lacks trades".into()) });
+        let Told { fates, headers, lots_in_the_feed, .. } = std::mem::take(&mut *self.told.lock().unwrap());
+        self.runtime.block_on(async {
+            let mut lots_in_outcomes = 0;
+            for (place, key, given) in fates {
+                let now = self.senders[place].fate(key).await.unwrap();
+                match (&given, now) {
+                    (Ok(given), Fate::Ran { outcome, .. }) => assert_eq!(*given, outcome),
+                    (Err(Failure::Refused(_) | Failure::Expired), Fate::NeverRan | Fate::Unseen) => {}
+                    _ => panic!("{key} was given {given:?}, and is now {now:?}"),
+                }
+                if let Ok(Outcome { effect: Effect::Placed { filled, .. }, .. }) = given {
+                    lots_in_outcomes += u64::from(filled.0);
+                }
+            }
+            for header in headers {
+                assert_eq!(self.senders[0].header(Some(header.height)).await.unwrap(), header);
+            }
+            let (mut span, mut lots_in_the_past) = (Span::default(), 0);
+            loop {
+                let page = self.senders[1].fill_history(TAKERS, span).await.unwrap();
+                assert!(!page.incomplete);
+                lots_in_the_past += page.rows.iter().map(|row| u64::from(row.item.size.0)).sum::<u64>();
+                span.after = page.rows.last().map(|row| row.cursor).or(span.after);
+                if !page.more {
+                    break;
+                }
+            }
+            assert_eq!([lots_in_outcomes, lots_in_the_feed, lots_in_the_past], [position; 3]);
+        });
+        position
+    }
+}
