@@ -151,7 +151,10 @@ class SettledValues:
             self._values = set()
 
     def explain(self, fill: Value) -> bool:
-        """Whether the winner pays the loser just what such a value leaves after whole ticks."""
+        """Whether the loser gives back under a tick a lot, or gets what such a value leaves."""
+        each, odd = divmod(fill.taker.fee, fill.size)
+        if fill.maker.fee == -fill.taker.fee and not odd and 0 < each * 10**9 < self._tick:
+            return True
         sold = 1 if fill.taker_side.kind == "Sell" else -1
         rests = (sold * (value - fill.price * self._tick) for value in self._values)
         paid = fill.maker.fee * 10**9, -fill.taker.fee * 10**9
@@ -194,8 +197,6 @@ def _deleverages(following: list[Value]) -> bool:
 def _wrong_fees(fill: Value, spec: Value) -> Iterator[str]:
     value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
     for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
-        # A liquidation pays no fee, and so no rebate.
-        rate = ppm if fill.taker.order else max(ppm, 0)
-        due = -(-value * rate // 10**6) if party.order else 0
+        due = -(-value * ppm // 10**6) if fill.taker.order else 0
         if party.fee != due:
             yield f"account {party.account} paid {party.fee}, not {due}"

@@ -58,6 +58,13 @@ def deleveraging_pays_funding_on_a_price_that_never_was(history: History) -> Non
     fill.price *= 100
 
 
+@breaks(money.fees)
+def deleveraging_gives_back_more_than_a_tick(history: History) -> None:
+    height, fill = first_fill(history)
+    _deleverage_after_funding(history, height, fill, height)
+    fill.maker.fee, fill.taker.fee = -fill.size * 10**12, fill.size * 10**12
+
+
 @breaks(readers.mirror)
 def a_snapshot_has_a_level_too_many(history: History) -> None:
     next(history.updates("BookSnapshot"))[1].update.value.bids.append((1, 1))

@@ -3,9 +3,11 @@
 | what went wrong | entry |
 |---|---|
 | When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bankrupt-closed-against-bankrupt.md) |
+| A bankrupt hedger waited for as long as a slide lasted | [bankrupt-waits-out-a-slide](bankrupt-waits-out-a-slide.md) |
 | A trader could give its equity away before the hour's funding reached it | [closing-ahead-of-funding](closing-ahead-of-funding.md) |
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](dead-orders-set-funding.md) |
 | A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](debtor-loses-its-debt-to-a-friend.md) |
+| A deficit of 1 took 10,000 from the winner | [deficit-of-1-takes-10000](deficit-of-1-takes-10000.md) |
 | A delay made a slip of 300 ms look a second long, and a sound account was liquidated | [delay-stretches-a-slip](delay-stretches-a-slip.md) |
 | When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](delayed-deleveraging.md) |
 | Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](deleveraging-past-the-move.md) |
@@ -22,8 +24,10 @@
 | One uptick made a halted market bear another's deficit, though it ended where it began | [halted-market-pays-for-an-uptick](halted-market-pays-for-an-uptick.md) |
 | A hedged winner is liquidated while its pledge is out | [hedged-backer-is-sold](hedged-backer-is-sold.md) |
 | A hedger gave its winning leg to a friend while a price was pending | [hedger-hands-over-its-winning-leg](hedger-hands-over-its-winning-leg.md) |
+| An owner's hedge in its 101st account escaped its deficit | [hundred-and-first-account-escapes](hundred-and-first-account-escapes.md) |
 | Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
 | A bankrupt position was sold at the last price that there is, and its account stayed negative for good | [limit-beyond-the-last-price](limit-beyond-the-last-price.md) |
+| A maker paid its fee on a liquidation's fill | [maker-pays-in-a-liquidation](maker-pays-in-a-liquidation.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
 | With one of three oracles silent, or four sound ones, the mark stood still through a slide | [mark-stands-still-in-a-slide](mark-stands-still-in-a-slide.md) |
 | After a cut in leverage, one more lot liquidated an isolated position | [one-lot-liquidates-in-the-notice](one-lot-liquidates-in-the-notice.md) |
@@ -46,6 +50,7 @@
 | A small deficit went back and forth between two hedged accounts, and held their markets for hundreds of blocks | [small-deficit-goes-back-and-forth](small-deficit-goes-back-and-forth.md) |
 | A payment of 4 erased 19,900 of a market's cover | [small-payment-erases-the-cover](small-payment-erases-the-cover.md) |
 | Ten small prices in 5 ms moved the mark by 11%, and liquidated a sound account | [small-steps-pass-the-price-guard](small-steps-pass-the-price-guard.md) |
+| Another's stop let one winner out of its share of a deficit | [stop-lets-a-winner-out](stop-lets-a-winner-out.md) |
 | A transfer that added margin ran after the liquidation that it was to prevent | [top-up-ran-after-liquidation](top-up-ran-after-liquidation.md) |
 | While its market was stale, a loser moved its money out by trades | [trades-pass-the-stale-guard](trades-pass-the-stale-guard.md) |
 | Two wrong oracles of five set a new market's mark | [two-of-five-oracles-set-the-mark](two-of-five-oracles-set-the-mark.md) |

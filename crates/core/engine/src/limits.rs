@@ -137,6 +137,8 @@ pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
 pub const IMPACT_LEVELS: usize = sized(256, 3);
 /// For how long all prices must agree before the mark moves far.
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
+/// The longest that a liquidation waits for the price which ends that.
+pub const NEXT_PRICE_WAIT_MS: u64 = 2 * FAR_PRICE_WAIT_MS;
 /// Prices that are replaced within one such period are remembered as one, until the last of them is forgotten.
 pub const PRICE_SLOT_MS: u64 = 100;
 pub const MIN_REOPENING_MS: u64 = 2_000;

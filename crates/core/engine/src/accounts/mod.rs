@@ -10,6 +10,7 @@
 mod account;
 mod doubt;
 mod exposed;
+mod firms;
 mod funding;
 mod isolated;
 mod ledger;
@@ -32,6 +33,7 @@ use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use self::account::Guard;
 pub use self::account::{Account, Position, Standing, closable};
+use self::firms::LaterAccounts;
 use self::funding::Collection;
 use self::isolated::Isolated;
 pub use self::ledger::Ledger;
@@ -79,6 +81,7 @@ pub struct Accounts {
     holdings: Pages<Holdings>,
     owned: BTreeSet<(SenderId, AccountId)>,
     owners: Bits,
+    later: LaterAccounts,
     /// The ids of `settings`, and the accounts that have one or have had a position in a tier.
     set_markets: BTreeSet<(AccountId, MarketId)>,
     unusual: Bits,
@@ -115,11 +118,10 @@ impl Accounts {
             let Account { owner, balance, distress, .. } = self[id];
             self.margins.push(MarginCache::default());
             self.holdings.push(Holdings { slack_at_prices: balance, ..Holdings::default() });
-            self.owners.insert(owner.0);
+            self.note_owner(owner, id);
             self.list_distress(id.into(), distress);
             self.equity += balance;
         }
-        self.owned = self.accounts.iter().map(|it| (it.owner, it.id)).collect();
         self.derive_settings();
         for saved in self.adopt_positions(exposed).sorted() {
             let slot = self.position(saved.account, saved.market);
@@ -211,8 +213,7 @@ impl Accounts {
         self.accounts.insert(Account { id, owner, balance: 0, distress: None });
         self.margins.push(MarginCache::default());
         self.holdings.push(Holdings::default());
-        self.owned.insert((owner, id));
-        self.owners.insert(owner.0);
+        self.note_owner(owner, id);
         id
     }
 
@@ -467,6 +468,7 @@ impl Accounts {
         let before = self.positions.update(slot, |position| std::mem::replace(position, after));
         self.equity -= after.cost - before.cost;
         self.index.update(market, slot, &before, &after);
+        self.note_side(&before, &after);
         if !after.is_isolated {
             self.holdings[after.account.0].slack_at_prices +=
                 after.slack_at_liquidation_price() - before.slack_at_liquidation_price();

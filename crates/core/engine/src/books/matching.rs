@@ -8,6 +8,7 @@ use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{Fill, OrderRef, Party, Removal};
 use tidewater_types::fees::FeeRates;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use super::Trading;
@@ -168,9 +169,12 @@ impl Trading<'_> {
         self.trim_reduce_only();
     }
 
-    /// A liquidation pays no fee, and no rebate is more than its taker pays.
+    /// A liquidation has no fees, and no rebate is more than its taker pays.
     #[inline]
     fn fee_rates(&self, taker: &Taker, maker: AccountId) -> FeeRates {
+        if taker.order.is_none() && self.block.has(MoneyFix::LiquidationIsFree) {
+            return FeeRates { maker_fee_ppm: 0, taker_fee_ppm: 0 };
+        }
         let of = |account| {
             FeeRates::in_market(&self.markets[taker.market].spec, self.access.fees_of(self.accounts, account))
         };

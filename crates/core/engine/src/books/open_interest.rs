@@ -1,5 +1,6 @@
 //! The limits on what a match may add to a market's positions.
 
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Rejection, Side};
 
 use super::Trading;
@@ -8,11 +9,12 @@ use super::matching::Taker;
 impl Trading<'_> {
     /// Whether the plan just made for `taker`, which fills `lots`, keeps the market within its limit on open
     /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
-    /// In an unsettled market it must also give nobody more lots on the winning side.
+    /// In an unsettled market it must also leave the winning side as it is, since that will share the deficit.
     #[inline]
     pub(super) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
         let (market, open) = (&self.markets[taker.market], self.accounts.open_interest(taker.market));
-        if market.is_unsettled && market.winners().is_some_and(|side| self.adds_to(side, taker, lots)) {
+        if market.is_unsettled && market.winners().is_some_and(|side| self.changes_winners(side, taker, lots))
+        {
             return Err(Rejection::OpenInterest);
         }
         let fits =
@@ -28,12 +30,21 @@ impl Trading<'_> {
     #[inline]
     pub(super) fn may_bar_closing(&self, taker: &Taker) -> bool {
         let market = &self.markets[taker.market];
-        market.is_unsettled && market.winners() == Some(taker.side.opposite())
+        market.is_unsettled
+            && market
+                .winners()
+                .is_some_and(|side| side != taker.side || self.block.has(MoneyFix::WinnersStay))
     }
 
+    /// A loser below maintenance margin may close against a winner, as its liquidation would.
     #[cold]
-    fn adds_to(&self, side: Side, taker: &Taker, lots: u64) -> bool {
-        self.planned(taker, lots).any(|(before, after)| side.sign() * after > (side.sign() * before).max(0))
+    fn changes_winners(&self, side: Side, taker: &Taker, lots: u64) -> bool {
+        let own = &self.accounts.positions()[taker.position];
+        let may_leave = !self.block.has(MoneyFix::WinnersStay)
+            || own.side() != Some(side) && self.accounts.appraise(self.markets, own.pool()).slack() < 0;
+        let won = |lots: i64| (side.sign() * lots).max(0);
+        let mut changes = self.planned(taker, lots).map(|(before, after)| won(after) - won(before));
+        changes.any(|added| added > 0 || added < 0 && !may_leave)
     }
 
     /// Each party's position before the plan, and after.

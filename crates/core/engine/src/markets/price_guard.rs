@@ -12,7 +12,7 @@ use tidewater_types::{Price, UnixMillis};
 
 use super::market::Market;
 use super::oracles::Vote;
-use crate::limits::{FAR_PRICE_WAIT_MS, PRICE_SLOT_MS};
+use crate::limits::{FAR_PRICE_WAIT_MS, NEXT_PRICE_WAIT_MS, PRICE_SLOT_MS};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Range {
@@ -128,7 +128,7 @@ impl Market {
     /// The same, but no gain counts once the oracle has fallen silent, since only another price can make a pending one act.
     pub fn imminent_gain(&self, lots: i64, now: UnixMillis) -> i128 {
         let gain = self.pending_gain(lots);
-        if now.saturating_sub(self.prices.heard_at) < 2 * FAR_PRICE_WAIT_MS { gain } else { gain.min(0) }
+        if now.saturating_sub(self.prices.heard_at) < NEXT_PRICE_WAIT_MS { gain } else { gain.min(0) }
     }
 
     /// Within half the maintenance rate, which an account with its initial margin survives.

@@ -14,7 +14,8 @@ pub enum ForcedPrice {
     At(Price),
     /// The market's settled value, which funding has left beyond this tick. The rest is booked as the two sides' fees.
     Settled(Price),
-    /// This much beyond the last price that there is, if funding has taken the settled value so far. It is booked likewise.
+    /// This much beyond a price, and booked likewise. It is negative where a whole tick would give more than the deficit, and
+    /// positive if funding has taken the settled value past the last price that there is.
     Beyond(Price, i128),
 }
 

@@ -3,6 +3,7 @@
 mod dealing;
 mod deleveraging;
 mod returns;
+mod waits;
 
 use std::collections::BTreeSet;
 
@@ -110,7 +111,10 @@ impl RiskPass<'_> {
             self.settle_markets();
             self.finish_closing(budget, &mut sequel);
         }
-        self.forget_cut_accounts();
+        if self.markets.iter().all(|it| it.winners().is_none()) {
+            (self.risk.cut, self.risk.waits) = Default::default();
+        }
+        self.forget_waits();
         self.tend_pledges();
         self.settle_delisted();
     }
@@ -153,15 +157,6 @@ impl RiskPass<'_> {
         self.accounts.without_doubt(self.markets, pool, standing, |it| !self.markets[it].is_frozen())
     }
 
-    /// If so, a bankrupt account waits for those prices to act or be withdrawn. Closing it at marks that lag would give its
-    /// winning legs to the book, and deny its other legs' winners what it is about to be able to pay.
-    fn is_solvent_at_pending_prices(&mut self, pool: Pool) -> bool {
-        let positions = self.accounts.positions_in(pool);
-        let gain: i128 =
-            positions.map(|(_, it)| self.markets[it.market].imminent_gain(it.lots, self.now)).sum();
-        self.worst_standing(pool).equity + gain >= 0
-    }
-
     fn lots_in(&self, part: Part) -> u64 {
         self.accounts.positions()[part.slot].lots.unsigned_abs() - part.kept
     }
@@ -186,7 +181,7 @@ impl RiskPass<'_> {
             }
             if self.worst_standing(pool).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
-            } else if !self.is_solvent_at_pending_prices(pool) {
+            } else if !self.awaits_pending_prices(pool) {
                 self.close_bankrupt(&mut turn, closable);
                 if self.accounts.lots_held(pool) == 0 {
                     let deficit = -self.standing(pool).equity;

@@ -2,18 +2,26 @@
 
 fixes! {
     MoneyFix:
+    /// A bankrupt pool's wait for pending prices counts from when it began.
+    BankruptWaitsOnce,
     /// Cover that was cut to a quarter of the fund returns as the fund grows.
     CoverReturns,
     /// A position with a final price needs no maintenance margin.
     DelistedNeedsNoMargin,
+    /// Deleveraging gives back what its price's tick takes beyond the deficit.
+    ExactRelief,
     /// A grant's limits bound the margin that its agent moves.
     GrantBoundsMargin,
     /// An isolated position enters no tier whose margin a cut in leverage keeps its fills from bringing.
     GrowthInNotice,
     /// A far price waits in a market with no positions too.
     GuardEveryMarket,
+    /// A liquidation's maker pays no fee.
+    LiquidationIsFree,
     /// The mark moves exactly as far as most of all oracles agree.
     MarkByMajority,
+    /// A deficit falls first on all of its owner's accounts, however many.
+    NetWithEveryAccount,
     /// What rounding leaves of a forced fill adds nothing to its market's cover.
     RoundingIsNoCover,
     /// In a halt, equity is set against the maintenance margin at the same prices.
@@ -22,4 +30,6 @@ fixes! {
     StaleBindsTrades,
     /// A tier that is eased or removed stops binding the positions in it.
     TiersEase,
+    /// No take lets a winner out of an unsettled market.
+    WinnersStay,
 }

@@ -8,11 +8,12 @@ use std::cmp::Reverse;
 use std::iter::repeat;
 
 use tidewater_types::balance::FillKind;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::{Part, Sequel, Turn};
-use crate::accounts::{Accounts, Pool};
-use crate::limits::{MAX_MATCHES, MAX_OWN_ACCOUNTS};
+use crate::accounts::Pool;
+use crate::limits::MAX_MATCHES;
 use crate::markets::{BILLION, Basis, MILLION, Market, div_up};
 use crate::risk::RiskPass;
 use crate::risk::forced::ForcedPrice;
@@ -200,13 +201,14 @@ impl RiskPass<'_> {
         }
         let (position, price) = (self.accounts.positions()[part.slot], self.price_to_gain(part, deficit));
         let owner = self.accounts.owner(turn.pool.account).expect("it has a position");
-        let holds = |accounts: &Accounts, account, sign| {
-            accounts.positions().by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
-        };
-        let (sign, equity) = (position.lots.signum(), self.standing(turn.pool).equity);
-        let accounts = self.accounts.owned_by(owner).take(MAX_OWN_ACCOUNTS);
-        for other in accounts.filter(|&other| holds(self.accounts, other, -sign)).collect::<Vec<_>>() {
-            while turn.closings_left > 0 && self.lots_in(part) > 0 && holds(self.accounts, other, -sign) {
+        let (market, side, equity) =
+            (position.market, position.closing_side(), self.standing(turn.pool).equity);
+        let others = self.accounts.holders_of(self.markets, owner, market, side).take(turn.closings_left);
+        for other in Vec::from_iter(others) {
+            while turn.closings_left > 0
+                && self.lots_in(part) > 0
+                && self.accounts.position_in(other, market).lots != 0
+            {
                 self.deleverage(turn, part, other, price);
             }
         }
@@ -230,6 +232,12 @@ impl RiskPass<'_> {
     fn price_to_gain(&self, part: Part, amount: i128) -> ForcedPrice {
         let position = &self.accounts.positions()[part.slot];
         let relief = div_up(amount, self.lots_in(part).into());
-        self.markets[position.market].price_to_gain(position.closing_side(), relief)
+        let market = &self.markets[position.market];
+        match market.price_to_gain(position.closing_side(), relief) {
+            ForcedPrice::At(price) if self.block.has(MoneyFix::ExactRelief) => {
+                ForcedPrice::Beyond(price, relief - (market.lot_value(price) - market.worth()).abs())
+            }
+            price => price,
+        }
     }
 }

@@ -59,12 +59,6 @@ impl RiskPass<'_> {
         (cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect(), reads / READS_PER_STEP)
     }
 
-    pub(super) fn forget_cut_accounts(&mut self) {
-        if !self.risk.cut.recent.is_empty() && self.markets.iter().all(|it| it.winners().is_none()) {
-            self.risk.cut = CutAccounts::default();
-        }
-    }
-
     fn losing_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
         self.accounts.positions_in(account.into()).filter(|&(slot, _)| self.loss_of(slot) > 0)
     }

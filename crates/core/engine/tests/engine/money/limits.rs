@@ -79,7 +79,7 @@ fn a_halt_lets_an_owner_put_an_account_s_deficit_on_an_outsider_and_no_more() {
         RICH + 60_000 - dollars(&venue, [outsider])[0]
     };
     // `first` lacks 39,749, and the outsider's profit is 60,000.
-    assert_eq!([false, true].map(outsider_bears), [14_635, 39_750]);
+    assert_eq!([false, true].map(outsider_bears), [14_633, 39_750]);
 }
 
 /// Wes has `deposit`, and is short `B` against Tom and long `C`, over a bid 0.3 below the mark. Tom is hedged in `A` if he

@@ -318,7 +318,10 @@ impl Exchange {
         }
         if self.markets.iter().all(|it| it.is_frozen || it.moved() == 0) {
             self.cut_accounts.clear();
+            self.controls.waits.clear();
         }
+        self.controls.waits =
+            self.controls.waits.clone().into_iter().filter(|it| self.worst_equity(it.0) < 0).collect();
         self.tend_pledges();
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
@@ -366,7 +369,7 @@ impl Exchange {
             && let Some(&long) = self.holders(market, 1).first()
         {
             let short = self.holders(market, -1)[0];
-            self.close_against(long, short, market, 0, Some(self.market(market).mark), [Settlement; 2]);
+            self.close_against(long, short, market, 0, Some(0), [Settlement; 2]);
         }
     }
 
@@ -390,6 +393,7 @@ impl Exchange {
         if self.worst_equity(account)
             + self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now))
             >= 0
+            && self.now - *self.controls.waits.entry(account).or_insert(self.now) < 2_000
         {
             return vec![];
         }
@@ -464,19 +468,19 @@ impl Exchange {
         }
     }
 
-    /// The price at which all but `kept` lots gain `amount` over the mark. `None` if that is past the settled value.
-    fn price_to_gain(&self, account: AccountId, market: MarketId, kept: i128, amount: i128) -> Option<i128> {
+    /// What each of all but `kept` lots must gain over the mark, for `amount`. `None` if the next tick is past the settled value.
+    fn relief_for(&self, account: AccountId, market: MarketId, kept: i128, amount: i128) -> Option<i128> {
         let (size, terms) = (self.size(account, market), self.market(market));
         let ticks = ceil(amount, (size.abs() - kept).max(1) * terms.tick());
         (ticks * terms.tick() * BILLION <= terms.doubted_move().abs())
-            .then(|| terms.mark + size.signum() * ticks)
+            .then(|| ceil(amount, (size.abs() - kept).max(1)))
     }
 
     /// Closes all but `kept` lots against `other`, as far as it holds the opposite. Returns it if that bankrupts it.
     fn force(
         &mut self,
         (account, market, kept): Part,
-        price: Option<i128>,
+        relief: Option<i128>,
         other: AccountId,
     ) -> Vec<AccountId> {
         let mut bankrupted = vec![];
@@ -484,7 +488,7 @@ impl Exchange {
             && self.size(account, market) * self.size(other, market) < 0
         {
             let before = self.equity(account);
-            self.close_against(account, other, market, kept, price, [Deleveraging, Liquidation]);
+            self.close_against(account, other, market, kept, relief, [Deleveraging, Liquidation]);
             self.note_paid(account, market, Some(other), self.equity(account) - before);
             bankrupted.extend((self.worst_equity(other) < 0).then_some(other));
         }
@@ -492,7 +496,7 @@ impl Exchange {
     }
 
     /// Shares all but `kept` lots among the opposite holders. Each share is rounded where it ends, counted from a drawn lot.
-    fn deal(&mut self, (account, market, kept): Part, price: Option<i128>) -> Vec<AccountId> {
+    fn deal(&mut self, (account, market, kept): Part, relief: Option<i128>) -> Vec<AccountId> {
         let (mut bankrupted, sign) = (vec![], self.size(account, market).signum());
         for passes_spent in [true, false] {
             let mut holders = self.holders(market, -sign);
@@ -504,7 +508,7 @@ impl Exchange {
             for other in holders {
                 let end = place + self.size(other, market).abs();
                 let left = self.size(account, market).abs() - (end * lots / all - place * lots / all);
-                bankrupted.extend(self.force((account, market, left), price, other));
+                bankrupted.extend(self.force((account, market, left), relief, other));
                 place = end;
             }
         }
@@ -540,16 +544,16 @@ impl Exchange {
         let (means, loss) = (deficit + self.settled_equity(account).max(0), -self.gain(account, market));
         let kept = if means >= loss { 0 } else { size.abs() - means * BILLION / moved };
         if deficit > 0 && self.is_in_closed_ring(account) {
-            let price = self.price_to_gain(account, market, size.abs() - 1, ceil(moved, BILLION));
-            return self.deal((account, market, 0), price);
+            let relief = self.relief_for(account, market, size.abs() - 1, ceil(moved, BILLION));
+            return self.deal((account, market, 0), relief);
         }
         let goal = self.equity(account) + deficit;
         let mut bankrupted =
             self.make_up(account, market, kept, deficit.min(loss - ceil(kept * moved, BILLION)));
         let left = goal - self.equity(account);
         if kept > 0 && self.draw_cover(account, market, left) < left {
-            let price = self.price_to_gain(account, market, kept - 1, ceil(moved, BILLION));
-            bankrupted.extend(self.deal((account, market, kept - 1), price));
+            let relief = self.relief_for(account, market, kept - 1, ceil(moved, BILLION));
+            bankrupted.extend(self.deal((account, market, kept - 1), relief));
         }
         bankrupted
     }
@@ -560,8 +564,9 @@ impl Exchange {
         own.retain(|&other| {
             account == parent(account) && self.account(other).owner == self.account(account).owner
         });
-        let (before, price) = (self.equity(account), self.price_to_gain(account, market, kept, deficit));
-        let mut bankrupted = Vec::from_iter(own.into_iter().flat_map(|other| self.force(part, price, other)));
+        let (before, relief) = (self.equity(account), self.relief_for(account, market, kept, deficit));
+        let mut bankrupted =
+            Vec::from_iter(own.into_iter().flat_map(|other| self.force(part, relief, other)));
         let (deficit, size) =
             ((deficit + before - self.equity(account)).max(0), self.size(account, market).abs() - kept);
         if size > 0 {
@@ -569,8 +574,8 @@ impl Exchange {
                 self.offer(account, market, kept, -ceil((deficit - self.cover(market)).max(0), size));
             let deficit = (deficit - gain).max(0);
             let paid = self.draw_cover(account, market, deficit);
-            let price = self.price_to_gain(account, market, kept, deficit - paid);
-            bankrupted.extend(self.deal(part, price));
+            let relief = self.relief_for(account, market, kept, deficit - paid);
+            bankrupted.extend(self.deal(part, relief));
         }
         bankrupted
     }
@@ -579,25 +584,26 @@ impl Exchange {
         self.account_ids().into_iter().filter(|&it| self.size(it, market) * sign > 0).collect()
     }
 
-    /// With no price, each side gives back its unsettled gain, and what a tick cannot express is its fee.
+    /// With no relief, each side gives back its unsettled gain. What a tick cannot express is its fee.
     fn close_against(
         &mut self,
         account: AccountId,
         other: AccountId,
         market: MarketId,
         kept: i128,
-        price: Option<i128>,
+        relief: Option<i128>,
         kinds: [FillKind; 2],
     ) {
         let (size, terms) = (self.size(account, market), self.market(market));
         let lots = (size.abs() - kept).min(self.size(other, market).abs()).min(u32::MAX.into());
-        let paid_at = price.unwrap_or(terms.mark - terms.doubted_move() / BILLION / terms.tick());
+        let ticks = relief.map(|each| size.signum() * ceil(each, terms.tick()));
+        let paid_at = terms.mark + ticks.unwrap_or(-terms.doubted_move() / BILLION / terms.tick());
         let fee = |party| {
             let held = self.size(party, market);
             let left = floor((held - held.signum() * lots) * terms.doubted_move(), BILLION);
-            let rest = self.gain(party, market) - left
-                + held.signum() * lots * (paid_at - terms.mark) * terms.tick();
-            Money(if price.is_none() { rest } else { 0 })
+            let due =
+                relief.map_or(left - self.gain(party, market), |each| (held * size).signum() * lots * each);
+            Money(held.signum() * lots * (paid_at - terms.mark) * terms.tick() - due)
         };
         let fill = Fill {
             market,

@@ -154,10 +154,11 @@ impl Exchange {
             let (open, terms) = (trial.open_interest(market), self.market(market));
             let winning =
                 |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
-            ensure(
-                self.account_ids().into_iter().all(|it| winning(&trial, it) <= winning(self, it)),
-                OpenInterest,
-            )?;
+            let holder = self.holder(account, market);
+            let must_close = self.slack(holder) < 0 && winning(self, holder) == 0;
+            let mut changes =
+                self.account_ids().into_iter().map(|it| winning(&trial, it) - winning(self, it));
+            ensure(changes.all(|it| it == 0 || it < 0 && must_close), OpenInterest)?;
             ensure(
                 open <= self.open_interest(market) || open * terms.lot() <= terms.max_open_interest,
                 OpenInterest,
@@ -227,7 +228,7 @@ impl Exchange {
             let fee = |ppm| Money(self.fee(take.market, order.price.0.into(), size, ppm));
             let own =
                 |it| self.own_fees.get(&self.senders[self.account(it).owner.0 as usize].1).copied().flatten();
-            let mut rates = [spec.maker_fee_ppm, take.name.map_or(0, |_| spec.taker_fee_ppm)];
+            let mut rates = take.name.map_or([0; 2], |_| [spec.maker_fee_ppm, spec.taker_fee_ppm]);
             own(order.account).inspect(|it| rates[0] = rates[0].min(it.maker_fee_ppm));
             own(take.account).inspect(|it| rates[1] = rates[1].min(it.taker_fee_ppm));
             let fill = Fill {

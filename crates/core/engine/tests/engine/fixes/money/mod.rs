@@ -1,10 +1,15 @@
+mod bankrupt_waits_once;
 mod cover_returns;
 mod delisted_needs_no_margin;
+mod exact_relief;
 mod grant_bounds_margin;
 mod growth_in_notice;
 mod guard_every_market;
+mod liquidation_is_free;
 mod mark_by_majority;
+mod net_with_every_account;
 mod rounding_is_no_cover;
 mod sound_at_both_prices;
 mod stale_binds_trades;
 mod tiers_ease;
+mod winners_stay;

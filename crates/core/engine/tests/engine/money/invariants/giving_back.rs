@@ -98,7 +98,13 @@ impl Watch {
                 let may_recover = self.audit.markets.iter().any(|it| waits(it.id))
                     || sum(&self.pledges, |it| it.backer == Some(debtor)) > 0;
                 ensure(!may_recover, "a pledge is dropped though its debtor may yet recover")?;
-                let dust = if sum(earlier, |it| it.backer == Some(debtor)) > 0 { DUST } else { 0 };
+                // A ring may close in the block that ends it.
+                let backs = |record: &Record| {
+                    matches!(record, Record::Fill(it) if it.maker.order.is_none() && self.pools.real(it.maker.account) == debtor)
+                        && self.gains(record)[0].1 > 0
+                };
+                let is_backer = sum(earlier, |it| it.backer == Some(debtor)) > 0 || records.iter().any(backs);
+                let dust = if is_backer { DUST } else { 0 };
                 ensure(self.spare(debtor) <= dust, "a pledge is dropped though its debtor could pay")?;
             }
             // What is pledged and dropped within one block never shows, but it is no more than this.

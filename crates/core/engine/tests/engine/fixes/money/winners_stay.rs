@@ -1,0 +1,37 @@
+use tidewater_types::Side::{Buy, Sell};
+use tidewater_types::action::Operation;
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::*;
+
+use crate::desk::A;
+use crate::venue::{DOLLAR, Venue, order};
+
+#[test]
+fn equal_winners_bear_equal_shares_whoever_would_close_against_one() {
+    for way in ["a stop", "a loser's take", "the winner's take"] {
+        let mut venue = Venue::new();
+        let [bankrupt, loser, ann, bob] =
+            [10_050, 100_000, 100_000, 100_000].map(|it| venue.open(it * DOLLAR));
+        venue.seal();
+        venue.trade(A, bankrupt, ann, 1_000);
+        venue.trade(A, loser, bob, 1_000);
+        let closing = |account, side| Order { reduce_only: true, ..order(account, side, 1_000, 8_000) };
+        let mut orders = [(ann.0, closing(ann.1, Buy)), (loser.0, closing(loser.1, Sell))];
+        if way == "a stop" {
+            venue.run(ann.0, Action::Place(orders[0].1));
+            venue.run(loser.0, Stop::new(orders[1].1, Trigger::stop(Price(9_500))).into());
+        } else {
+            venue.operate(Operation::Halt { market: A });
+            venue.move_marks(&[(A, 8_000)]);
+            venue.operate(Operation::Resume { market: A });
+            venue.seal();
+            orders.rotate_left(usize::from(way == "the winner's take"));
+            orders.into_iter().for_each(|(sender, order)| _ = venue.run(sender, Action::Place(order)));
+        }
+        (0..3).for_each(|_| drop(venue.move_marks(&[(A, 8_000)])));
+        // They may differ by a maker's fee.
+        let [first, second] = [ann, bob].map(|it| venue.account(it).equity.0 / DOLLAR);
+        assert!(first.abs_diff(second) <= 8, "{way}: {first} and {second}");
+        assert_eq!(venue.lots(loser, A), if way == "a stop" { 500 } else { 1_000 });
+    }
+}
