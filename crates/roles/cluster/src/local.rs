@@ -168,7 +168,9 @@ impl LocalCluster {
 
     pub fn kill(&self, target: Target) -> Result<()> {
         let target = self.resolve(target)?;
-        Process::kill_all(self.struck(&mut self.state().processes, target));
+        let dying = Process::kill_all(self.struck(&mut self.state().processes, target));
+        // With the state unlocked, so that another thread's fault is not late.
+        drop(dying);
         Ok(())
     }
 

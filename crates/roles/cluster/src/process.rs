@@ -70,6 +70,15 @@ impl Spawner {
     }
 }
 
+/// Dropping it waits for the end. On a busy machine that takes seconds, since each thread of low priority must run once more.
+pub(crate) struct Dying(Child);
+
+impl Drop for Dying {
+    fn drop(&mut self) {
+        self.0.wait().expect("a child can always be waited for");
+    }
+}
+
 pub(crate) struct Process {
     pub node: NodeId,
     pub paused: bool,
@@ -124,16 +133,15 @@ impl Process {
         }
     }
 
-    /// Kills them all before it waits for any, so that they die together.
-    pub(crate) fn kill_all(mut processes: Vec<&mut Self>) {
+    /// They die together, and count as not started from now on, although each may take a while to die.
+    pub(crate) fn kill_all(processes: Vec<&mut Self>) -> Vec<Dying> {
         let used: Vec<Usage> = processes.iter().map(|process| process.usage()).collect();
-        processes.iter_mut().for_each(|process| process.signal(Signal::SIGKILL));
-        for (process, used) in processes.into_iter().zip(used) {
-            if let Some(mut child) = process.child.take() {
-                child.wait().expect("a child can always be waited for");
-            }
-            *process = Self { past: Usage { rss_bytes: 0, ..used }, ..Self::new(process.node) };
-        }
+        let kill = |(process, used): (&mut Self, Usage)| {
+            process.signal(Signal::SIGKILL);
+            let past = Usage { rss_bytes: 0, ..used };
+            std::mem::replace(process, Self { past, ..Self::new(process.node) }).child.map(Dying)
+        };
+        processes.into_iter().zip(used).filter_map(kill).collect()
     }
 
     /// Says whether it has exited, and then counts it as not started. An exit code but 0 is an error.

@@ -86,17 +86,20 @@ impl<'a> Faults<'a> {
         &self.no_quorum
     }
 
-    /// When four or more primaries were dead, so that the venue had to start cold.
-    pub fn cold_starts(&self) -> Vec<Range<Micros>> {
-        self.spans_when(|faults| {
+    /// When four or more primaries may have been dead, and whether they surely were, so that the venue had to start cold.
+    pub fn cold_starts(&self) -> Vec<(Range<Micros>, bool)> {
+        let are_dead = |faults: &[&Fault]| {
             let killed = faults.iter().filter(|fault| fault.killed).flat_map(|fault| &fault.primaries);
             BTreeSet::from_iter(killed).len() > REPLICAS - QUORUM
-        })
+        };
+        let sure = self.spans_when(in_force, are_dead);
+        let judged = |span: Range<Micros>| (span.clone(), sure.iter().any(|it| overlap(it, &span)));
+        self.spans_when(lasts, are_dead).into_iter().map(judged).collect()
     }
 
-    /// When four or more workers of one shard were dead, frozen or cut off.
+    /// When four or more workers of one shard were surely dead, frozen or cut off.
     pub fn short_shards(&self) -> Vec<Range<Micros>> {
-        self.spans_when(|faults| {
+        self.spans_when(in_force, |faults| {
             let stopped = faults.iter().filter(|fault| fault.slowed.is_empty());
             let out = BTreeSet::from_iter(stopped.flat_map(|fault| &fault.workers));
             out.iter().any(|(_, shard)| out.iter().filter(|it| it.1 == *shard).count() > REPLICAS - QUORUM)
@@ -104,7 +107,11 @@ impl<'a> Faults<'a> {
     }
 
     /// The spans in which `holds` is true of the faults under way.
-    fn spans_when(&self, holds: impl Fn(&[&Fault]) -> bool) -> Vec<Range<Micros>> {
+    fn spans_when(
+        &self,
+        lasts: fn(&Fault) -> Range<Micros>,
+        holds: impl Fn(&[&Fault]) -> bool,
+    ) -> Vec<Range<Micros>> {
         let edges = self.faults.iter().map(lasts).flat_map(|span| [span.start, span.end]);
         let (mut spans, mut since) = (Vec::new(), None);
         for now in BTreeSet::from_iter(edges) {
@@ -187,6 +194,10 @@ impl<'a> Faults<'a> {
 
 fn lasts(fault: &Fault) -> Range<Micros> {
     fault.start_us..fault.end_us.unwrap_or(Micros::MAX)
+}
+
+fn in_force(fault: &Fault) -> Range<Micros> {
+    fault.in_force_us.clone().unwrap_or_else(|| lasts(fault))
 }
 
 fn overlap(a: &Range<Micros>, b: &Range<Micros>) -> bool {

@@ -70,11 +70,9 @@ impl FaultInjector<'_> {
         let mut cut = None;
         let mut begin = |harm| self.cluster.harm(target, harm).map(|id| cut = Some(id));
         match fault.harm {
-            Harm::Kill(disk) => {
+            Harm::Kill(_) => {
                 holds().killed.push(target);
                 self.cluster.kill(target)?;
-                // Deleting files takes a while, which is no part of the start.
-                self.cluster.swap_disks(target, disk)?;
             }
             Harm::Restart => {
                 self.announce(&record.label);
@@ -95,8 +93,15 @@ impl FaultInjector<'_> {
             // The generators inflict it.
             Harm::Deafen => {}
         }
+        let struck_us = clock::now_us();
+        if let Harm::Kill(disk) = fault.harm {
+            // Deleting files takes a while, which is no part of the start.
+            self.cluster.swap_disks(target, disk)?;
+        }
         self.announce(&record.label);
-        let Some(end_us) = end_us else { return Ok(record) };
+        let Some(end_us) = end_us else {
+            return Ok(history::Fault { in_force_us: Some(struck_us..Micros::MAX), ..record });
+        };
         thread::sleep(clock::until(end_us));
         let ending_us = clock::now_us();
         match cut {
@@ -118,7 +123,8 @@ impl FaultInjector<'_> {
             ready_by_us.is_some_and(|by_us| self.cluster.wait_for(target, clock::until(by_us)).is_ok());
         let ready_us = is_ready.then(clock::now_us).inspect(|_| self.announce(&format!("{target} is ready")));
         let catching_up_us = caught_up_us.map(|it| ending_us..it);
-        Ok(history::Fault { end_us, catching_up_us, ready_by_us, ready_us, ..record })
+        let in_force_us = Some(struck_us..ending_us);
+        Ok(history::Fault { end_us, in_force_us, catching_up_us, ready_by_us, ready_us, ..record })
     }
 
     /// When four replicas had said that they had caught up, or else `until_us`. Each is asked apart, since one may be paused.

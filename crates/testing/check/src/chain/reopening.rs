@@ -159,14 +159,14 @@ impl Outages {
             .windows(2)
             .map(|pair| pair[0].0..pair[1].0)
             .filter(|gap| gap.end > gap.start + OUTAGE_MS * 1000);
-        let restarts = cold_starts.iter().map(|span| span.start..resumed_us(span.end));
+        let restarts = cold_starts.iter().map(|(span, _)| span.start..resumed_us(span.end));
         let possible = no_quorum
             .filter(may_count)
             .chain(restarts)
             .map(|span| span.start..span.end.saturating_add(NOTICE_US));
-        let last_sealed = |span: &Range<Micros>| {
+        let last_sealed = |(span, is_sure): &(Range<Micros>, bool)| {
             let (_, time) = seen[place(span.end).checked_sub(1)?];
-            Some(time..time + 2 * run.longest_gap_us(span) / 1000)
+            is_sure.then(|| time..time + 2 * run.longest_gap_us(span) / 1000)
         };
         Self {
             possible: possible

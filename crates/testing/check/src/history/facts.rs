@@ -101,6 +101,9 @@ pub struct Fault {
     pub start_us: Micros,
     /// `None` if it never ended.
     pub end_us: Option<Micros>,
+    /// From when it had surely struck until its undoing began, if those took time.
+    #[serde(default)]
+    pub in_force_us: Option<Range<Micros>>,
     /// Its nodes lost their memory, and must catch up when it ends.
     pub killed: bool,
     /// From when its killed primaries began to be started until [four had caught up](super::CatchingUp), if that was seen.

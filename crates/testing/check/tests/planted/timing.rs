@@ -113,6 +113,20 @@ fn so_is_a_time_in_which_a_shard_has_too_few_workers() {
 }
 
 #[test]
+fn a_fault_that_was_slow_to_strike_demands_a_reopening_only_from_then() {
+    let struck_at = |struck_us| Fault {
+        start_us: T,
+        end_us: Some(4 * T),
+        in_force_us: Some(struck_us..4 * T),
+        workers: (0..4).map(|replica| (ReplicaId(replica), Shard(1))).collect(),
+        ..fault(&[])
+    };
+    let take = |script: &mut Script, resting: &Entry| script.take(3 * T, resting);
+    after_fault(&struck_at(T + 10 * MS), take).breaks(Reopening);
+    after_fault(&struck_at(3 * T), take).holds();
+}
+
+#[test]
 fn the_operator_may_end_or_lengthen_a_reopening() {
     let set = |in_ms, take_ms| {
         after_gap(3000, |script, resting| {
