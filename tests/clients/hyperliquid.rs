@@ -14,28 +14,28 @@ use crate::python::{installed, succeeds};
 use crate::support::{ALICE, Http, Venue, WebSocket, catch_up, link};
 use crate::{assert_says, eventually};
 
+async fn pytest(files: &str) {
+    let (mut python, venue) =
+        (Command::new(installed("hyperliquid").join("bin/python")), Venue::start().await);
+    python
+        .args(format!("-B -m pytest -q -p no:cacheprovider --tb short {files}").split(' '))
+        .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/hyperliquid"))
+        .env("TIDEWATER_DIR", venue.path())
+        .env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"))
+        .kill_on_drop(true);
+    tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut python))
+        .await
+        .expect("a test hangs");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn its_sdk_and_ccxt_trade_unmodified() {
-    let tests = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/hyperliquid");
-    let environment = installed("hyperliquid");
-    let python = |arguments: &str| {
-        let mut python = Command::new(environment.join("bin/python"));
-        python
-            .args(arguments.split(' '))
-            .current_dir(&tests)
-            .env("PYTHONDONTWRITEBYTECODE", "1")
-            .kill_on_drop(true);
-        python
-    };
+    pytest("--ignore test_markets.py --ignore test_triggers.py").await;
+}
 
-    let venue = Venue::start().await;
-    for files in ["--ignore test_markets.py --ignore test_triggers.py", "test_markets.py test_triggers.py"] {
-        let mut pytest = python(&format!("-m pytest -q -p no:cacheprovider --tb short {files}"));
-        pytest.env("TIDEWATER_DIR", venue.path()).env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
-        tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut pytest))
-            .await
-            .expect("a test hangs");
-    }
+#[tokio::test(flavor = "multi_thread")]
+async fn its_sdk_and_ccxt_trade_unmodified_in_markets_that_are_listed_later() {
+    pytest("test_markets.py test_triggers.py").await;
 }
 
 fn bid(price: &str) -> Value {

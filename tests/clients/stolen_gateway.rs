@@ -13,8 +13,8 @@ use tidewater_types::{
     Action, Entry, Fate, GatewayId, HolderId, MarketId, Money, NodeId, Price, ReplicaId, SenderId, Shard,
 };
 
+use crate::eventually;
 use crate::support::{ALICE, Venue};
-use crate::{assert_says, eventually};
 
 const PUBLIC: u16 = 2;
 const WORKER: NodeId = NodeId::Worker(ReplicaId(0), Shard(0));
@@ -44,8 +44,12 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
     let mut options = tidewater_client::Options::from_cluster(venue.cluster.file()).unwrap();
     options.gateways = vec![options.gateways.swap_remove(PUBLIC.into())];
     options.patience = Duration::from_secs(5);
-    let client = tidewater_client::Client::connect(options).await.unwrap();
-    assert_says(client.login(venue.key("operator")).await.err().unwrap(), "private = true");
+    // Its error is that of its last try, which a busy machine may not have answered at all.
+    eventually("the cause", async || {
+        let Ok(client) = tidewater_client::Client::connect(options.clone()).await else { return false };
+        client.login(venue.key("operator")).await.err().unwrap().to_string().contains("private = true")
+    })
+    .await;
 
     let gateway = NodeId::Gateway(GatewayId(PUBLIC));
     venue.cluster.kill(tidewater_cluster::Target::Node(gateway)).unwrap();

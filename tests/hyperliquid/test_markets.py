@@ -1,4 +1,4 @@
-"""Markets other than the first. A listing is for good, so these run after all other tests."""
+"""Markets other than the first. A listing is for good, so these do not share the others' venue."""
 
 import asyncio
 import secrets

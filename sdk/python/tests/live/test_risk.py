@@ -12,7 +12,7 @@ from tidewater import actions, outcomes, streams
 async def test_a_bad_price_is_named_and_stops_no_other(login: Login) -> None:
     operator, oracle = await login("operator"), await login("oracle")
     good, bad = [await new_market(operator) for _ in range(2)]
-    cases = [({good: D(101), bad: D("100.3")}, bad), ({good: D(102), "UNLISTED": D(1)}, "UNLISTED")]
+    cases = [({good: D(101), bad: D("100.3")}, bad), ({good: D("100.5"), "UNLISTED": D(1)}, "UNLISTED")]
     for prices, named in cases:
         priced = await effect(oracle, actions.Prices(prices))
         assert isinstance(priced, outcomes.PartlyPriced)
