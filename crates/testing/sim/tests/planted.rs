@@ -1,7 +1,7 @@
 //! Each planted bug has an ambush that is aimed at it, and a way in which that run must fail.
 //!
 //! ```text
-//! cargo test -p tidewater-sim --test planted -- --ignored --nocapture    # in how many of 48 seeds
+//! cargo test -p tidewater-sim --test planted -- --ignored --nocapture    # the first seeds that catch each
 //! ```
 //!
 //! Each must fail in the way below, on a seed that passes without the bug. That command demands it of one
@@ -46,10 +46,10 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::PresumeTheSeventhDead => (Ambush::HideTheOnlyGoodDisk, "forked"),
         Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
-        Bug::RefuseByKey | Bug::RunWhatWasRefused => (Ambush::CutOffAGateway, "refused_but_executed"),
-        Bug::RefuseWhatIsInDoubt => (Ambush::CutOffAGateway, "refused_but_executed"),
+        Bug::RefuseByKey => (Ambush::SlowTheLinksIntoLumps, "refused_but_executed"),
+        Bug::RefuseWhatIsInDoubt | Bug::RunWhatWasRefused => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
-        Bug::SealWithoutWatermarks => (Ambush::LagAHome, "late"),
+        Bug::SealWithoutWatermarks => (Ambush::HearLate, "late"),
         Bug::SecondWithOne | Bug::VoteWithoutBatches => (Ambush::StrandACancel, "uncertified"),
         Bug::StartOnOldPromises => (Ambush::LeaveACandidateBehind, "forked"),
         Bug::TrustTheClocksInReach => (Ambush::MisleadTheClock, "clock"),
@@ -100,12 +100,13 @@ fn the_simulator_catches_every_planted_bug() {
 }
 
 #[test]
-#[ignore = "runs every seed of every ambush, which takes minutes of CPU"]
+#[ignore = "takes minutes of CPU, so only CI runs it"]
 fn each_ambush_catches_its_bug_in_one_seed_of_six() {
+    let enough = SEEDS as usize / 6;
     let weak = for_each_bug(|bug| {
-        let caught = (0..SEEDS).filter(|&seed| fails_as_it_should(bug, seed)).count() as u64;
-        println!("{bug:?}: {caught} of {SEEDS}");
-        (caught < SEEDS / 6).then_some(bug)
+        let caught = Vec::from_iter((0..SEEDS).filter(|&seed| fails_as_it_should(bug, seed)).take(enough));
+        println!("{bug:?}: seeds {caught:?}");
+        (caught.len() < enough).then_some(bug)
     });
     assert_eq!(weak, []);
 }
