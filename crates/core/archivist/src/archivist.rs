@@ -21,12 +21,12 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 use crate::epochs::{Forks, Reclaim, SetAside};
 use crate::given_hashes::{GivenHashes, Served};
 use crate::history::{Backlog, History};
-use crate::indexers::Indexers;
-use crate::queue::{self, Conditions, Event, Inbox, Queue, Report};
+use crate::indexers::{CURRENT_BLOCKS, Indexers};
+use crate::queue::{self, Borrowed, Conditions, Event, Inbox, Queue, Report};
 use crate::reader::ArchiveReader;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::snapshot::{Download, Name, SnapshotServer, Snapshots};
-use crate::space::SpaceWatch;
+use crate::space::{LowDisks, SpaceWatch};
 use crate::spans::Keeper;
 use crate::survey::{Survey, Surveyor};
 use crate::task::{Pending, finished};
@@ -48,6 +48,7 @@ pub struct Start {
     /// Whether that is on the disk.
     pub is_stored: bool,
     pub served: Served,
+    pub low_disks: LowDisks,
     pub queue: Queue,
 }
 
@@ -81,6 +82,8 @@ pub struct Archivist {
     repairs: Repairs,
     kept: KeptSnapshots,
     space: SpaceWatch,
+    /// As they are stored.
+    low_disks: LowDisks,
     reader: ArchiveReader,
     /// `None` on a follower, which always indexes.
     indexers: Option<Indexers>,
@@ -117,12 +120,14 @@ impl Archivist {
             History::open(&*disk, &listing, limit_mb, runner.retired_until(), surveyor.forks.clone());
         let tail = listing.iter().filter_map(|(name, _)| Piece::parse_tail(name)).collect();
         let ((queue, inbox), round_trip_us) = (queue::open(), layout.farthest_round_trip_us());
+        let (low_disks, mut space) = (LowDisks::recall(&*disk), SpaceWatch::new(retention.reserve_mb));
+        space.is_low = low_disks.archive;
         let archivist = Self {
             stage: Stage::Starting(tail, join_tail(disk.files(), &listing, runner.anchor.height)?),
             inbox,
             events: Vec::new(),
             out: Outbox::default(),
-            reported: Report::default(),
+            reported: Report { is_disk_low: low_disks.archive, ..Report::default() },
             retention,
             history,
             surveyor,
@@ -133,7 +138,8 @@ impl Archivist {
             reclaim: Reclaim::default(),
             repairs: Repairs::new(peers.clone()),
             kept: KeptSnapshots::new(Download::new(peers.clone(), round_trip_us)),
-            space: SpaceWatch::new(retention.reserve_mb),
+            space,
+            low_disks,
             reader: ArchiveReader::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
             indexers: None,
             snapshot_server: SnapshotServer::default(),
@@ -145,11 +151,11 @@ impl Archivist {
             lineage: Lineage::default(),
             newest: runner.header(),
             sealed_us: None,
-            conditions: Conditions::default(),
+            conditions: Conditions { low_workers: low_disks.workers, ..Conditions::default() },
             links: Links::new(),
         };
         let (is_stored, served) = (archivist.snapshots.newest().is_some(), archivist.given.served());
-        Ok((archivist, Start { runner, is_stored, served, queue }))
+        Ok((archivist, Start { runner, is_stored, served, low_disks, queue }))
     }
 
     /// Fails if the newest snapshot is of a rival of the history that this node is `known` to be in.
@@ -189,7 +195,7 @@ impl Archivist {
         self.repairs.mirror =
             Some(Mirror::new(store.clone(), self.disk.background_queue(), rank, self.lineage));
         if !self.retention.everything {
-            let cache = Arc::new(Cache::new(scratch, self.retention.cache_bytes()));
+            let cache = Arc::new(Cache::new(self.space.guard(scratch), self.retention.cache_bytes()));
             let span_blocks = self.retention.span_blocks();
             self.history.stored.cache = Some((cache.clone(), span_blocks));
             self.reader.fetch_from(store.clone(), &*self.disk);
@@ -264,7 +270,8 @@ impl Archivist {
             self.handle(request, now_us)?;
         }
         if let Stage::Closing = self.stage {
-            self.conditions = Conditions::default();
+            self.conditions =
+                Conditions { low_workers: self.conditions.low_workers, ..Conditions::default() };
             self.history.flush(&mut *self.disk);
             self.write(now_us)?;
             return Ok((!self.history.writer.is_idle()).then_some(now_us + TICK_US));
@@ -314,6 +321,10 @@ impl Archivist {
         {
             self.space.note(space, self.snapshots.newest().map_or(0, |(_, bytes)| bytes));
         }
+        let low_disks = LowDisks { archive: self.space.is_low, workers: self.conditions.low_workers };
+        if std::mem::replace(&mut self.low_disks, low_disks) != low_disks {
+            low_disks.store(&mut *self.disk);
+        }
         let wait_us = match self.stage {
             Stage::Closing => 0,
             _ if is_surging => UNSAVED_IN_A_BURST_US,
@@ -355,6 +366,10 @@ impl Archivist {
             self.download = None;
             return Micros::MAX;
         };
+        if let Some((runner, file)) = self.snapshots.read_again(&*self.disk, covering, now_us) {
+            let (lender, taken_us) = (self.peers[0], 0);
+            self.events.push(Event::Downloaded(Box::new(Borrowed { runner, file, lender, taken_us })));
+        }
         let download =
             self.download.get_or_insert_with(|| Download::new(self.peers.clone(), self.round_trip_us));
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
@@ -366,9 +381,12 @@ impl Archivist {
         self.events.extend(
             self.reader.collect(&mut self.history, now_us, &mut self.out).into_iter().map(Event::Loaded),
         );
+        // What an index has put off may be many times the reserve.
+        let may_rest = self.space.is_scarce
+            && self.newest.height.number() > self.reader.indexed + CURRENT_BLOCKS
+            || self.indexers.as_ref().is_some_and(Indexers::may_rest);
         // The rows of blocks that are discarded would be lost.
-        let is_resting =
-            self.history.limit_bytes().is_none() && self.indexers.as_ref().is_some_and(Indexers::may_rest);
+        let is_resting = may_rest && self.history.limit_bytes().is_none();
         self.history.unindexed.release(if is_resting { u64::MAX } else { self.reader.indexed });
         if let Some(indexers) = &mut self.indexers {
             let is_indexing = self.conditions.is_serving && !is_resting;

@@ -23,7 +23,7 @@ use crate::question::to_peer;
 pub const HEAVY_PER_S: u64 = 200_000;
 const INDEXERS: usize = 2;
 /// An index that is no further behind is *current*: a query can bring it up to date.
-const CURRENT_BLOCKS: u64 = 32;
+pub const CURRENT_BLOCKS: u64 = 32;
 const SAY_EVERY_US: Micros = 200_000;
 /// A replica that is silent for this long, or whose index stands still, is not counted on.
 const SILENCE_US: Micros = 1_000_000;

@@ -44,6 +44,6 @@ pub use indexers::HEAVY_PER_S;
 pub use question::{Question, header_at};
 pub use queue::{Borrowed, Conditions, Errand, Event, Queue, Recalled, Report, Request};
 pub use reader::Loaded;
-pub use space::SpaceWatch;
+pub use space::{LowDisks, SpaceWatch};
 pub use task::{Pending, finished};
 pub use transfer::Downloaded;

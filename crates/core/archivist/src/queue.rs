@@ -85,6 +85,8 @@ pub struct Conditions {
     pub is_surging: bool,
     /// The anchor that a peer's snapshot must cover, if the executor needs one.
     pub needs_snapshot: Option<u64>,
+    /// See [`LowDisks::workers`](crate::LowDisks::workers).
+    pub low_workers: u64,
 }
 
 /// From the archivist.

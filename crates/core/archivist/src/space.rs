@@ -1,12 +1,56 @@
-//! Says when the disk is nearly full, so that the venue can stop taking orders before it is.
+//! Says when the disk is nearly full, so that the venue can stop taking orders before it is, and keeps the reserve from all that can
+//! do without it.
 
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_archive::spans::{Kept, Scratch};
 use tidewater_types::Micros;
-use tidewater_types::disk::Space;
+use tidewater_types::disk::{Disk, Space};
 use tidewater_types::machine::Status;
 
 const LOOK_EVERY_US: Micros = 250_000;
 /// With room for two more snapshots, this lasts for hours of cancels and exits.
 const RESERVE_BYTES: u64 = 2 << 30;
+
+/// Which of a replica's disks were nearly full when last seen. It is stored, since a worker may have stopped for that, and
+/// cannot say so again after its primary's restart.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LowDisks {
+    pub archive: bool,
+    /// A bit for each shard.
+    pub workers: u64,
+}
+
+impl LowDisks {
+    /// Its name keeps it out of backups, and of what an epoch sets aside.
+    const FILE: &str = ".low-disks";
+
+    /// If the file cannot be read, each disk has to show that it has room.
+    pub(crate) fn recall(disk: &dyn Disk) -> Self {
+        match disk.read(Self::FILE, 0, size_of::<Self>()).and_then(|file| borsh::from_slice(&file)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::default(),
+            read => read.unwrap_or(Self { archive: true, workers: u64::MAX }),
+        }
+    }
+
+    pub(crate) fn store(self, disk: &mut dyn Disk) {
+        disk.put(Self::FILE, Box::new(move |mut file| self.serialize(&mut file)));
+    }
+}
+
+struct Guarded(Box<dyn Scratch>, Arc<AtomicU64>);
+
+impl Scratch for Guarded {
+    fn keep(&self, bytes: &[u8]) -> io::Result<Box<dyn Kept>> {
+        let Self(scratch, spare_bytes) = self;
+        let taken = spare_bytes.fetch_update(Relaxed, Relaxed, |spare| spare.checked_sub(bytes.len() as u64));
+        taken.map_err(|_| io::ErrorKind::StorageFull)?;
+        scratch.keep(bytes)
+    }
+}
 
 #[derive(Default)]
 pub struct SpaceWatch {
@@ -17,6 +61,10 @@ pub struct SpaceWatch {
     space: Option<Space>,
     look_us: Micros,
     pub is_low: bool,
+    /// A quarter of the reserve is gone.
+    pub is_scarce: bool,
+    /// What can be written without keeping the disk nearly full.
+    spare_bytes: Arc<AtomicU64>,
 }
 
 impl SpaceWatch {
@@ -49,6 +97,14 @@ impl SpaceWatch {
             tracing::warn!(free_bytes, reserve_bytes, "{news}");
         }
         (self.space, self.is_low) = (Some(space), is_low);
+        self.is_scarce = free_bytes < reserve_bytes - reserve_bytes / 4;
+        self.spare_bytes
+            .store(free_bytes.saturating_sub(reserve_bytes).saturating_sub(reserve_bytes / 4), Relaxed);
+    }
+
+    /// Makes `scratch` refuse what would come near the reserve.
+    pub(crate) fn guard(&self, scratch: Box<dyn Scratch>) -> Box<dyn Scratch> {
+        Box::new(Guarded(scratch, self.spare_bytes.clone()))
     }
 
     pub fn has_looked(&self) -> bool {

@@ -116,7 +116,7 @@ impl Executor {
             }
             Role::Follower { upstreams } => upstreams.clone(),
         };
-        let (archivist, Start { runner, is_stored, served, queue }) =
+        let (archivist, Start { runner, is_stored, served, low_disks, queue }) =
             Archivist::open(disk, &layout, genesis, retention, peers)?;
         let replica = match role {
             Role::Replica(replica) => Some(replica),
@@ -126,7 +126,7 @@ impl Executor {
             replica.into_iter().fold(archivist, |it, me| it.with_indexers(me, &layout, HEAVY_PER_S));
         let feed: Box<dyn Feed> = match role {
             Role::Replica(replica) => {
-                Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))
+                Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone(), low_disks.workers))
             }
             Role::Follower { upstreams } => Box::new(FollowerFeed::new(upstreams, &layout, &runner)),
         };
@@ -136,7 +136,7 @@ impl Executor {
             refusals: Refusals::default(),
             layout,
             queue,
-            report: Report::default(),
+            report: Report { is_disk_low: low_disks.archive, ..Report::default() },
             conditions: Conditions::default(),
             reruns: Reruns::new(served),
             schedule: Schedule::new(every_ms, offset_ms, is_stored.then_some(&runner.anchor)),
@@ -368,6 +368,7 @@ impl Executor {
             is_serving: self.is_serving(),
             is_surging: self.surge.is_surging(),
             needs_snapshot: impassable.or(uncovered).max(self.doubtful_anchor()),
+            low_workers: self.feed.low_workers(),
         };
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.queue.send(Request::Conditions(conditions));

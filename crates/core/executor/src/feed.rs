@@ -22,6 +22,11 @@ pub trait Feed: Send {
     /// Whether this node's disk is nearly full, for the next report.
     fn set_disk_low(&mut self, _is_low: bool) {}
 
+    /// See [`LowDisks::workers`](tidewater_archivist::LowDisks::workers).
+    fn low_workers(&self) -> u64 {
+        0
+    }
+
     /// The anchor index that a snapshot must cover, when there is no other way forward.
     fn needs_snapshot(&self) -> Option<u64>;
 

@@ -27,9 +27,10 @@ use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Notice, Throttle};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
+use tidewater_types::{Class, Effect, Entry, Fate, Height, Micros, NodeId, Refusal, Rejection, UnixMillis};
 
 use crate::dispatch::Dispatch;
+use crate::full_disks::FullDisks;
 use crate::hedges::Hedges;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::pending::{Copy, Pending, Stage, Ticket};
@@ -52,6 +53,7 @@ pub struct Copies {
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
     retries: Retries,
+    full_disks: FullDisks,
     pub shedder: Shedder,
     pub tally: Tally,
 }
@@ -79,10 +81,6 @@ pub struct Context<'a> {
 const UNCONFIRMED: &str = "the venue takes only cancels and exits, since it was down for over 5 minutes or its hosts' \
                            clocks are wrong. Its operator must check them, and run `tidewater operator set-clock`";
 
-fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) -> Refusal {
-    Refusal::Throttled { class, rate_per_s, retry_after_ms }
-}
-
 impl Copies {
     pub fn new(shards: u8, pending: Pending, first_serial: u32) -> Self {
         Self {
@@ -94,6 +92,7 @@ impl Copies {
             lookups_at_next_block: Vec::new(),
             same_key: Vec::new(),
             retries: Retries::default(),
+            full_disks: FullDisks::default(),
             shedder: Shedder::default(),
             tally: Tally::default(),
         }
@@ -159,6 +158,20 @@ impl Copies {
         }
     }
 
+    /// Nearly full disks leave only a trickle to share, which is no holder's fault.
+    fn refusal(
+        &self,
+        now_us: Micros,
+        class: Class,
+        Throttle { rate_per_s, retry_after_ms, .. }: Throttle,
+    ) -> Refusal {
+        if self.full_disks.hold(now_us) {
+            Refusal::Unavailable
+        } else {
+            Refusal::Throttled { class, rate_per_s, retry_after_ms }
+        }
+    }
+
     /// Refuses a copy as it arrives.
     #[inline]
     pub fn refuse(&mut self, connection: ConnectionId, id: u32, refusal: Refusal, cx: &mut Context) {
@@ -183,13 +196,21 @@ impl Copies {
         let clock = clock.ok_or(Refusal::Unavailable)?;
         // A barred key may be by the wall clocks, and should be told the true cause.
         shape::check(entry, login.identity, if overdue { clock.max(entry.key.created()) } else { clock })?;
+        if self.full_disks.hold(cx.now.mono_us)
+            && !overdue
+            && matches!(entry.action.class(), Some(Class::Make | Class::Take))
+            && self.full_disks.bar(cx.now.mono_us, holder)
+            && !entry.action.keep_only_cancels()
+        {
+            return Err(Refusal::Unavailable);
+        }
         while let Some(class) = entry.action.class()
             && let Err(throttle) =
                 self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)
         {
             if !entry.action.keep_only_cancels() {
                 self.tally.shed += 1;
-                return Err(refusal(class, throttle));
+                return Err(self.refusal(cx.now.mono_us, class, throttle));
             }
         }
         let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
@@ -262,6 +283,12 @@ impl Copies {
                     Verdict::KeyReused
                 }
                 Fate::Ran { outcome, .. } => {
+                    if from.of_own_copy
+                        && matches!(outcome.effect, Effect::Rejected(Rejection::DisksFull))
+                        && !copy.duplicate
+                    {
+                        self.full_disks.note_rejection(cx.now.mono_us);
+                    }
                     let duplicate =
                         copy.duplicate && !copy.hedges.is_in_doubt() || mem::replace(&mut share_used, true);
                     Verdict::Outcome { outcome, duplicate }

@@ -4,12 +4,13 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use hashlink::LruCache;
 
-use super::Scratch;
 use super::scratch::Checked;
+use super::{InMemory, Scratch};
 use crate::Extent;
 
 /// A file takes whole blocks of a disk.
 const BLOCK_BYTES: u64 = 4 << 10;
+const MOST_BYTES_IN_MEMORY: u64 = 32 << 20;
 
 pub struct Cache {
     pub scratch: Box<dyn Scratch>,
@@ -36,9 +37,15 @@ impl Cache {
         kept.read().ok()
     }
 
-    /// A disk that has no room costs only the next reader's time.
+    /// While the disk has no room, it keeps a little in memory, and gives the rest up.
     pub fn insert(&self, extent: Extent, content: &[u8]) {
-        let Ok(kept) = Checked::new(&*self.scratch, content) else { return };
+        let (kept, limit_bytes) = match Checked::new(&*self.scratch, content) {
+            Ok(kept) => (kept, self.limit_bytes),
+            Err(_) => {
+                let kept = Checked::new(&InMemory, content).expect("memory refuses nothing");
+                (kept, self.limit_bytes.min(MOST_BYTES_IN_MEMORY))
+            }
+        };
         let bytes = (content.len() as u64).max(1).next_multiple_of(BLOCK_BYTES);
         // They are freed once the lock is.
         let mut leaving = Vec::new();
@@ -48,7 +55,7 @@ impl Cache {
         loop {
             held.bytes -= next.as_ref().map_or(0, |(_, bytes)| *bytes);
             leaving.push(next);
-            if held.bytes <= self.limit_bytes {
+            if held.bytes <= limit_bytes {
                 return;
             }
             next = held.extents.remove_lru().map(|(_, oldest)| oldest);

@@ -10,6 +10,7 @@
 //! | `span-HEIGHT-HASH` | A manifest, named by its last block. So it is of a chain exactly if the chain has that header |
 //! | `summary-LEVEL-HEIGHT-HASH` | Likewise |
 //! | `rows-HASH` | Some of an index or a summary, named by its own bytes. See `rows` |
+//! | `scratch-*` | Rows that a node with no room is sorting. It removes them, unless it is killed |
 //!
 //! A manifest is written after all that it names has been read back. It is only ever replaced by one that gives the same answers.
 

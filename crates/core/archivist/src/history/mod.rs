@@ -87,6 +87,8 @@ pub struct History {
     /// Why the node must stop, once it has met a piece of another release.
     refusal: Option<String>,
     damaged_total: u64,
+    /// The damaged pieces that the disk would not give. That may pass.
+    unread: VecDeque<Piece>,
     searched: Arc<Mutex<VecDeque<Block>>>,
     /// Whether what is lacking may yet be fetched or made again.
     pub is_repairing: bool,
@@ -134,6 +136,7 @@ impl History {
             denied: Vec::new(),
             refusal: None,
             damaged_total: 0,
+            unread: VecDeque::new(),
             searched: Arc::default(),
             is_repairing: true,
             is_fetching: true,
@@ -279,6 +282,7 @@ impl History {
             }
             Fault::Damaged | Fault::Lost if self.local.note_damage(piece) => {
                 tracing::warn!(%piece, %error, "a piece of the archive is damaged");
+                self.unread.extend((Fault::of(&error) == Fault::Lost).then_some(piece));
                 if let Ok(UnknownLayout(file)) = error.downcast() {
                     self.keep_copy(piece, file);
                 }
@@ -289,6 +293,19 @@ impl History {
                 }
             }
             Fault::Damaged | Fault::Lost => {}
+        }
+    }
+
+    /// The next of the pieces that could not be read, and that nothing has replaced.
+    pub fn next_unread(&mut self) -> Option<Piece> {
+        self.unread.retain(|&piece| self.local.damaged.contains(piece));
+        self.unread.pop_front().inspect(|&piece| self.unread.push_back(piece))
+    }
+
+    /// All of that piece has been read, and is sound.
+    pub fn note_sound(&mut self, piece: Piece, bytes: u64) {
+        if self.unread.contains(&piece) && self.local.damaged.contains(piece) {
+            self.note_stored(piece, bytes);
         }
     }
 

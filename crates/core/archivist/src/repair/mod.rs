@@ -49,6 +49,8 @@ const SCRUB_BYTES_PER_US: u64 = 8;
 /// The rest after records were given up, or a replay failed.
 const CALM_US: Micros = 10_000_000;
 
+/// With its length.
+type Scrubbed = (Piece, io::Result<u64>);
 type Replayed = Result<(Run, Option<Rebuild>), ReplayError>;
 
 /// How much the node can spare for repairs.
@@ -82,7 +84,7 @@ pub struct Repairs {
     replay_us: Micros,
     /// The gaps in the fates that a replay has been tried for, since anything was last lost or fetched.
     tried: BTreeSet<Piece>,
-    scrubbing: Option<Pending<(Piece, io::Result<()>)>>,
+    scrubbing: Option<Pending<Vec<Scrubbed>>>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
     calm_us: Micros,
@@ -243,12 +245,13 @@ impl Repairs {
         let rest_us =
             (SCRUB_PASS_US / (catalog.count() + 1)).clamp(*SCRUB_EVERY_US.start(), *SCRUB_EVERY_US.end());
         self.scrub_us = now_us + rest_us.max(bytes.map_or(0, |(_, bytes)| bytes / SCRUB_BYTES_PER_US));
-        let files = history.background.files();
-        self.scrubbing = self.scrubbed.map(|piece| {
-            Pending::start(&mut *history.background, move || {
-                (piece, files.read(&piece.name(), 0, usize::MAX).and_then(|file| check(piece, &file)))
-            })
-        });
+        let (files, pieces) = (history.background.files(), [self.scrubbed, history.next_unread()]);
+        let scrub = move |piece: Piece| {
+            let file = files.read(&piece.name(), 0, usize::MAX);
+            (piece, file.and_then(|file| check(piece, &file).map(|()| file.len() as u64)))
+        };
+        let scrub_all = move || pieces.into_iter().flatten().map(scrub).collect();
+        self.scrubbing = (pieces != [None; 2]).then(|| Pending::start(&mut *history.background, scrub_all));
     }
 
     /// Takes in the results of work on other threads.
@@ -266,8 +269,11 @@ impl Repairs {
             self.adopt(piece, file, history);
             self.round_us = 0;
         }
-        if let Some((piece, Err(error))) = finished(&mut self.scrubbing) {
-            history.note_failed_read((piece, error));
+        for (piece, result) in finished(&mut self.scrubbing).into_iter().flatten() {
+            match result {
+                Ok(bytes) => history.note_sound(piece, bytes),
+                Err(error) => history.note_failed_read((piece, error)),
+            }
         }
         match finished(&mut self.replaying) {
             Some(Ok((run, rest))) => {

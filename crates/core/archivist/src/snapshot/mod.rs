@@ -27,10 +27,12 @@ use tidewater_types::venue::Genesis;
 pub use self::download::Download;
 pub use self::server::SnapshotServer;
 use crate::history::History;
+use crate::transfer::Downloaded;
 pub use tidewater_runner::snapshot::{LoadError, Name, check, load, write};
 
 /// An old snapshot is kept about this often, for replays to start from. That is about once an hour.
 pub const KEEP_EVERY_BLOCKS: u64 = 100_000;
+const READ_AGAIN_US: Micros = 1_000_000;
 
 /// How the venue began, which tells its snapshots from another's.
 #[derive(Clone)]
@@ -69,6 +71,8 @@ pub struct Snapshots {
     stored: BTreeMap<Name, u64>,
     /// Found damaged at the start. Each file stays until a snapshot that is as new has been stored.
     damaged: Vec<Name>,
+    /// Those that the disk would not give at the start, newest first, and when to try one again.
+    unread: (VecDeque<Name>, Micros),
     /// When the newest was stored, if in this run.
     stored_us: Option<Micros>,
     writing: VecDeque<Writing>,
@@ -88,6 +92,7 @@ impl Snapshots {
             origin: Origin { genesis: genesis.clone(), shards },
             stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
             damaged: Vec::new(),
+            unread: Default::default(),
             stored_us: None,
             writing: VecDeque::new(),
             stored_total: 0,
@@ -102,6 +107,7 @@ impl Snapshots {
                 }
                 Err(LoadError::Unreadable(error)) if Fault::of(&error) == Fault::Lost => {
                     tracing::warn!(file, %error, "passing over a snapshot that the disk cannot read");
+                    snapshots.unread.0.push_back(name);
                 }
                 Err(error) => return Err(io::Error::other(format!("{file}: {error}"))),
             }
@@ -109,6 +115,23 @@ impl Snapshots {
         }
         let runner = snapshots.origin.runner();
         Ok((snapshots, runner))
+    }
+
+    /// One of this node's own that could not be read at the start, and covers that anchor. A failure that passes may have struck
+    /// every replica, so that no peer has one to lend.
+    pub fn read_again(
+        &mut self,
+        disk: &dyn Disk,
+        covering: u64,
+        now_us: Micros,
+    ) -> Option<(Runner, Downloaded)> {
+        let (names, due_us) = &mut self.unread;
+        names.retain(|name| name.index >= covering && self.stored_total == 0);
+        let name = *names.front().filter(|_| now_us >= *due_us)?;
+        names.rotate_left(1);
+        *due_us = now_us + READ_AGAIN_US;
+        let file = Downloaded::from(disk.read(&name.file(), 0, usize::MAX).ok()?);
+        Some((self.origin.load(|| Ok(file.clone())).ok()?, file))
     }
 
     /// The newest that is safely on disk, and its length.

@@ -13,6 +13,7 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{self, Files};
 
 use super::sources::Sources;
+use super::spill::Spill;
 use super::turn::Turn;
 
 /// A summary has a byte for each list.
@@ -32,7 +33,8 @@ impl Turn {
         let mut writers = [RowsWriter::new(&put)?, RowsWriter::new(&put)?];
         let (reading, blocks) =
             (Reading::new(self.cache.clone(), span.after), span.numbers().map(|it| walk.block(it)));
-        index_span((&reading, &*self.store), blocks, &*self.cache.scratch, &mut writers)
+        let scratch = Spill::new(&*self.cache.scratch, self.store.clone(), self.rank, until);
+        index_span((&reading, &*self.store), blocks, &scratch, &mut writers)
             .inspect_err(|_| self.suspect.update(|it| reading.damaged().or(it)))?;
         span.time = walk.last.filter(|last| until.is_at(last)).ok_or_else(|| forks(until.number()))?.time;
         let [index, lists] = writers.map(RowsWriter::finish);

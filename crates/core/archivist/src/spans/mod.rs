@@ -11,6 +11,7 @@
 
 mod making;
 mod sources;
+mod spill;
 mod turn;
 
 use std::sync::Arc;
@@ -127,6 +128,7 @@ impl Keeper {
             gone: Kind::ALL.map(|kind| history.gone(kind)),
             archive_from: history.stored.archive_from,
             span_blocks: self.span_blocks,
+            rank: self.rank,
             mark,
             newest,
             may_make: self.has_made_the_last || newest.number() >= since + self.rank * self.span_blocks,

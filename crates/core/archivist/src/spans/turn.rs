@@ -34,6 +34,7 @@ pub struct Turn {
     /// The first block of the fullest archive follower, which will upload all from there on.
     pub archive_from: Option<u64>,
     pub span_blocks: u64,
+    pub rank: u64,
     pub mark: Mark,
     pub newest: Height,
     pub may_make: bool,

@@ -4,9 +4,9 @@
 //! until it is 1,500 behind.
 
 mod lanes;
+mod reserve;
 mod source;
 
-use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
@@ -19,10 +19,11 @@ use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Context, Outbox, Status};
 use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::seal::Rules;
-use tidewater_types::venue::Layout;
+use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 use self::lanes::Lanes;
+use self::reserve::Reserve;
 use self::source::Source;
 use crate::feed::Feed;
 
@@ -57,16 +58,17 @@ pub struct ReplicaFeed {
     /// The anchor and the snapshot that the primary last heard of.
     reported: Option<(u64, Stored)>,
     disk_low: bool,
-    /// Its own workers whose disks were nearly full when they last spoke. One may since have stopped for that.
-    low_workers: BTreeSet<NodeId>,
-    /// The version of the policy that the workers have been sent. Each engine counts afresh.
-    policy_sent: Option<(Rules, u64)>,
+    /// A bit for each of its own workers whose disk was nearly full when it last spoke.
+    low_workers: u64,
+    reserve: Reserve,
+    /// The version of the policy that the workers have been sent, and the limit on its capacity. Each engine counts afresh.
+    policy_sent: Option<(Rules, u64, Option<u32>)>,
     /// When they are next told that it still holds.
     confirm_at_us: Micros,
 }
 
 impl ReplicaFeed {
-    pub fn new(replica: ReplicaId, layout: Layout, anchor: Arc<Anchor>) -> Self {
+    pub fn new(replica: ReplicaId, layout: Layout, anchor: Arc<Anchor>, low_workers: u64) -> Self {
         Self {
             replica,
             anchors: VecDeque::new(),
@@ -82,7 +84,8 @@ impl ReplicaFeed {
             impassable: 0,
             reported: None,
             disk_low: false,
-            low_workers: BTreeSet::new(),
+            low_workers,
+            reserve: Reserve::default(),
             policy_sent: None,
             confirm_at_us: 0,
             layout,
@@ -109,9 +112,9 @@ impl ReplicaFeed {
     /// Keeps a source for each shard of the next anchor.
     fn follow_shards(&mut self, out: &mut Outbox) {
         let shards = self.anchors.front().unwrap_or(&self.taken).cut.shards();
+        self.low_workers &= !u64::MAX.unbounded_shl(shards.into());
         while let Some(dropped) = self.sources.pop_if(|last| last.shard.0 >= shards) {
             self.lanes.forget_requests(dropped.shard);
-            self.low_workers.remove(&NodeId::Worker(self.replica, dropped.shard));
             dropped.workers.into_iter().for_each(|worker| out.hang_up(worker));
         }
         for shard in self.sources.len() as u8..shards {
@@ -153,9 +156,13 @@ impl ReplicaFeed {
 
     fn inform_workers(&mut self, engine: &Engine, anchor: &Anchor, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
-        let version = Some((engine.rules(), engine.policy_version()));
+        let limit = self.reserve.capacity(|| engine.resting_orders());
+        let version = Some((engine.rules(), engine.policy_version(), limit));
         if mem::replace(&mut self.policy_sent, version) != version {
-            context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
+            let capacity = engine.policy().capacity.min(limit.unwrap_or(u32::MAX));
+            context
+                .out
+                .multicast(workers.clone(), ToWorker::Policy(Policy { capacity, ..engine.policy().clone() }));
             context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
         }
         if context.now_us >= self.confirm_at_us {
@@ -215,8 +222,8 @@ impl Feed for ReplicaFeed {
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
         let now_us = context.now_us;
         match (from, message) {
-            (NodeId::Worker(replica, _), ToExecutor::DiskLow(is_low)) if replica == self.replica => {
-                _ = if is_low { self.low_workers.insert(from) } else { self.low_workers.remove(&from) };
+            (NodeId::Worker(replica, shard), ToExecutor::DiskLow(is_low)) if replica == self.replica => {
+                self.low_workers = self.low_workers & !(1 << shard.0) | u64::from(is_low) << shard.0;
             }
             (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
                 (self.newest, self.active) = (newest, active);
@@ -300,6 +307,7 @@ impl Feed for ReplicaFeed {
         }
         // An extra turn of the loop is worth its cost only if it spares quiet cancels a wait.
         let urgent = steps.range(quiet..).map(Step::bytes).sum::<usize>() > WAIT_BYTES;
+        self.reserve.note(&anchor, || steps.iter().map(Step::bytes).sum());
         self.taken = anchor.clone();
         self.blocked_us = None;
         self.sources.iter_mut().for_each(Source::made_progress);
@@ -329,10 +337,14 @@ impl Feed for ReplicaFeed {
     }
 
     fn set_disk_low(&mut self, is_low: bool) {
-        let is_low = is_low || !self.low_workers.is_empty();
+        let is_low = is_low || self.low_workers != 0;
         if mem::replace(&mut self.disk_low, is_low) != is_low {
             self.reported = None;
         }
+    }
+
+    fn low_workers(&self) -> u64 {
+        self.low_workers
     }
 
     fn needs_snapshot(&self) -> Option<u64> {

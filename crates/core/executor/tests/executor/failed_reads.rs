@@ -190,3 +190,32 @@ fn a_damaged_piece_that_its_neighbours_overlap_is_removed() {
     assert_eq!(world.metric(NODE, "archive_damaged_pieces"), 0.0);
     assert!(!world.files(NODE, "input").contains(&name));
 }
+
+#[test]
+fn a_snapshot_that_could_not_be_read_at_the_start_is_loaded_once_it_can_be() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, 1);
+    world.base = world.node(NODE).reported_snapshot;
+    let (newest, disk) = (world.files(NODE, "snapshot").pop(), world.kill(NODE));
+    disk.set_unreadable(newest);
+    world.start_replica(0, frequent(), disk.clone());
+    world.run_ms(1_500);
+    assert!(world.status(NODE).waiting_for.is_some());
+    disk.set_unreadable(None);
+    world.run_ms(5_000);
+    world.assert_agreed();
+}
+
+#[test]
+fn the_only_copy_of_a_piece_counts_again_once_it_can_be_read() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_500, 1);
+    let (first, disk) = (world.files(NODE, "input").remove(0), world.node(NODE).disk.clone());
+    for (unreadable, damaged) in [(Some(first), 1.0), (None, 0.0)] {
+        disk.set_unreadable(unreadable);
+        world.wait_ms(30_000);
+        assert_eq!(world.metric(NODE, "archive_damaged_pieces"), damaged);
+    }
+    world.run_ms(100);
+    world.assert_whole(NODE);
+}

@@ -96,3 +96,15 @@ fn a_read_waits_for_an_index_that_is_some_large_blocks_behind() {
         other => panic!("{other:?}"),
     }
 }
+
+#[test]
+fn what_an_index_has_put_off_does_not_use_up_the_reserve() {
+    let mut world = under_heavy_load();
+    for (free_bytes, indexers) in [(1 << 30, 2), (50 << 30, 7)] {
+        world.nodes.values().for_each(|node| node.disk.set_free_bytes(free_bytes));
+        world.trade_ms(300, HEAVY);
+        world.trade_ms(2_000, 1);
+        assert_eq!(indexing(&world).len(), indexers);
+        assert_each_gives_the_newest_fill(&mut world);
+    }
+}

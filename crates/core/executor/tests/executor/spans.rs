@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use tidewater_archive::spans::Mark;
+use tidewater_archive::spans::{Kept, Mark, Scratch};
 use tidewater_archive::{Kind, Piece, SPANS};
 use tidewater_executor::{Retention, Role};
 use tidewater_store::{FakeBucket, FakeDisk};
@@ -562,4 +562,22 @@ fn the_spans_wait_for_what_only_an_archive_follower_has() {
     venue.trade(10);
     venue.assert_flat(NODE);
     venue.assert_same(NODE);
+}
+
+#[test]
+fn a_nearly_full_disk_makes_and_reads_spans_without_scratch_files() {
+    struct Forbidden;
+    impl Scratch for Forbidden {
+        fn keep(&self, _: &[u8]) -> std::io::Result<Box<dyn Kept>> {
+            panic!("a scratch file was written into the reserve")
+        }
+    }
+    let mut venue = Venue::new(1);
+    venue.world.node(NODE).disk.set_free_bytes(2 << 30);
+    venue.world.scratch = || Box::new(Forbidden);
+    venue.restart(0, in_spans());
+    venue.trade(8);
+    venue.assert_flat(NODE);
+    venue.assert_same(NODE);
+    assert!(!venue.store.files().keys().any(|(_, name)| name.starts_with("scratch-")));
 }

@@ -1,9 +1,9 @@
-//! A replica has room only if its workers have.
+//! Nearly full disks. A replica has room only if its workers have.
 
-use tidewater_executor::WorkerSpace;
+use tidewater_executor::{Retention, WorkerSpace};
 use tidewater_store::FakeDisk;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::Message;
+use tidewater_types::peer::{Message, ToExecutor};
 use tidewater_types::{Micros, NodeId, ReplicaId};
 
 use crate::venue::frequent;
@@ -52,5 +52,39 @@ fn a_replica_whose_workers_disk_is_nearly_full_has_no_room() {
         assert_eq!(world.node(executor(0)).reported_disk_low, is_low, "{free_gb} GB free");
         let shown = watched.status(now).metrics.into_iter().find(|it| it.name == "disk_low");
         assert_eq!(shown.unwrap().value > 0.0, is_low);
+    }
+}
+
+#[test]
+fn a_restart_forgets_no_full_disk_though_its_worker_has_stopped() {
+    let retention = Retention { reserve_mb: Some(1_000), ..frequent() };
+    let mut world = World::with_venue(1, retention);
+    for (is_workers_low, free_mb, is_low) in [
+        (true, 2_000, true),
+        (false, 2_000, false),
+        (false, 900, true),
+        (false, 1_100, true),
+        (false, 1_300, false),
+    ] {
+        world.send_from(worker(0), executor(0), ToExecutor::DiskLow(is_workers_low).into());
+        world.node(executor(0)).disk.set_free_bytes(free_mb * 1_000_000);
+        world.run_ms(300);
+        let disk = world.kill(executor(0));
+        world.start_replica(0, retention, disk);
+        world.run_ms(300);
+        assert_eq!(world.node(executor(0)).reported_disk_low, is_low, "{is_workers_low}, {free_mb} MB free");
+    }
+}
+
+#[test]
+fn nearly_full_disks_take_enough_to_cancel_every_order_and_then_only_a_trickle() {
+    let mut world = World::with_venue(1, frequent());
+    for (disks_full, cancels, capacity) in
+        [(false, 90_000, 2_000_000), (true, 40_000, 2_000_000), (true, 50_000, 1_000), (false, 1, 2_000_000)]
+    {
+        world.next.seal.disks_full = disks_full;
+        world.junk(1, cancels);
+        world.run_ms(100);
+        assert_eq!(world.policies.last().unwrap().1, capacity, "after {cancels}");
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_archive::Store;
-use tidewater_archive::spans::InMemory;
+use tidewater_archive::spans::{InMemory, Scratch};
 use tidewater_archivist::{Backlog, SetAside};
 use tidewater_executor::{Executor, OnOneThread, Retention, Role};
 use tidewater_store::FakeDisk;
@@ -92,6 +92,7 @@ pub struct World {
     pub restored_into: Epoch,
     pub lineage: epoch::Lineage,
     pub store: Option<Arc<dyn Store>>,
+    pub scratch: fn() -> Box<dyn Scratch>,
     pub index: Option<crate::lasting_index::Lasting>,
     /// For the next node to start.
     pub set_aside: Option<Box<dyn SetAside>>,
@@ -128,6 +129,7 @@ impl World {
             heavy_per_s: None,
             archive_from: None,
             store: None,
+            scratch: || Box::new(InMemory),
             index: None,
             set_aside: None,
             set_back_ms: 0,
@@ -155,7 +157,7 @@ impl World {
         if let Some(store) = self.store.clone() {
             archivist = archivist.with_lineage(self.lineage).with_store(
                 store,
-                Box::new(InMemory),
+                (self.scratch)(),
                 id.replica().map_or(0, |replica| replica.0.into()),
             );
         }

@@ -9,7 +9,7 @@ use tidewater_types::client::Verdict;
 use tidewater_types::peer::{Decline, Refused, Throttle};
 use tidewater_types::{Key, NodeId, Refusal, SenderId};
 
-use super::{Context, Copies, refusal};
+use super::{Context, Copies};
 use crate::hedges::Attempt;
 use crate::pending::{Stage, Ticket};
 use crate::retries::Retry;
@@ -78,7 +78,7 @@ impl Copies {
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
             Decline::Throttled(class, throttle) if !copy.hedges.is_in_doubt() => {
-                self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
+                self.finish(ticket, Verdict::Refused(self.refusal(cx.now.mono_us, class, throttle)), cx);
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.
             Decline::Throttled(..) | Decline::Duplicate => {
@@ -107,7 +107,7 @@ impl Copies {
             && copy.hedges.is_empty()
             && let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline)
         {
-            self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
+            self.finish(ticket, Verdict::Refused(self.refusal(cx.now.mono_us, class, throttle)), cx);
         }
     }
 }
