@@ -17,10 +17,16 @@
 | An owner's cancel said that a filled order had never run | [filled-order-never-ran](filled-order-never-ran.md) |
 | One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](future-cancel-all-bars-orders.md) |
 | One sender's order was taken for another's with the same key | [key-without-its-sender](key-without-its-sender.md) |
+| A liquidation removed a bracket's exit and left its entry | [liquidation-stripped-a-bracket](liquidation-stripped-a-bracket.md) |
 | The reference model gave a label to an order that replaced itself | [model-labelled-a-self-replace](model-labelled-a-self-replace.md) |
 | An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](owners-cancel-missed-a-chain.md) |
+| Two moves of a stop were both rejected, and removed it | [rejected-move-removed-a-stop](rejected-move-removed-a-stop.md) |
 | A mass quote that made a quote smaller removed the stop tied to it | [requote-dropped-its-stop](requote-dropped-its-stop.md) |
 | 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](resorted-level-stalls.md) |
+| A stop was disarmed by a move, or armed by an entry that opened nothing | [stop-misjudged-its-entry](stop-misjudged-its-entry.md) |
+| A stop that could not finish was not tried again | [stop-was-not-tried-again](stop-was-not-tried-again.md) |
+| An amendment forgot a stop's fills, and a replace its pair | [successor-lost-its-legacy](successor-lost-its-legacy.md) |
 | An order filled after a supervisor had cancelled it | [supervisors-cancel-was-undone](supervisors-cancel-was-undone.md) |
 | A take, or a second sweep, cleared a large sweep's dead orders all at once | [sweeps-cleared-at-once](sweeps-cleared-at-once.md) |
+| A dead-man switch removed a reduce-only stop that had fired and rested | [switch-removed-a-fired-stop](switch-removed-a-fired-stop.md) |
 | A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |

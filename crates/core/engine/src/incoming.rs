@@ -16,6 +16,8 @@ pub struct Incoming<'a> {
     pub after: Option<&'a Key>,
     /// Its size includes all that that order has filled.
     pub amends: bool,
+    /// It will wait off the book for its trigger.
+    pub is_stop: bool,
     /// It is rejected if it has not run by this time.
     pub deadline: Option<&'a UnixMillis>,
     /// Likewise, and it is removed after this time.
@@ -28,7 +30,16 @@ impl<'a> Incoming<'a> {
     /// With nothing but its terms, as a slot of a mass quote is.
     #[inline(always)]
     pub fn plain(name: OrderRef, terms: &'a Order) -> Self {
-        Self { name, terms, after: None, amends: false, deadline: None, expires: None, label: None }
+        Self {
+            name,
+            terms,
+            after: None,
+            amends: false,
+            is_stop: false,
+            deadline: None,
+            expires: None,
+            label: None,
+        }
     }
 
     /// `None` if the message is not one order.
@@ -47,7 +58,7 @@ impl<'a> Incoming<'a> {
         };
         let amends = matches!(after, Some(Predecessor::Amend(_)));
         let after = after.as_ref().map(|(Predecessor::Replace(old) | Predecessor::Amend(old))| old);
-        Some(Self { name, terms, after, amends, deadline: deadline.as_ref(), expires, label })
+        Some(Self { name, terms, after, amends, is_stop: false, deadline: deadline.as_ref(), expires, label })
     }
 
     #[inline(always)]

@@ -42,6 +42,7 @@ pub fn end_dead(
             spot(sweep.cursor) > spot(row.cursor)
                 // A stop may have outlived a sweep before it came to rest.
                 && (row.item.trigger.is_none() || sweep.time > row.item.changed)
+                && !(row.item.trigger.is_some() && order.reduce_only && sweep.item.cause.spares_exits())
                 && sweep.item.sender.is_none_or(|sender| sender == name.sender)
                 && sweep.item.market.is_none_or(|market| market == order.market)
         };

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::block::OrderRef;
+use crate::block::{OrderRef, Removal};
 use crate::label::Label;
 use crate::later::Delimited;
 use crate::query::past::OrderStatus;
@@ -100,6 +100,13 @@ impl Action {
     #[inline]
     pub fn stop(&self) -> Option<&Stop> {
         if let Self::PlaceStop(Delimited(stop)) = self { Some(stop) } else { None }
+    }
+}
+
+impl Removal {
+    /// Whether a sweep with this cause only cuts risk, and so leaves a position its reduce-only stops.
+    pub fn spares_exits(self) -> bool {
+        matches!(self, Self::DeadMan | Self::Protection | Self::Liquidation)
     }
 }
 

@@ -80,7 +80,7 @@ impl Trading<'_> {
                     break 'levels;
                 }
                 let order = &self.books.orders[slot];
-                let overdue = self.access.why_due(order.account, order.sender).or_else(|| {
+                let overdue = self.books.why_due(self.access, order).or_else(|| {
                     (order.is_noted() && self.books.expiries.has_passed(order.name(), self.now))
                         .then_some(Removal::EXPIRED)
                 });
@@ -155,8 +155,8 @@ impl Trading<'_> {
         self.books.reduce_only.note_trade(fill.maker.account, fill.market, fill.taker_side.opposite());
         self.books.reduce_only.note_trade(fill.taker.account, fill.market, fill.taker_side);
         if self.books.stops.any() {
-            self.books.stops.note_fill(fill.maker, fill.market, fill.size);
-            self.books.stops.note_fill(fill.taker, fill.market, fill.size);
+            self.books.stops.note_fill(fill.maker, fill.market, fill.taker_side.opposite(), fill.size);
+            self.books.stops.note_fill(fill.taker, fill.market, fill.taker_side, fill.size);
         }
     }
 

@@ -5,6 +5,7 @@
 mod ahead;
 mod authority;
 mod behind;
+mod exits;
 mod expiry;
 mod idle;
 mod labels;
@@ -27,13 +28,14 @@ mod scope_index;
 mod self_trade;
 mod stakes;
 mod stops;
+mod succession;
 mod sweeps;
 mod ticks;
 mod views;
 
 use foldhash::HashSet;
 use tidewater_types::seal::Seal;
-use tidewater_types::{MarketId, Price, Side, UnixMillis};
+use tidewater_types::{Key, MarketId, Price, Side, UnixMillis};
 
 use self::ahead::Unplaced;
 pub use self::behind::{MOVES_PER_CHANGE, Moves, OrderRows};
@@ -50,9 +52,10 @@ pub use self::plain::Part;
 pub use self::prefetch::{Guesses, Loader, Notes, Placing};
 use self::quotes::Quotes;
 use self::reduce_only::ReduceOnlyOrders;
-use self::stakes::Stakes;
+use self::stakes::{StakeId, Stakes};
 use self::stops::Stops;
 pub use self::stops::{Stage, Waiting};
+pub use self::succession::Legacy;
 use self::sweeps::Sweeps;
 pub use self::ticks::{Priority, Ticks};
 use crate::access::Access;
@@ -63,7 +66,7 @@ use crate::fences::Fences;
 use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use crate::markets::Markets;
 use crate::scope::Scope;
-use crate::store::{Sighting, Table};
+use crate::store::{Ordered, Sighting, Table};
 
 #[derive(Default)]
 pub struct Books {
@@ -72,6 +75,8 @@ pub struct Books {
     notes: Table<Note>,
     labels: Labels,
     stops: Stops,
+    /// Rules 4 have none.
+    exits: Ordered<(StakeId, Key)>,
     expiries: expiry::Expiries,
     self_trades: Table<self_trade::OwnersChoice>,
 

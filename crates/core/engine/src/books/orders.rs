@@ -150,6 +150,9 @@ impl Books {
             self.labels.forget(order.name());
             self.stops.note_end(order.name());
             self.expiries.forget(order.name());
+            if order.reduce_only {
+                self.exits.remove((order.stake_id(), order.key));
+            }
         }
     }
 }

@@ -136,6 +136,7 @@ impl Books {
     /// Whether the order only waits to be removed.
     #[inline(always)]
     pub fn is_ended(&self, access: &Access, order: &Resting) -> bool {
-        self.is_dead(order) || access.is_overdue(order.account, order.sender)
+        self.is_dead(order)
+            || access.is_overdue(order.account, order.sender) && !self.outlives_timers(access, order)
     }
 }

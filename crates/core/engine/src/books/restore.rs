@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::{io, mem};
 
 use borsh::BorshDeserialize;
+use tidewater_types::block::OrderRef;
 
 use super::ahead::Unplaced;
 use super::labels::Labels;
@@ -70,6 +71,7 @@ impl Books {
         visit("ticks", &mut Whole(&mut self.ticks));
         visit("sweeps", &mut self.sweeps);
         self.stops.sections(visit);
+        visit("exits", self.exits.section());
         visit("expiries", &mut self.expiries.table);
         visit("self_trades", &mut self.self_trades);
     }
@@ -80,9 +82,11 @@ impl Trading<'_> {
     pub fn derive(&mut self) {
         self.fit_books();
         self.unplace_swept();
+        self.books.exits.derive();
         // A sweep's dead go back before any later orders, whose stakes they would share.
         let saved = mem::take(&mut self.books.unplaced.come);
-        let turn = |order| (self.books.sweeps.killer(order).unwrap_or(ALIVE), order.priority, order);
+        let killer = |order| self.books.sweeps.killer_of(order, self.books.is_exit(order));
+        let turn = |order| (killer(order).unwrap_or(ALIVE), order.priority, order);
         let mut in_turn = Vec::from_iter(saved.iter().map(turn));
         in_turn.sort_unstable_by_key(|&(sweep, priority, _)| (sweep, priority));
         for group in in_turn.chunk_by(|one, next| one.0 == next.0) {
@@ -105,8 +109,10 @@ impl Trading<'_> {
             .notes
             .sorted()
             .map(|note| note.order)
-            .chain(books.labels.table.sorted().map(|tag| tag.order));
+            .chain(books.labels.table.sorted().map(|tag| tag.order))
+            .chain(books.exits.iter().map(|&((_, sender, _), key)| OrderRef { sender, key }));
         Vec::from_iter(noted).into_iter().for_each(|name| _ = books.mark_noted(name));
+        books.follow_rules(self.block);
         books.derive_stops();
         books.derive_expiries();
         self.pass_again();

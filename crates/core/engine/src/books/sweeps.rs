@@ -36,14 +36,21 @@ impl Trading<'_> {
         // For the orders among which those in the scope must be picked out.
         self.block.meter.steps += if scope.is_whole() { 0 } else { most / ORDERS_PER_SEARCH_STEP };
         let mut stakes = self.books.stakes.in_scope(scope);
-        let orders: u32 = stakes.iter().map(|&(_, slot)| self.books.stakes.slab[slot].len()).sum();
+        let spared = stakes.iter().take_while(|_| cause.spares_exits() && !self.books.exits.is_empty());
+        let exits = Vec::from_iter(spared.flat_map(|&(id, _)| self.books.exits_of(id)));
+        let all: u32 = stakes.iter().map(|&(_, slot)| self.books.stakes.slab[slot].len()).sum();
+        let orders = all - exits.len() as u32;
         if orders > self.books.pace.small_sweep {
             let sweep = self.books.sweeps.begin(scope, cause, self.books.ticks.cut(), orders);
             self.block.record(&self.books.sweeps.record(sweep));
-            pipeline(self, &stakes, |trading, _, &(_, stake), _| trading.kill(stake, sweep));
+            self.sparing(&exits, |trading| {
+                stakes.retain(|&(_, slot)| exits.is_empty() || trading.books.stakes.slab[slot].len() > 0);
+                pipeline(trading, &stakes, |trading, _, &(_, stake), _| trading.kill(stake, sweep));
+            });
         } else {
             stakes.sort_unstable_by_key(|&(id, _)| id);
-            let slots = self.books.orders_by_key(&Vec::from_iter(stakes.iter().map(|it| it.1)));
+            let mut slots = self.books.orders_by_key(&Vec::from_iter(stakes.iter().map(|it| it.1)));
+            slots.retain(|&slot| exits.is_empty() || !self.books.is_exit(&self.books.orders[slot]));
             self.remove_rows(&slots, cause);
         }
         orders as usize

@@ -17,7 +17,7 @@ use crate::access::Access;
 use crate::accounts::{Accounts, Position};
 use crate::limits::PAGE;
 use crate::markets::Markets;
-use crate::store::Slot;
+use crate::store::{Keyed, Slot};
 
 impl Books {
     /// By sender and key. It reads all that the page's senders have on the account.
@@ -32,11 +32,14 @@ impl Books {
     ) -> (Vec<OpenOrder>, bool) {
         let mut stakes = self.stakes.of_account(account);
         stakes.retain(|it| {
-            !access.is_overdue(account, it.sender) && after.is_none_or(|after| it.sender >= after.sender)
+            (!access.is_overdue(account, it.sender) || self.spared(access, it).next().is_some())
+                && after.is_none_or(|after| it.sender >= after.sender)
         });
         stakes.sort_unstable_by_key(|stake| stake.sender);
         let senders = stakes.chunk_by(|one, next| one.sender == next.sender);
-        let mut later = senders.flat_map(|stakes| self.by_key_after(stakes, after));
+        let mut later = senders
+            .flat_map(|stakes| self.by_key_after(stakes, after))
+            .filter(|it| !self.is_ended(access, it));
         let mut orders: Vec<OpenOrder> = Vec::new();
         while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
             && let Some(order @ &Resting { market, side, price, remaining, reduce_only, .. }) = later.next()
@@ -67,13 +70,23 @@ impl Books {
             [Side::Buy, Side::Sell]
                 .into_iter()
                 .for_each(|it| position.open_lots[it as usize] -= stake.lots(it));
+            for exit in self.spared(access, stake) {
+                position.open_lots[exit.side as usize] += i64::from(exit.remaining.0);
+            }
         }
         let initial = |position: &Position| position.cross_initial(&markets[position.market]);
         exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
     }
 
     pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
-        self.stakes.orders_on(account) - self.overdue_on(access, account).map(Stake::len).sum::<u32>()
+        let ended =
+            self.overdue_on(access, account).map(|it| it.len() - self.spared(access, it).count() as u32);
+        self.stakes.orders_on(account) - ended.sum::<u32>()
+    }
+
+    /// The orders of an overdue stake that its timers will leave.
+    fn spared(&self, access: &Access, stake: &Stake) -> impl Iterator<Item = &Resting> {
+        self.exits_of(stake.id()).map(|slot| &self.orders[slot]).filter(|it| self.outlives_timers(access, it))
     }
 
     /// In no order.
@@ -87,7 +100,7 @@ impl Books {
         if !self.sweeps.any() && !access.any_due() {
             return level.lots;
         }
-        let is_live = |it: &&Resting| !self.is_dead(it) && access.why_due(it.account, it.sender).is_none();
+        let is_live = |it: &&Resting| !self.is_dead(it) && self.why_due(access, it).is_none();
         let mut lots = 0;
         for order in self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {
             lots += u64::from(order.remaining.0);

@@ -14,7 +14,7 @@ use std::mem;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
 use tidewater_types::key::{KEY_LIFETIME_MS, shift};
-use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
+use tidewater_types::{AccountId, Fate, Height, Key, Order, Outcome, SenderId, Side, UnixMillis, codec};
 
 use self::bucket::{BUCKET_MS, Bucket, bucket_number};
 use self::index::Vacancy;
@@ -23,7 +23,7 @@ use self::row::{KeyRow, Name, Stage};
 use self::stranded::Stranded;
 use crate::clock::Clock;
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Table, Visit};
+use crate::store::{Ordered, Table, Visit};
 
 /// A new bucket expects as many keys as the fullest of this many before it.
 const SIZING_BUCKETS: usize = 12;
@@ -64,6 +64,8 @@ pub struct Keys {
     /// In order of number.
     buckets: Vec<Bucket>,
     stranded: Table<Stranded>,
+    /// What the outcomes of the takes that filled leave out, by key. A stop may yet name one as its entry. Rules 4 have none.
+    takes: Ordered<(Key, SenderId, AccountId, Side)>,
 
     // Derived from the clock.
     /// Keys created before this have left memory.
@@ -78,11 +80,13 @@ pub struct Keys {
 impl Keys {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("stranded", &mut self.stranded);
+        visit("filled_takes", self.takes.section());
         visit("keys", &mut self.buckets);
     }
 
     /// Sets the horizon. What lies before it was retired before the snapshot.
     pub fn derive(&mut self, clock: &Clock) {
+        self.takes.derive();
         self.shift = shift(clock.set_backs());
         self.retire(clock.now());
         self.retired.clear();
@@ -218,6 +222,16 @@ impl Keys {
         self.buckets[self.place_of(ticket)].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
     }
 
+    pub fn note_take(&mut self, OrderRef { sender, key }: OrderRef, order: &Order) {
+        self.takes.insert((key, sender, order.account, order.side));
+    }
+
+    /// The account and side of a take that filled.
+    pub fn take_of(&self, OrderRef { sender, key }: OrderRef) -> Option<(AccountId, Side)> {
+        let next = self.takes.range((key, sender, AccountId(0), Side::Buy)..).next();
+        next.filter(|it| (it.0, it.1) == (key, sender)).map(|it| (it.2, it.3))
+    }
+
     pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
         self.stage(sender, key) == Some(Stage::QueuedAndCancelled)
     }
@@ -296,6 +310,7 @@ impl Keys {
             self.retired.push(RetiredKeys { created, bucket: Some(bucket) });
         }
         let end = first_kept * BUCKET_MS;
+        while self.takes.pop_first_if(|(key, ..)| key.created() < end).is_some() {}
         if self.horizon < end {
             let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
             self.retired.push(RetiredKeys { created, bucket: None });

@@ -26,6 +26,7 @@ impl Engine {
         let step_ms = time.saturating_sub(self.clock.now());
         self.clock.advance(time);
         self.shares.advance(self.clock.now(), self.policy.get());
+        self.books.follow_rules(&self.block);
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());
         self.trading().clear_due(step_ms);

@@ -19,8 +19,8 @@ use tidewater_types::*;
 
 use crate::venue::{Venue, audit, order};
 
-struct Script {
-    venue: Venue,
+pub struct Script {
+    pub venue: Venue,
     senders: BTreeMap<String, SenderId>,
     /// Owners' names, by account.
     owners: Vec<String>,
@@ -44,11 +44,38 @@ fn millis(text: &str) -> u64 {
 }
 
 impl Script {
+    pub fn after(commands: &str) -> Self {
+        let (senders, owners, labels, delayed, output) = Default::default();
+        let mut script = Self { venue: Venue::new(), senders, owners, labels, delayed, output };
+        script.play(commands);
+        script
+    }
+
+    pub fn play(&mut self, commands: &str) {
+        for command in commands.split_terminator(';') {
+            self.command(&command.split_whitespace().collect::<Vec<_>>());
+        }
+    }
+
+    #[track_caller]
+    pub fn assert_printed(&self, line: &str) {
+        assert!(self.output.iter().any(|it| it == line), "no \"{line}\" in {:#?}", self.output);
+    }
+
+    #[track_caller]
+    pub fn assert_lots(&self, owner: &str, lots: i64) {
+        assert_eq!(self.venue.lots(self.trader(owner), MarketId(0)), lots, "after {:#?}", self.output);
+    }
+
+    pub fn trader(&self, owner: &str) -> (SenderId, AccountId) {
+        (self.senders[owner], self.account(owner))
+    }
+
     fn account(&self, owner: &str) -> AccountId {
         AccountId(self.owners.iter().position(|name| name == owner).unwrap() as u32)
     }
 
-    fn key(&self, label: &str) -> Key {
+    pub fn key(&self, label: &str) -> Key {
         *self.labels.iter().find(|(_, known)| *known == label).unwrap().0
     }
 
@@ -118,8 +145,10 @@ impl Script {
                 expires: time.first().map(|time| now + millis(time)),
             },
             ["limit", agent, "to", value] => {
-                let limits =
-                    Limits { max_position_value: Some(Money(scaled(value, 6))), ..Limits::default() };
+                let limits = match value.strip_suffix('%') {
+                    Some(it) => Limits { max_distance_bps: Some(scaled(it, 2) as u16), ..Limits::default() },
+                    None => Limits { max_position_value: Some(Money(scaled(value, 6))), ..Limits::default() },
+                };
                 let (account, agent) = (self.account(name), self.senders[agent]);
                 Action::GrantWithin(
                     LimitedGrant { account, agent, markets: Vec::new(), expires: None, limits }.into(),
@@ -269,19 +298,10 @@ impl Script {
 }
 
 fn transcript(example: &str) -> Vec<String> {
-    let mut script = Script {
-        venue: Venue::new(),
-        senders: BTreeMap::new(),
-        owners: Vec::new(),
-        labels: BTreeMap::new(),
-        delayed: Vec::new(),
-        output: Vec::new(),
-    };
+    let mut script = Script::after("");
     for line in example.lines().filter(|line| line.starts_with('>')) {
         script.output.push(line.into());
-        for command in line[1..].split(';') {
-            script.command(&command.split_whitespace().collect::<Vec<_>>());
-        }
+        script.play(&line[1..]);
     }
     script.output
 }

@@ -131,6 +131,25 @@ fn a_large_sweeps_record_stands_for_no_stop() {
 }
 
 #[test]
+fn a_stop_that_has_fired_outlives_only_a_sweep_that_cuts_risk_and_only_if_it_is_reduce_only() {
+    let swept = |cause, reduce_only| {
+        let (mut script, Stop { order, trigger, label, .. }) = (Script::new(), stop());
+        let order = Order { reduce_only, time_in_force: TimeInForce::GoodTillCancelled, ..order };
+        let entry = script.run(T, MAKER, Stop::new(order, trigger).into(), Effect::Done);
+        let (name, withheld) = (name(&entry), Size(0));
+        let fired = Fired { name, order, trigger, label, effect: RESTS, waits_again: false, withheld };
+        script.record(next(2 * T), Record::Fired(Delimited(fired.into())));
+        let sweep = Sweep { sender: Some(MAKER), account: None, market: None, cause, pending: 300 };
+        script.record(next(3 * T), Record::Sweep(sweep));
+        script.remove(6 * T, &entry, Removal::EXPIRED);
+        script
+    };
+    swept(Removal::DeadMan, true).holds();
+    swept(Removal::DeadMan, false).breaks(CancelMissed);
+    swept(Removal::CancelAll, true).breaks(CancelMissed);
+}
+
+#[test]
 fn a_revocation_ends_its_agents_stops() {
     let revoked = |is_removed: bool| {
         let (mut script, entry) = waiting(AGENT);

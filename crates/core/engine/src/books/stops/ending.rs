@@ -1,5 +1,7 @@
 //! How cancels and sweeps end stops, and which ones queries show.
 
+use std::iter;
+
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::stops::{Trigger, WaitingStop};
 use tidewater_types::{AccountId, Key, MarketId, Order, Price};
@@ -7,7 +9,7 @@ use tidewater_types::{AccountId, Key, MarketId, Order, Price};
 use super::{Stage, Waiting};
 use crate::access::Access;
 use crate::books::{Books, Resting, Trading, order_id};
-use crate::limits::{PAGE, STOPS_PER_SEARCH_STEP};
+use crate::limits::{MAX_STOPS_PER_POSITION, PAGE, STOPS_PER_SEARCH_STEP};
 use crate::scope::Scope;
 use crate::store::Slot;
 
@@ -58,12 +60,18 @@ impl Books {
     /// A switch and protection leave a position its exits. Liquidation only wants margin back, and a stop holds none. One that
     /// waits for an entry goes with that.
     fn outlives(&self, stop: &Waiting, cause: Removal) -> bool {
-        let has_entry = || {
-            stop.trigger.entry.is_some_and(|key| self.order_or_stop(OrderRef { key, ..stop.name }).is_some())
+        let awaited = |stop: &Waiting| {
+            let entry = stop.trigger.entry.filter(|_| stop.stage == Stage::AwaitsEntry);
+            self.order_or_stop(OrderRef { key: entry?, ..stop.name })
         };
-        let is_spared = cause == Removal::Liquidation
-            || stop.order.reduce_only && matches!(cause, Removal::DeadMan | Removal::Protection);
-        is_spared && !(stop.stage == Stage::AwaitsEntry && has_entry())
+        let is_spared = |order: Resting| match self.stops.get(order.name()) {
+            Some(_) => cause == Removal::Liquidation || order.reduce_only && cause.spares_exits(),
+            None => self.is_exit(&order),
+        };
+        // An entry may be a stop that awaits another, even in a circle.
+        let entries = iter::successors(awaited(stop), |entry| awaited(self.stops.get(entry.name())?));
+        is_spared(stop.as_order())
+            && entries.take(MAX_STOPS_PER_POSITION).all(|entry| self.stops.keeps_brackets && is_spared(entry))
     }
 
     pub(super) fn has_stop_ended(&self, access: &Access, stop: &Waiting) -> bool {

@@ -4,7 +4,7 @@
 //! rounds, in each of which a holder has one turn.
 //!
 //! A reduce-only stop is there to get its account out. So it is not rejected for a limit that it cannot afford, and a market
-//! one does not lapse for a thin book.
+//! one does not lapse for a thin book. What is left is tried again after a pause, wherever the mark then is.
 
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::fixes::OrderFix;
@@ -12,7 +12,7 @@ use tidewater_types::later::Delimited;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::stops::{Fired, Trigger};
 use tidewater_types::{
-    Effect, GatewayId, Key, MarketId, Order, Price, Rejection, SenderId, Size, TimeInForce,
+    AccountId, Effect, GatewayId, MarketId, Order, Price, Rejection, SenderId, Size, TimeInForce,
 };
 
 use super::{Stage, Stops, Waiting, rank};
@@ -55,9 +55,9 @@ impl Trading<'_> {
         let stops = &mut self.books.stops;
         let rested = stops.paused.range(..=(self.now, u64::MAX)).take(most / 2);
         for slot in Vec::from_iter(rested.map(|(_, &slot)| slot)) {
-            match stops.table[slot].misses {
-                0 => stops.make_due(slot),
-                _ => stops.set_stage(slot, Stage::Armed),
+            match stops.table[slot].has_fired() && !self.block.has(OrderFix::FiredStopFinishes) {
+                true => stops.set_stage(slot, Stage::Armed),
+                false => stops.make_due(slot),
             }
         }
         let lines =
@@ -88,10 +88,10 @@ impl Trading<'_> {
         let reached =
             stops.on(pool.account, pool.isolated).map(|slot| &stops.table[slot]).filter_map(|stop| {
                 let (market, is_tried) =
-                    (stop.order.market, stop.misses > 0 || matches!(stop.stage, Stage::Paused { .. }));
+                    (stop.order.market, stop.has_fired() || matches!(stop.stage, Stage::Paused { .. }));
                 let is_ready = stop.order.reduce_only
                     && stop.stage != Stage::AwaitsEntry
-                    && stop.is_reached_by(self.markets[market].mark)
+                    && (self.must_finish(stop) || stop.is_reached_by(self.markets[market].mark))
                     && self.fires_in(market)
                     && self.accounts.pool_of(pool.account, market) == pool
                     && !self.books.has_stop_ended(self.access, stop);
@@ -101,7 +101,11 @@ impl Trading<'_> {
         reached.collect()
     }
 
-    /// Unless it has had a try, it is due again afterwards, wherever the mark then is.
+    fn must_finish(&self, stop: &Waiting) -> bool {
+        stop.has_fired() && self.block.has(OrderFix::FiredStopFinishes)
+    }
+
+    /// It is due again afterwards, wherever the mark then is.
     fn put_off(&mut self, slot: Slot, ms: u64) {
         self.books.stops.set_stage(slot, Stage::Paused { until: self.now.saturating_add(ms) });
     }
@@ -109,28 +113,36 @@ impl Trading<'_> {
     /// Gives a stop its turn, and says whether it traded.
     pub fn fire_stop(&mut self, name: OrderRef, has_share: bool) -> bool {
         let slot = self.books.stops.table.find(name).expect("it waits");
-        let Order { market, side, reduce_only, .. } = self.books.stops.table[slot].order;
+        let stop @ Waiting { order: Order { market, side, reduce_only, .. }, .. } =
+            self.books.stops.table[slot];
         let is_losers = reduce_only && self.markets[market].winners() == Some(side);
         if self.books.expiries.has_passed(name, self.now) {
             self.remove_stop(name, Removal::EXPIRED);
         } else if !self.fires_in(market) {
-            self.books.stops.set_stage(slot, Stage::Armed);
+            // A delisted market's stops are cleared from among the armed.
+            match self.must_finish(&stop) && !self.markets[market].delisted {
+                true => self.put_off(slot, STOP_PAUSE_MS << MAX_STOP_PAUSE_DOUBLINGS),
+                false => self.books.stops.set_stage(slot, Stage::Armed),
+            }
         } else if self.markets[market].is_unsettled && !is_losers {
             // A winner must not leave with profit in doubt just before it is asked for its share of a deficit.
             self.put_off(slot, 1);
         } else if !has_share {
             self.put_off(slot, STOP_PAUSE_MS);
         } else {
-            let stop = self.books.stops.remove(slot);
-            return self.place_stop(stop);
+            return self.place_stop(slot);
         }
         false
     }
 
-    fn place_stop(&mut self, stop @ Waiting { name, order: asked, trigger, .. }: Waiting) -> bool {
+    fn place_stop(&mut self, slot: Slot) -> bool {
+        let legacy = self.legacy(self.books.stops.table[slot].name);
+        let stop @ Waiting { name, order: asked, trigger, .. } = self.books.stops.remove(slot);
         let pair = trigger.pair.filter(|&key| self.books.stops.get(OrderRef { key, ..name }).is_some());
-        self.end_linked(&stop, trigger.entry, Removal::ENTRY);
-        self.end_linked(&stop, trigger.pair.xor(pair), Removal::PAIR);
+        if let Some(key) = trigger.entry {
+            self.end_linked(OrderRef { key, ..name }, asked.account, Removal::ENTRY);
+        }
+        self.hand_on(&legacy, &Incoming::plain(name, &asked));
 
         let size = self.size_of_stop(&stop);
         let (mut order, is_market) = (Order { size, ..asked }, asked.time_in_force == TimeInForce::Market);
@@ -141,13 +153,17 @@ impl Trading<'_> {
         } else if !reaches(order.side, limit, order.price) {
             order.price = limit;
         }
+        let (own_limit, mut is_held_back) = (order.price, false);
+        let is_too_large = trigger.whole_position && self.closable_by(&order) > size.0.into();
         let result = self.authorise(name.sender, order.account, order.market, NONE).and_then(|stake| {
             if order.reduce_only {
                 order.size = self.allowed_size(name.sender, &order);
                 order.price = self.allowed_limit(name.sender, &order, stake);
             }
+            is_held_back = order.size < size
+                || (order.price != own_limit || is_too_large) && self.block.has(OrderFix::HeldBackStopWaits);
             // Only the last piece may rest, since all have the stop's name.
-            if order.size < size {
+            if is_held_back {
                 order.time_in_force = TimeInForce::ImmediateOrCancel;
             }
             let priority = self.books.ticks.admit(Stamp::at(self.now), GatewayId(0), self.now);
@@ -168,7 +184,7 @@ impl Trading<'_> {
         };
         let waits_again = order.reduce_only
             && self.size_of_stop(&rest).0 > 0
-            && result.map_or_else(may_pass, |_| is_market || order.size < size);
+            && result.map_or_else(may_pass, |_| is_market || is_held_back);
         if waits_again {
             let until = self.now.saturating_add(STOP_PAUSE_MS << rest.misses.min(MAX_STOP_PAUSE_DOUBLINGS));
             // Its own fills may have ended its pair.
@@ -178,6 +194,14 @@ impl Trading<'_> {
                 misses: rest.misses.saturating_add(1),
                 ..rest
             });
+        }
+        if let Some(&resting) = self.books.order(order_id(name.sender, name.key)) {
+            if legacy.filled.0 > 0 {
+                self.books.annotate(&resting, |note| note.add_fill(legacy.filled));
+            }
+            if order.reduce_only && self.block.has(OrderFix::RestingStopOutlivesSweep) {
+                self.books.mark_exit(&resting);
+            }
         }
         if filled > 0 || !waits_again {
             let (label, effect) = (self.books.labels.of(name), result.unwrap_or_else(Effect::Rejected));
@@ -197,15 +221,19 @@ impl Trading<'_> {
         filled > 0
     }
 
-    /// A stop that fires ends its entry, and its pair unless that is a stop that waits. Either may have yet to run.
-    fn end_linked(&mut self, stop: &Waiting, key: Option<Key>, cause: Removal) {
-        if let Some(key) = key
-            && !self.remove(order_id(stop.name.sender, key), cause)
+    /// Ends the entry or the pair of a stop on this account. Either may have yet to run.
+    pub(in crate::books) fn end_linked(
+        &mut self,
+        name @ OrderRef { sender, key }: OrderRef,
+        account: AccountId,
+        cause: Removal,
+    ) {
+        if !self.remove(order_id(sender, key), cause)
             && key.deadline() >= self.block.parent().time
-            && let Ok(owner) = self.accounts.owner(stop.order.account)
+            && let Ok(owner) = self.accounts.owner(account)
         {
             match self.block.has(OrderFix::FiringNamesSender) {
-                true => self.fences.cancel_named(owner, OrderRef { key, ..stop.name }, self.now),
+                true => self.fences.cancel_named(owner, name, self.now),
                 false => self.fences.cancel_for_owner(owner, key),
             }
         }

@@ -8,7 +8,8 @@ use std::mem;
 
 use foldhash::{HashMap, HashSet};
 use tidewater_types::block::{OrderRef, Party, Record, Removal};
-use tidewater_types::{AccountId, Key, MarketId, SenderId, Size};
+use tidewater_types::fixes::OrderFix;
+use tidewater_types::{AccountId, Key, MarketId, SenderId, Side, Size};
 
 use super::{Stage, Stops, Waiting};
 use crate::books::{Books, Trading};
@@ -30,7 +31,7 @@ pub struct Links {
     /// Those that may have ended.
     ended: Vec<OrderRef>,
     /// The fills of accounts that have stops, since [`Trading::follow_fills`].
-    fills: Vec<(PositionId, Option<OrderRef>, Size)>,
+    fills: Vec<(PositionId, Option<OrderRef>, Size, Side)>,
 }
 
 impl Links {
@@ -79,10 +80,18 @@ impl Stops {
     }
 
     #[inline]
-    pub(in crate::books) fn note_fill(&mut self, party: Party, market: MarketId, size: Size) {
+    pub(in crate::books) fn note_fill(&mut self, party: Party, market: MarketId, side: Side, size: Size) {
         if self.by_account.contains_key(&party.account) {
-            self.links.fills.push(((party.account, market), party.order, size));
+            self.links.fills.push(((party.account, market), party.order, size, side));
         }
+    }
+
+    /// Whether this entry, or an order that it replaces, has armed a stop on this side.
+    pub fn has_armed(&self, entry: OrderRef, side: Side) -> bool {
+        let mut stops = self.watchers(entry).into_iter().map(|slot| &self.table[slot]);
+        stops.any(|it| {
+            (it.trigger.entry, it.order.side) == (Some(entry.key), side) && it.stage != Stage::AwaitsEntry
+        })
     }
 
     fn watchers(&self, name: OrderRef) -> Vec<Slot> {
@@ -163,13 +172,32 @@ impl Trading<'_> {
             let (account, market) = fills[0].0;
             self.fire_overdue_in(Scope::of_account(account));
             for slot in Vec::from_iter(self.books.stops.on(account, Some(market))) {
-                let Waiting { name, trigger, .. } = self.books.stops.table[slot];
-                let filled = |key| {
+                let Waiting { name, order, trigger, .. } = self.books.stops.table[slot];
+                let filled = |key, except: Option<Side>| {
                     let order = Some(OrderRef { key, ..name });
                     let later = fills[fills.partition_point(|fill| fill.1 < order)..].iter();
-                    later.take_while(|fill| fill.1 == order).map(|fill| fill.2.0).sum()
+                    later
+                        .take_while(|fill| fill.1 == order)
+                        .filter(|fill| Some(fill.3) != except)
+                        .map(|fill| fill.2.0)
+                        .sum()
                 };
-                self.follow_position(slot, [trigger.entry, trigger.pair].map(|key| key.map_or(0, filled)));
+                let closing = self.block.has(OrderFix::EntryOpensPosition).then_some(order.side);
+                let opened = trigger.entry.map_or(0, |key| filled(key, closing));
+                self.follow_position(slot, [opened, trigger.pair.map_or(0, |key| filled(key, None))]);
+            }
+        }
+    }
+
+    /// Arms the stops that came before this entry, which amends an order that has filled.
+    pub(in crate::books) fn arm_stops_of(&mut self, &Incoming { name, terms, .. }: &Incoming) {
+        for slot in self.books.stops.watchers(name) {
+            let stop @ Waiting { order, trigger, stage, .. } = self.books.stops.table[slot];
+            if (stage, trigger.entry) == (Stage::AwaitsEntry, Some(name.key))
+                && (stop.position(), order.side.opposite()) == ((terms.account, terms.market), terms.side)
+                && self.closable_by(&order) > 0
+            {
+                self.books.stops.set_stage(slot, Stage::Armed);
             }
         }
     }
@@ -205,6 +233,15 @@ impl Trading<'_> {
         let links = &mut self.books.stops.links;
         let late = links.deadlines.iter().take_while(|(key, _)| key.deadline() < self.now);
         links.ended.extend(late.map(|&(key, sender)| OrderRef { sender, key }));
+        if self.block.has(OrderFix::EntryOpensPosition) {
+            for name in BTreeSet::from_iter(links.ended.iter().copied()) {
+                if let Some(entry) = self.books.order_or_stop(name) {
+                    self.drop_links_to(name, |it| {
+                        (it.trigger.entry, it.order.side) == (Some(name.key), entry.side)
+                    });
+                }
+            }
+        }
         // A stop that ends here may be another's entry or pair.
         while !self.books.stops.links.ended.is_empty() {
             let mut names = BTreeSet::from_iter(mem::take(&mut self.books.stops.links.ended));
@@ -212,13 +249,16 @@ impl Trading<'_> {
                 self.books.order_or_stop(name).map(|it| (it.account, it.market))
                     != self.books.stops.watching(name)
             });
-            names.into_iter().for_each(|name| self.drop_links_to(name));
+            names.into_iter().for_each(|name| self.drop_links_to(name, |_| true));
         }
     }
 
-    fn drop_links_to(&mut self, gone: OrderRef) {
+    fn drop_links_to(&mut self, gone: OrderRef, is_dropped: impl Fn(&Waiting) -> bool) {
         for slot in self.books.stops.watchers(gone) {
-            let Waiting { name, trigger, stage, .. } = self.books.stops.table[slot];
+            let stop @ Waiting { name, trigger, stage, .. } = self.books.stops.table[slot];
+            if !is_dropped(&stop) {
+                continue;
+            }
             if stage == Stage::AwaitsEntry && trigger.entry == Some(gone.key) {
                 self.remove_stop(name, Removal::ENTRY);
             } else {

@@ -20,11 +20,13 @@ use std::hash::Hash;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::block::OrderRef;
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::stops::Trigger;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Order, Price, SenderId, Size, UnixMillis};
 
 use self::links::Links;
 use super::Books;
+use crate::block::OpenBlock;
 use crate::store::{Keyed, Row, Slot, Table, Visit, Whole};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -37,7 +39,7 @@ pub struct Waiting {
     pub stage: Stage,
     /// Says which came to its stage first.
     number: u64,
-    filled: Size,
+    pub(super) filled: Size,
     /// Its firings in a row that have left some of it unfilled.
     misses: u8,
 }
@@ -63,6 +65,10 @@ impl Waiting {
 
     pub fn position(&self) -> (AccountId, MarketId) {
         (self.order.account, self.order.market)
+    }
+
+    fn has_fired(&self) -> bool {
+        self.misses > 0
     }
 
     fn awaits_rise(&self) -> bool {
@@ -110,6 +116,8 @@ pub struct Stops {
     armed: Vec<[Line; 2]>,
 
     // Derived, of the whole venue.
+    /// Whether [`OrderFix::BracketOutlivesSweep`] holds, which those who have no block must know too.
+    keeps_brackets: bool,
     due: Line,
     paused: Line,
 }
@@ -208,6 +216,10 @@ impl Books {
     #[inline(always)]
     pub fn stops(&self) -> &Stops {
         &self.stops
+    }
+
+    pub fn follow_rules(&mut self, block: &OpenBlock) {
+        self.stops.keeps_brackets = block.has(OrderFix::BracketOutlivesSweep);
     }
 
     fn insert_stop(&mut self, stop: Waiting) {

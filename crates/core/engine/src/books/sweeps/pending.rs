@@ -77,12 +77,19 @@ impl Sweeps {
     }
 
     /// The number of the first sweep that would have found an order with this priority resting.
-    #[inline(never)]
+    #[inline(always)]
     pub fn killer(&self, order: &Resting) -> Option<u64> {
+        self.killer_of(order, false)
+    }
+
+    /// Likewise, of those that would not have spared it.
+    #[inline(never)]
+    pub fn killer_of(&self, order: &Resting, is_exit: bool) -> Option<u64> {
         self.all.back().filter(|newest| newest.cut.is_after(order.priority))?;
         let first = |scope| {
             let (numbers, _) = self.by_scope.get(&scope)?;
-            numbers.get(numbers.partition_point(|&number| !self.get(number).cut.is_after(order.priority)))
+            let before = numbers.partition_point(|&number| !self.get(number).cut.is_after(order.priority));
+            numbers.range(before..).find(|&&number| !(is_exit && self.get(number).cause.spares_exits()))
         };
         Scope::around(order.sender, order.account, order.market).filter_map(first).min().copied()
     }

@@ -1,6 +1,7 @@
 //! How an order gets its label, and when it may not.
 
 use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::{AccountId, Entry, Rejection};
@@ -12,18 +13,6 @@ use crate::incoming::Incoming;
 use crate::messages::claim::Claim;
 
 impl Engine {
-    /// The order's own label, or else that of the one it replaces. Call it before that one is removed.
-    #[inline(always)]
-    pub(super) fn label_for(&self, order: &Incoming) -> Option<Label> {
-        match order.label {
-            Some(&label) => Some(label),
-            None if self.books.labels().any() => {
-                self.books.labels().of(self.order_meant(order.name.sender, *order.after?)?)
-            }
-            None => None,
-        }
-    }
-
     /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
     pub(super) fn attach_label(&mut self, order: Incoming, label: Label, claim: &mut Claim) {
         let name @ OrderRef { sender, key } = order.name;
@@ -38,11 +27,19 @@ impl Engine {
             _ = self.desk().cancel_early(sender, key);
         } else if self.repeats_label(&order, label) {
             claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
-        } else if self.books.labels().count(sender, label) >= MAX_CANCELS {
+        } else if self.books.labels().count(sender, label) >= self.room_under(label, &order, claim) {
             claim.veto = claim.veto.or(Some(Rejection::TooManyOrders));
         } else {
             self.books.attach_label(name, label);
         }
+    }
+
+    /// An order that is replaced keeps its label for a while: a stop until its replacement has passed its checks, and a queued
+    /// order until the seal. Those have room of their own.
+    fn room_under(&self, label: Label, order: &Incoming, claim: &Claim) -> usize {
+        let has_it = |&key| self.books.labels().of(OrderRef { key, ..order.name }) == Some(label);
+        let takes_over = claim.veto.is_none() && order.after.is_some_and(has_it);
+        MAX_CANCELS * if takes_over && self.block.has(OrderFix::ReplacementSharesLabel) { 2 } else { 1 }
     }
 
     /// Whether a link's order repeats another. One that replaces an order runs only once anyway, so it may have the label

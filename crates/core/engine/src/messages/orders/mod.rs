@@ -10,6 +10,7 @@ mod stops;
 
 use tidewater_types::batch::Routed;
 use tidewater_types::detail::Detail;
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::{Effect, Order, Rejection, Size};
 
 use super::claim::{Claim, Phase};
@@ -25,9 +26,10 @@ impl Engine {
     /// What an order does at its commit, whenever it then runs: it ends the one that it replaces, and takes its label.
     #[inline(always)]
     pub(super) fn receive_order(&mut self, order: &Incoming, replaced: Sighting, claim: &mut Claim) {
-        let label = self.label_for(order);
-        if let Some(&old) = order.after {
-            self.succeed(order, old, replaced, claim);
+        let mut label = order.label.copied();
+        if let Some(legacy) = self.legacy_for(order) {
+            label = label.or(legacy.label);
+            self.succeed(order, &legacy, replaced, claim);
         }
         if let Some(label) = label {
             self.attach_label(*order, label, claim);
@@ -61,6 +63,9 @@ impl Engine {
             self.access.forget_expiry(order.name);
         }
         if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
+            if self.block.has(OrderFix::EntryOpensPosition) {
+                self.keys.note_take(order.name, order.terms);
+            }
             let traded = *self.block.traded();
             self.block.explain(order.name, claim.gateway, Detail::Traded(traded));
         }

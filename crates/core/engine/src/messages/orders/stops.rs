@@ -1,9 +1,10 @@
 //! Placing a stop. It runs at its commit, so that one which replaces another leaves no block without either.
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::stops::{Stop, Trigger};
-use tidewater_types::{Effect, Fate, Key, Order, Rejection, Size, TimeInForce};
+use tidewater_types::{Effect, Fate, Key, Rejection, Size};
 
 use crate::Engine;
 use crate::books::{Resting, Stage, Waiting, order_id};
@@ -20,7 +21,7 @@ enum Linked {
 
 impl Engine {
     /// Unlike other orders, a stop that is rejected leaves the one that it was to replace: a position must not lose its
-    /// protection by a slip. Only a cancel that names the new one ends both.
+    /// protection by a slip.
     #[inline(never)]
     pub(in crate::messages) fn place_stop(
         &mut self,
@@ -33,18 +34,24 @@ impl Engine {
             after,
             deadline,
             label,
+            is_stop: true,
             expires: stop.expires.as_ref(),
             ..Incoming::plain(name, &stop.order)
         };
-        if let Some(label) = self.label_for(&order) {
+        let legacy = self.legacy_for(&order);
+        if let Some(label) = stop.label.or(legacy.and_then(|it| it.label)) {
             self.attach_label(order, label, &mut claim);
         }
         let checked = self.check_stop(&order, stop, claim);
-        if let Some(&old) = after.filter(|_| checked.is_ok() || self.keys.is_cancelled(claim.ticket)) {
-            // Only a post-only order keeps no place for the seal, where a stop would never claim it.
-            let order =
-                Incoming { terms: &Order { time_in_force: TimeInForce::PostOnly, ..stop.order }, ..order };
-            self.succeed(&order, old, self.books.sight(order_id(name.sender, old)), &mut claim);
+        let ends_both =
+            !self.block.has(OrderFix::RejectedStopReplacesNothing) && self.keys.is_cancelled(claim.ticket);
+        if let Some(legacy) = legacy.filter(|_| checked.is_ok() || ends_both) {
+            self.succeed(
+                &order,
+                &legacy,
+                self.books.sight(order_id(name.sender, legacy.name.key)),
+                &mut claim,
+            );
         }
         let waiting = checked?;
         claim.veto.map_or(Ok(()), Err)?;
@@ -99,12 +106,10 @@ impl Engine {
             return Err(Rejection::NotLinkable);
         }
         if let Some(key) = stop.trigger.entry {
-            let position = self.accounts.positions().by_id(stop.position());
-            let has_opened = self.books.filled(OrderRef { key, ..stop.name }).0 > 0
-                && position.is_some_and(|it| it.lots * stop.order.side.sign() < 0);
             match self.check_link(stop, key)? {
                 Linked::Live(entry) if entry.side == stop.order.side => return Err(Rejection::NotLinkable),
-                Linked::Live(_) if has_opened => {}
+                Linked::Live(_) if self.has_opened(stop, key) => {}
+                Linked::OnItsWay if self.was_opened_before(stop, key, replaces) => {}
                 Linked::Live(_) | Linked::OnItsWay => stop.stage = Stage::AwaitsEntry,
                 Linked::Ended if self.filled_on_arrival(stop, key) => stop.trigger.entry = None,
                 Linked::Ended => return Err(Rejection::NotLinkable),
@@ -121,10 +126,31 @@ impl Engine {
         Ok(())
     }
 
+    /// Whether the position is open, and this entry or one before it in its chain has filled.
+    fn has_opened(&self, stop: &Waiting, key: Key) -> bool {
+        let (entry, side) = (OrderRef { key, ..stop.name }, stop.order.side);
+        let has_armed =
+            || self.block.has(OrderFix::MovedStopStaysArmed) && self.books.stops().has_armed(entry, side);
+        self.accounts.positions().by_id(stop.position()).is_some_and(|it| it.lots * side.sign() < 0)
+            && (self.books.filled(entry).0 > 0 || has_armed())
+    }
+
+    /// Likewise, for an entry that has yet to run. If the stop has overtaken it, its chain is taken to be that of the entry
+    /// of the stop that is replaced.
+    fn was_opened_before(&self, stop: &Waiting, key: Key, replaces: Option<Key>) -> bool {
+        let old = replaces.and_then(|key| self.books.stops().get(OrderRef { key, ..stop.name }));
+        let before = old.and_then(|old| old.trigger.entry).filter(|_| !self.is_queued(stop.name.sender, key));
+        self.block.has(OrderFix::MovedStopStaysArmed)
+            && [Some(key), before].into_iter().flatten().any(|key| self.has_opened(stop, key))
+    }
+
     /// Only its outcome is left of an entry that has ended, so one that only rested may never have filled.
     fn filled_on_arrival(&self, stop: &Waiting, key: Key) -> bool {
         let Fate::Ran { outcome, .. } = self.fate(stop.name.sender, key) else { return false };
-        matches!(outcome.effect, Effect::Placed { filled: Size(1..), .. })
+        let Effect::Placed { market, filled: Size(1..), .. } = outcome.effect else { return false };
+        let (take, order) = (self.keys.take_of(OrderRef { key, ..stop.name }), &stop.order);
+        !self.block.has(OrderFix::EntryOpensPosition)
+            || market == order.market && take.is_none_or(|it| it == (order.account, order.side.opposite()))
     }
 
     fn is_open(&self, stop: &Waiting, key: Key) -> bool {

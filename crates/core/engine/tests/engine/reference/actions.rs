@@ -61,7 +61,9 @@ impl Exchange {
 
     pub fn sweep(&mut self, cause: Removal, is_swept: impl Fn(&Open) -> bool) -> Effect {
         let stops = self.sweep_stops(cause, &is_swept);
-        let mut swept: Vec<Open> = self.open.extract_if(.., |open| is_swept(open)).collect();
+        let is_spared = |open: &Open| super::stops::only_cuts_risk(cause) && self.exits.contains(&open.name);
+        let mut swept: Vec<Open> =
+            self.open.extract_if(.., |open| is_swept(open) && !is_spared(open)).collect();
         swept.sort_by_key(|open| (open.order.account, open.name.sender, open.order.market, open.name.key));
         swept.iter().for_each(|open| self.note_removal(open, cause));
         Effect::Swept { orders: (stops + swept.len()) as u32 }

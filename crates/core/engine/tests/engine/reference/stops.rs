@@ -35,6 +35,10 @@ fn position(order: &Order) -> (AccountId, MarketId) {
     (order.account, order.market)
 }
 
+pub fn only_cuts_risk(cause: Removal) -> bool {
+    [Removal::DeadMan, Removal::Protection, Removal::Liquidation].contains(&cause)
+}
+
 impl Waiting {
     fn open(&self) -> Open {
         Open { name: self.name, order: self.order }
@@ -112,13 +116,21 @@ impl Exchange {
         self.liquidates_in(market) && !self.market(market).delisted
     }
 
+    /// `behind` are the stops that await it.
+    fn is_spared(&self, name: OrderRef, cause: Removal, behind: &[OrderRef]) -> bool {
+        let Some(stop) = self.stop(name) else {
+            return self.find(name).is_none() || self.exits.contains(&name);
+        };
+        let entry =
+            stop.trigger.entry.filter(|_| stop.stage == Stage::AwaitsEntry && !behind.contains(&name));
+        only_cuts_risk(cause)
+            && (stop.order.reduce_only || cause == Removal::Liquidation)
+            && entry.is_none_or(|key| self.is_spared(stop.other(key), cause, &[behind, &[name]].concat()))
+    }
+
     pub fn sweep_stops(&mut self, cause: Removal, is_swept: impl Fn(&Open) -> bool) -> usize {
-        let spares = [Removal::DeadMan, Removal::Protection, Removal::Liquidation].contains(&cause);
         let swept = self.stops_by(|stop| {
-            let has_entry = stop.trigger.entry.is_some_and(|key| self.find(stop.other(key)).is_some());
-            let is_spared = spares
-                && (stop.order.reduce_only || cause == Removal::Liquidation)
-                && !(stop.stage == Stage::AwaitsEntry && has_entry);
+            let is_spared = self.is_spared(stop.name, cause, &[]);
             (is_swept(&stop.open()) && !is_spared).then_some((position(&stop.order), stop.name))
         });
         swept.iter().for_each(|stop| self.remove(stop.name, cause));
@@ -163,7 +175,10 @@ impl Exchange {
                 self.records.push(Record::Reduced { order: name, account, market, size: Size(cut) });
             }
             if stop.stage == Stage::AwaitsEntry {
-                if filled(trigger.entry) > 0 && !is_flat {
+                let opener =
+                    |fill: &block::Fill| if fill.taker_side == order.side { fill.maker } else { fill.taker };
+                let entry = trigger.entry.map(|key| stop.other(key));
+                if own().any(|(party, fill)| party == opener(fill) && party.order == entry) && !is_flat {
                     self.stage(name, Stage::Armed);
                 }
             } else if is_flat && has_entry {
@@ -184,6 +199,27 @@ impl Exchange {
     fn rename(&mut self, watcher: OrderRef, old: Key, new: Option<Key>) {
         let Trigger { entry, pair, .. } = &mut self.stop_mut(watcher).unwrap().trigger;
         [entry, pair].into_iter().filter(|key| **key == Some(old)).for_each(|key| *key = new);
+    }
+
+    pub fn filled_as_stop(&self, name: OrderRef) -> u32 {
+        self.stop(name).map_or(0, |stop| stop.filled)
+    }
+
+    /// The pair that goes if the stop `old` is replaced by this plain order.
+    pub fn pair_ended_by(&self, old: OrderRef, key: Key, order: &Order) -> Option<OrderRef> {
+        let stop = self.stop(old).filter(|it| position(&it.order) == position(order))?;
+        Some(stop.other(stop.trigger.pair?)).filter(|&pair| pair.key != key && self.stop(pair).is_none())
+    }
+
+    /// For an amendment that has inherited fills.
+    pub fn arm_stops_of(&mut self, entry: OrderRef, order: &Order) {
+        for stop in self.watchers(entry) {
+            let awaits = stop.stage == Stage::AwaitsEntry && stop.trigger.entry == Some(entry.key);
+            let closes = position(&stop.order) == position(order) && stop.order.side != order.side;
+            if awaits && closes && self.closable(&stop.order) > 0 {
+                self.stage(stop.name, Stage::Armed);
+            }
+        }
     }
 
     pub fn pass_on_links(&mut self, old: OrderRef, new: OrderRef, order: &Order) {
@@ -232,7 +268,7 @@ impl Reference {
         self.label_for(entry).into_iter().for_each(|label| self.attach(name, label));
         let checked = self.check_standing(entry).and_then(|()| self.check_stop(name, stop));
         if let Some(after) = entry.action.predecessor()
-            && (checked.is_ok() || self.cancelled_early.contains(&name))
+            && checked.is_ok()
         {
             self.succeed(entry, after);
         }
@@ -279,14 +315,31 @@ impl Reference {
         let follows_entry = trigger.entry.is_some();
         match trigger.entry.filter(|&key| !is_open(key)).map(|key| self.fate(other(key))) {
             Some(Fate::Ran { outcome: Outcome { effect: Effect::Placed { filled, .. }, .. }, .. }) => {
-                ensure(filled.0 > 0, NotLinkable)?
+                let its = self.orders[&other(trigger.entry.unwrap())];
+                ensure(
+                    filled.0 > 0 && position(&its) == position(&order) && its.side != order.side,
+                    NotLinkable,
+                )?
             }
             fate => ensure(fate.is_none(), NotLinkable)?,
         }
         if let Some(key) = new.trigger.entry {
             let entry = exchange.find(other(key));
             ensure(entry.as_ref().is_none_or(|it| it.order.side != order.side), NotLinkable)?;
-            if entry.is_none() || exchange.filled(other(key)) == 0 || exchange.closable(&order) == 0 {
+            let has_filled = |key| {
+                let is_armed = |it: &Waiting| {
+                    it.trigger.entry == Some(key)
+                        && it.order.side == order.side
+                        && it.stage != Stage::AwaitsEntry
+                };
+                let is_current = exchange.stop(other(key)).is_none() && is_open(key);
+                is_current && exchange.filled(other(key)) > 0
+                    || exchange.watchers(other(key)).iter().any(is_armed)
+            };
+            let is_unseen = entry.is_none() && !self.is_queued(other(key));
+            let before =
+                replaces.and_then(|old| exchange.stop(other(old))?.trigger.entry).filter(|_| is_unseen);
+            if !has_filled(key) && !before.is_some_and(has_filled) || exchange.closable(&order) == 0 {
                 new.stage = Stage::AwaitsEntry;
             }
         }
@@ -331,14 +384,10 @@ impl Reference {
         for stop in exchange.stops_by(|it| {
             if let Stage::PausedUntil(at) = it.stage { (at <= now).then_some(at) } else { None }
         }) {
-            if stop.misses == 0 {
-                exchange.make_due(stop.name)
-            } else {
-                exchange.stage(stop.name, Stage::Armed)
-            }
+            exchange.make_due(stop.name);
         }
         let is_ready = |exchange: &Exchange, it: &Waiting| {
-            exchange.has_reached(it) && exchange.fires_in(it.order.market)
+            (it.misses > 0 || exchange.has_reached(it)) && exchange.fires_in(it.order.market)
         };
         for stop in exchange
             .stops_by(|it| (it.stage == Stage::Armed && is_ready(exchange, it)).then_some(it.nearness()))
@@ -392,6 +441,8 @@ impl Reference {
             self.fire(stop);
         } else if self.exchange.fires_in(stop.order.market) {
             self.exchange.stage(stop.name, Stage::PausedUntil(self.exchange.now.saturating_add(1)));
+        } else if stop.misses > 0 && !self.exchange.market(stop.order.market).delisted {
+            self.exchange.stage(stop.name, Stage::PausedUntil(self.exchange.now.saturating_add(1_600)));
         } else {
             self.exchange.stage(stop.name, Stage::Armed);
         }
@@ -417,7 +468,9 @@ impl Reference {
         order.size = Size(lots);
         let entry = Entry { sender: name.sender, key: name.key, action: Action::Place(order) };
         exchange.arrivals.note(&Routed::new(GatewayId(0), Stamp::at(exchange.now), entry), exchange.now);
+        let own_limit = order.price;
         if order.reduce_only {
+            exchange.exits.insert(name);
             if let Some(most) =
                 exchange.limits.get(&(order.account, name.sender)).and_then(|it| it.max_order_value)
             {
@@ -426,13 +479,17 @@ impl Reference {
             }
             order.price = exchange.allowed_limit(name, order);
         }
-        let is_piece = order.size.0 < lots;
+        let is_too_large = trigger.whole_position && exchange.closable(&order) > lots.into();
+        let is_piece = order.size.0 < lots || order.price != own_limit || is_too_large;
         order.time_in_force = if is_piece { TimeInForce::ImmediateOrCancel } else { order.time_in_force };
         let effect = exchange.place(name, order).unwrap_or_else(Effect::Rejected);
         let (filled, tries_again) = match effect {
             Effect::Placed { filled, .. } => (filled.0, is_market || is_piece),
             _ => (0, [Margin, OpenInterest, GrantLimit, StaleOracle].map(Effect::Rejected).contains(&effect)),
         };
+        if exchange.find(name).is_some() {
+            exchange.add_filled(name, stop.filled);
+        }
         if filled > 0 {
             (stop.filled, stop.misses) = (stop.filled.saturating_add(filled), 0);
             stop.order.size.0 = lots - filled;
@@ -458,7 +515,21 @@ impl Reference {
         }
     }
 
+    fn untie(&mut self, stop: Waiting, key: Key) {
+        if stop.stage == Stage::AwaitsEntry && stop.trigger.entry == Some(key) {
+            self.exchange.remove(stop.name, Removal::ENTRY);
+        } else {
+            self.exchange.rename(stop.name, key, None);
+        }
+    }
+
     pub fn drop_ended_links(&mut self) {
+        for stop in self.exchange.stops_by(|it| Some((it.other(it.trigger.entry?), it.name))) {
+            let key = stop.trigger.entry.unwrap();
+            if self.exchange.find(stop.other(key)).is_some_and(|entry| entry.order.side == stop.order.side) {
+                self.untie(stop, key);
+            }
+        }
         loop {
             let links = self
                 .exchange
@@ -475,11 +546,7 @@ impl Reference {
             }
             for other in gone {
                 for stop in self.exchange.watchers(other) {
-                    if stop.stage == Stage::AwaitsEntry && stop.trigger.entry == Some(other.key) {
-                        self.exchange.remove(stop.name, Removal::ENTRY);
-                    } else {
-                        self.exchange.rename(stop.name, other.key, None);
-                    }
+                    self.untie(stop, other.key);
                 }
             }
         }

@@ -37,6 +37,8 @@ struct Resting {
     message: Key,
     /// It waits for its trigger. No record of a large sweep stands for it.
     is_stop: bool,
+    /// It is a reduce-only stop, whether or not it has fired.
+    is_exit: bool,
 }
 
 struct Orders<'a> {
@@ -114,7 +116,10 @@ impl Orders<'_> {
                 Record::Sweep(Sweep { sender, account, market, cause, pending: 1.. }) => {
                     let promise =
                         if cause == Removal::Revoked { Promise::Revocation } else { Promise::CancelMissed };
-                    let kill = Kill { position: self.position, working_ms: self.working_ms, promise };
+                    let spares_exits =
+                        [Removal::DeadMan, Removal::Protection, Removal::Liquidation].contains(&cause);
+                    let kill =
+                        Kill { position: self.position, working_ms: self.working_ms, promise, spares_exits };
                     self.sweeps.kill((sender, account, market), kill);
                 }
                 _ => {}
@@ -182,8 +187,15 @@ impl Orders<'_> {
             return Ok(());
         }
         self.check_not_cancelled_by_owner(name, account);
-        let resting =
-            Resting { account, market, size: size.0, placed: self.position, message, is_stop: false };
+        let resting = Resting {
+            account,
+            market,
+            size: size.0,
+            placed: self.position,
+            message,
+            is_stop: false,
+            is_exit: false,
+        };
         if size.0 == 0 {
             return self.check_life(name, resting);
         }
@@ -230,7 +242,7 @@ impl Orders<'_> {
 
     fn killer(&self, order: OrderRef, resting: Resting) -> Option<Kill> {
         self.sweeps
-            .killer((order.sender, resting.account, resting.market), resting.placed)
+            .killer((order.sender, resting.account, resting.market), resting.placed, resting.is_exit)
             .filter(|_| !resting.is_stop)
     }
 

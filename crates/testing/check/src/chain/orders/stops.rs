@@ -14,7 +14,7 @@ impl Orders<'_> {
     pub(super) fn stop_placed(
         &mut self,
         name: OrderRef,
-        &Order { account, market, size, .. }: &Order,
+        &Order { account, market, size, reduce_only, .. }: &Order,
     ) -> io::Result<()> {
         if !self.authority.ends_after(name.sender, account, self.height, self.position) {
             self.check_authority(name, account);
@@ -29,6 +29,7 @@ impl Orders<'_> {
                 placed: self.position,
                 message: name.key,
                 is_stop: true,
+                is_exit: reduce_only,
             },
         );
         self.by_key.file(name, Evidence::Waited)

@@ -19,6 +19,8 @@ pub(super) struct Kill {
     /// How long the venue had been making blocks.
     pub working_ms: u64,
     pub promise: Promise,
+    /// It leaves the reduce-only stops that have fired.
+    pub spares_exits: bool,
 }
 
 pub(super) struct CancelAll {
@@ -48,9 +50,15 @@ impl Sweeps {
     }
 
     /// The first sweep record that covers an order which was placed at this position.
-    pub fn killer(&self, order: (SenderId, AccountId, MarketId), placed: Position) -> Option<Kill> {
+    pub fn killer(
+        &self,
+        order: (SenderId, AccountId, MarketId),
+        placed: Position,
+        is_exit: bool,
+    ) -> Option<Kill> {
         let later = covering(&self.kills, order)
-            .filter_map(|kills| kills.get(kills.partition_point(|kill| kill.position < placed)));
+            .map(|kills| &kills[kills.partition_point(|kill| kill.position < placed)..])
+            .filter_map(|kills| kills.iter().find(|kill| !(is_exit && kill.spares_exits)));
         later.copied().min_by_key(|kill| kill.position)
     }
 

@@ -1,6 +1,16 @@
+mod amendment_counts_stops_fills;
+mod bracket_outlives_sweep;
 mod cancel_keeps_its_authority;
 mod cancel_knows_former_agents;
 mod cancel_many_names_sender;
+mod entry_opens_position;
+mod fired_stop_finishes;
 mod firing_names_sender;
+mod held_back_stop_waits;
+mod moved_stop_stays_armed;
+mod rejected_stop_replaces_nothing;
+mod replaced_stop_ends_pair;
+mod replacement_shares_label;
 mod requote_keeps_stops;
+mod resting_stop_outlives_sweep;
 mod shared_keys_stay_apart;
