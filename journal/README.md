@@ -66,6 +66,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | The median of several oracles | [several-oracles](several-oracles.md) |
 | The mark moves as far as most of all oracles agree | [one-rule-for-the-mark](one-rule-for-the-mark.md) |
 | What a stale market holds back | [stale-positions](stale-positions.md) |
+| Whether liquidation waits for a slip, or keeps up with a slide | [slip-or-slide](slip-or-slide.md) |
 | Who owns the engine's state, and what the asserts cost | [engine-seams](engine-seams.md) |
 | Stopping on an overflow | [overflow-checks](overflow-checks.md) |
 

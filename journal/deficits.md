@@ -141,7 +141,8 @@ The watcher runs before that check, and passed the same block: every account cou
 The search overcounted. `check_savings` subtracted unbooked funding from `withdrawable`, which has already been raised to 0. So an account that lacks 1,000 of
 margin and is due 50 of funding counts as able to take 50. The engine's `check_free` books the funding first, and would give it nothing.
 
-The seed passes now that funding first fills the shortfall. It was not shrunk, and the withdrawals themselves were not played.
+The seed passes now that funding first fills the shortfall. The withdrawals were then played after every block of it, on release 0.4.0's
+engine, with all others taking every unit that they could. The saver, who came last, was always paid.
 
 ### Bankrupt while prices are pending
 
@@ -172,7 +173,7 @@ options are the ways to prevent it, and each costs more. `money::pending` has th
   square of their number.
 - **The venue charges nothing.** If funding has left the settled value between two ticks, a fill there has the one nearer
   the mark. The rest shows as a fee for the winner and a rebate for the loser.
-- **An owner's first 100 accounts** take their full share of a deficit, lot for lot.
+- **An owner's other accounts** take their full share of a deficit, lot for lot.
 - **If over 262,144 positions are at risk**, every market that has moved stays unsettled until liquidation has caught up.
 
 While a market is frozen:

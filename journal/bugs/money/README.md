@@ -5,6 +5,7 @@
 | When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bankrupt-closed-against-bankrupt.md) |
 | A bankrupt hedger waited for as long as a slide lasted | [bankrupt-waits-out-a-slide](bankrupt-waits-out-a-slide.md) |
 | A trader could give its equity away before the hour's funding reached it | [closing-ahead-of-funding](closing-ahead-of-funding.md) |
+| Bankrupt accounts in a halted market put another market's deficit on one winner | [crowd-elsewhere-makes-one-piece](crowd-elsewhere-makes-one-piece.md) |
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](dead-orders-set-funding.md) |
 | A debtor could lose what it owed to a friend | [debtor-loses-its-debt-to-a-friend](debtor-loses-its-debt-to-a-friend.md) |
 | A deficit of 1 took 10,000 from the winner | [deficit-of-1-takes-10000](deficit-of-1-takes-10000.md) |
@@ -26,10 +27,12 @@
 | A hedger gave its winning leg to a friend while a price was pending | [hedger-hands-over-its-winning-leg](hedger-hands-over-its-winning-leg.md) |
 | An owner's hedge in its 101st account escaped its deficit | [hundred-and-first-account-escapes](hundred-and-first-account-escapes.md) |
 | Jitter in an open market moved a pledge onto a later winner | [jitter-moves-a-pledge](jitter-moves-a-pledge.md) |
+| When one oracle fell silent, another's lagging clock held the mark | [lagging-oracle-holds-a-jump](lagging-oracle-holds-a-jump.md) |
 | A bankrupt position was sold at the last price that there is, and its account stayed negative for good | [limit-beyond-the-last-price](limit-beyond-the-last-price.md) |
 | A maker paid its fee on a liquidation's fill | [maker-pays-in-a-liquidation](maker-pays-in-a-liquidation.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
 | With one of three oracles silent, or four sound ones, the mark stood still through a slide | [mark-stands-still-in-a-slide](mark-stands-still-in-a-slide.md) |
+| A price that was 1.2% wrong for 50 ms liquidated a sound account | [near-slip-liquidates](near-slip-liquidates.md) |
 | After a cut in leverage, one more lot liquidated an isolated position | [one-lot-liquidates-in-the-notice](one-lot-liquidates-in-the-notice.md) |
 | A pair traded with itself to put its part of a deficit on an outsider | [pair-trades-to-go-last](pair-trades-to-go-last.md) |
 | Who bore a deficit depended on the path of prices in a halt | [path-of-prices-in-a-halt](path-of-prices-in-a-halt.md) |
@@ -40,6 +43,7 @@
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](rebound-closes-a-sound-backer.md) |
 | A rebound in one market repaid another market's backer | [rebound-repays-another-market](rebound-repays-another-market.md) |
 | A tier that had been removed liquidated a sound account | [removed-tier-liquidates](removed-tier-liquidates.md) |
+| Resuming a market while its price was pending forgave a pledge | [resume-forgives-a-pledge](resume-forgives-a-pledge.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |
 | A ring of pledges repaid its members ahead of an outsider | [ring-repays-the-owner-first](ring-repays-the-owner-first.md) |
 | The fund paid a millionth in a market that had no cover | [rounding-became-cover](rounding-became-cover.md) |

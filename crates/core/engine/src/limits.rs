@@ -126,6 +126,8 @@ pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);
 pub const ORACLE_STALE_MS: u64 = 30_000;
 /// An oracle is reported as silent in a market that it has not priced for this long.
 pub const ORACLE_SILENT_MS: u64 = 5_000;
+/// An oracle's clock is judged by its keys of two such periods.
+pub const ORACLE_LAG_PERIOD_MS: u64 = 10_000;
 pub const MAX_ORACLES: usize = 9;
 pub const FUNDING_SAMPLE_MS: u64 = 5_000;
 pub const FUNDING_INTERVAL_MS: u64 = 3_600_000;

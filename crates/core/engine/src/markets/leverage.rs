@@ -70,7 +70,7 @@ impl Market {
 
     /// Of one lot, valued at `price`.
     #[cold]
-    fn maintenance_of(&self, price: Price, tier: Leverage) -> i128 {
+    pub fn maintenance_of(&self, price: Price, tier: Leverage) -> i128 {
         let leverage = self.maintenance_leverage().min(tier.0.into());
         if self.maintenance == 0 { 0 } else { div_up(self.lot_value(price), 2 * i128::from(leverage)) }
     }

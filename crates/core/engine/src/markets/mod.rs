@@ -3,6 +3,7 @@
 mod basis;
 mod bounds;
 mod funding;
+mod lags;
 mod leverage;
 mod market;
 mod old_leverages;
@@ -20,6 +21,7 @@ use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 pub use self::basis::Basis;
 pub use self::bounds::Bounds;
 pub use self::funding::Funding;
+use self::lags::Lags;
 pub use self::leverage::Leverage;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
 use self::oracles::Oracle;
@@ -34,6 +36,7 @@ pub struct Markets {
     // State.
     table: Table<Market>,
     oracles: Vec<Oracle>,
+    lags: Lags,
 
     // Derived.
     /// Rises whenever the worth or margin of some lot changes.
@@ -49,7 +52,11 @@ pub struct Markets {
 
 impl Default for Markets {
     fn default() -> Self {
-        Self::restore(Table::default(), vec![Oracle { sender: SenderId::ORACLE, counts: true }])
+        Self::restore(
+            Table::default(),
+            vec![Oracle { sender: SenderId::ORACLE, counts: true }],
+            Lags::default(),
+        )
     }
 }
 
@@ -66,17 +73,22 @@ impl Markets {
     pub fn sections(&mut self, visit: &mut Visit) {
         visit("markets", &mut self.table);
         visit("oracles", &mut Whole(&mut self.oracles));
+        visit("oracle_lags", &mut Whole(&mut self.lags));
     }
 
     pub fn derive(&mut self) {
-        *self = Self::restore(mem::take(&mut self.table), mem::take(&mut self.oracles));
+        *self = Self::restore(
+            mem::take(&mut self.table),
+            mem::take(&mut self.oracles),
+            mem::take(&mut self.lags),
+        );
     }
 
-    fn restore(table: Table<Market>, oracles: Vec<Oracle>) -> Self {
+    fn restore(table: Table<Market>, oracles: Vec<Oracle>, lags: Lags) -> Self {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
         let (stale, switches) = Default::default();
-        Self { table, oracles, version: 1, terms, bounded_since: 1, frozen, stale, switches }
+        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, switches }
     }
 
     /// Derives what depends on the rules, and on the last seal's time.

@@ -5,12 +5,14 @@
 //! lie far apart on both sides of the mark do not bear it out.
 
 use std::cmp::Reverse;
+use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Key, MarketId, Price, Rejection, SenderId, UnixMillis};
 
 use super::Markets;
+use super::lags::Lags;
 use super::market::Market;
 use super::price_guard::{Moment, Reading};
 use crate::block::Switches;
@@ -40,20 +42,27 @@ impl Market {
     }
 
     /// The fresh prices in rising order, and their date. `None` unless they are a majority.
-    fn poll(&self, majority: usize, now: UnixMillis) -> Option<(Vec<Price>, Moment)> {
+    fn poll(&self, majority: usize, lags: &Lags, now: UnixMillis) -> Option<(Vec<Price>, Moment)> {
         let is_fresh = |vote: &&Vote| now.saturating_sub(vote.ran) <= ORACLE_STALE_MS;
         let mut votes: Vec<&Vote> = self.prices.votes.iter().filter(is_fresh).collect();
-        let mut by_majority = |time: fn(&Vote) -> UnixMillis| {
+        let mut by_majority = |time: &dyn Fn(&Vote) -> UnixMillis| {
             votes.sort_unstable_by_key(|vote| Reverse(time(vote)));
             votes.get(majority - 1).map(|vote| time(vote))
         };
-        let as_of = Moment { ran: by_majority(|it| it.ran)?, made: by_majority(|it| it.key.created())? };
+        let as_of = Moment { ran: by_majority(&|it| it.ran)?, made: by_majority(&|it| lags.made(it))? };
         votes.sort_unstable_by_key(|vote| vote.price);
         Some((votes.iter().map(|vote| vote.price).collect(), as_of))
     }
 
-    fn follow_votes(&mut self, majority: usize, is_guarded: bool, switches: Switches, now: UnixMillis) {
-        let Some((prices, as_of)) = self.poll(majority, now) else { return };
+    fn follow_votes(
+        &mut self,
+        majority: usize,
+        lags: &Lags,
+        is_guarded: bool,
+        switches: Switches,
+        now: UnixMillis,
+    ) {
+        let Some((prices, as_of)) = self.poll(majority, lags, now) else { return };
         let (low_middle, high_middle) = (prices[(prices.len() - 1) / 2], prices[prices.len() / 2]);
         if !switches.has(MoneyFix::MarkByMajority) {
             if self.is_near(low_middle, high_middle) {
@@ -95,6 +104,7 @@ impl Markets {
         }
         in_range(self.oracles.len() > 1)?;
         self.oracles.retain(|it| it.sender != oracle);
+        self.lags.forget(oracle);
         for id in self.ids() {
             self.change(id, |market| market.prices.votes.retain(|it| it.oracle != oracle));
         }
@@ -119,12 +129,17 @@ impl Markets {
         }
         self.oracles.iter_mut().for_each(|it| it.counts |= it.sender == vote.oracle);
         let majority = self.oracles.iter().filter(|it| it.counts).count() / 2 + 1;
+        if majority > 1 && self.has(MoneyFix::OracleClocksAlign) {
+            self.lags.note(&vote);
+        }
+        let lags = mem::take(&mut self.lags);
         let (is_guarded, switches) = (is_held || self.has(MoneyFix::GuardEveryMarket), self.switches);
         self.change(id, |market| {
             market.prices.votes.retain(|it| it.oracle != vote.oracle);
             market.prices.votes.push(vote);
-            market.follow_votes(majority, is_guarded, switches, clock.now());
+            market.follow_votes(majority, &lags, is_guarded, switches, clock.now());
         });
+        self.lags = lags;
         Ok(())
     }
 

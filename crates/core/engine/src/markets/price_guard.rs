@@ -1,14 +1,14 @@
 //! From the oracles' median to the mark.
 //!
 //! The mark follows at once a price that is near every mark of the last second. Otherwise it moves only as far as all prices of
-//! the last second agree, and the newest is *pending*. So prices that are wrong for less than a second close no sound position,
-//! however many they are and however small their steps.
+//! the last second agree, and the newest is *pending*. Liquidation also spares whoever is sound at those marks. So prices that are
+//! wrong for less than a second close no sound position, however many they are and however small their steps.
 //!
 //! That second must have passed both in the venue and by the oracle's keys. A delay on the way would stretch a slip, and a
 //! backlog or a leap of the oracle's clock would leave no time to put it right.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Price, UnixMillis};
+use tidewater_types::{Price, Side, UnixMillis};
 
 use super::market::Market;
 use super::oracles::Vote;
@@ -131,7 +131,16 @@ impl Market {
         if now.saturating_sub(self.prices.heard_at) < NEXT_PRICE_WAIT_MS { gain } else { gain.min(0) }
     }
 
-    /// Within half the maintenance rate, which an account with its initial margin survives.
+    /// The best mark for a position on `side` since the last second of prices began. If the oracles fall silent, the newest
+    /// soon stands alone.
+    pub fn best_recent_mark(&self, side: Side, now: UnixMillis) -> Price {
+        let is_recent = |it: &&Replaced| !self.delisted && now.saturating_sub(it.at.ran) < NEXT_PRICE_WAIT_MS;
+        let marks = self.prices.replaced.iter().filter(is_recent).map(|it| it.marks);
+        let Range { low, high } = marks.fold(Range::at(self.mark), Range::join);
+        if side == Side::Buy { high } else { low }
+    }
+
+    /// Within half the maintenance rate, which bankrupts no sound account.
     pub(super) fn is_near(&self, price: Price, mark: Price) -> bool {
         u64::from(price.0.abs_diff(mark.0)) * 4 * u64::from(self.maintenance_leverage()) <= mark.0.into()
     }

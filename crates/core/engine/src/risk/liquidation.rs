@@ -5,11 +5,12 @@ mod deleveraging;
 mod returns;
 mod waits;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
+use tidewater_types::fixes::MoneyFix;
+use tidewater_types::{AccountId, MarketId};
 
 use self::dealing::Dealer;
 pub use self::deleveraging::part_of;
@@ -104,7 +105,7 @@ impl RiskPass<'_> {
     /// The markets must just have been settled. `draw` is the seal's.
     pub fn liquidate(&mut self, Distressed { pools, budget }: Distressed, draw: u64) {
         if self.is_liquidating() && !pools.is_empty() {
-            let dealer = Dealer::new(draw, self.accounts.bankrupt());
+            let dealer = Dealer::new(draw, self.accounts.bankrupt(), self.bankrupt_lots(&pools));
             let (bankrupted, unfinished, crowd) = Default::default();
             let mut sequel = Sequel { dealer, bankrupted, unfinished, crowd };
             self.take_turns_to_close(pools, budget, &mut sequel);
@@ -117,6 +118,21 @@ impl RiskPass<'_> {
         self.forget_waits();
         self.tend_pledges();
         self.settle_delisted();
+    }
+
+    /// What those of these pools that are bankrupt hold, in each market where they can be closed.
+    fn bankrupt_lots(&mut self, pools: &[Pool]) -> BTreeMap<MarketId, u128> {
+        let mut lots = BTreeMap::new();
+        for &pool in pools {
+            if self.block.has(MoneyFix::PiecesByLots) && self.worst_standing(pool).equity < 0 {
+                for (_, it) in
+                    self.accounts.positions_in(pool).filter(|(_, it)| self.liquidates_in(it.market))
+                {
+                    *lots.entry(it.market).or_default() += u128::from(it.lots.unsigned_abs());
+                }
+            }
+        }
+        lots
     }
 
     /// Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
@@ -173,7 +189,10 @@ impl RiskPass<'_> {
         let lots_before = self.accounts.lots_held(pool);
         let mut turn = Turn::new(pool, most, sequel);
         let (standing, mut swept) = (self.worst_standing(pool), 0);
-        if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
+        if standing.slack() < 0
+            && (open.is_empty() || !closable.is_empty())
+            && !self.may_have_slipped(pool, standing)
+        {
             for market in self.accounts.markets_of(pool) {
                 swept += self
                     .trading()

@@ -20,8 +20,16 @@ fixes! {
     LiquidationIsFree,
     /// The mark moves exactly as far as most of all oracles agree.
     MarkByMajority,
+    /// A pool that was sound at the marks of the last second is not yet liquidated.
+    NearSlipWaits,
     /// A deficit falls first on all of its owner's accounts, however many.
     NetWithEveryAccount,
+    /// Each oracle's keys are read with its clock's lag.
+    OracleClocksAlign,
+    /// Each market has its own pieces to deal, which its bankrupt positions share by their lots.
+    PiecesByLots,
+    /// No pledge is final while its debtor's market has a pending price, or has only just reopened.
+    PledgeAwaitsPrices,
     /// What rounding leaves of a forced fill adds nothing to its market's cover.
     RoundingIsNoCover,
     /// In a halt, equity is set against the maintenance margin at the same prices.

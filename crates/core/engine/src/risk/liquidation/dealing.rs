@@ -6,7 +6,9 @@
 //! circle, so every lot has the same chance. With pieces of one lot, each holder is within a lot of its share. Where that would take
 //! too many fills the pieces are larger, and accounts that are neighbours are together within a piece and a lot of theirs.
 
-use tidewater_types::AccountId;
+use std::collections::BTreeMap;
+
+use tidewater_types::{AccountId, MarketId};
 
 use crate::limits::DEALT_PIECES;
 use crate::store::Tally;
@@ -15,26 +17,35 @@ use crate::store::Tally;
 const GOLDEN: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What a block's deals have in common.
-#[derive(Clone, Copy)]
 pub struct Dealer {
     draw: u64,
-    /// A position may have this many, and more if it is a large part of the market.
+    /// A position may have this many, and more if it is a large part of its market, or of the block's bankrupt lots there.
     pieces: u64,
+    bankrupt_lots: BTreeMap<MarketId, u128>,
 }
 
 impl Dealer {
-    pub fn new(draw: u64, bankrupt: u32) -> Self {
-        Self { draw, pieces: DEALT_PIECES / u64::from(bankrupt.max(1)) }
+    pub fn new(draw: u64, bankrupt: u32, bankrupt_lots: BTreeMap<MarketId, u128>) -> Self {
+        Self { draw, pieces: DEALT_PIECES / u64::from(bankrupt.max(1)), bankrupt_lots }
     }
 
     /// Who takes how many of the debtor's `lots`. If that would be over `most` holders, fewer lots are dealt.
-    pub fn deal(self, holders: &Tally, debtor: AccountId, lots: u64, most: usize) -> Vec<(AccountId, u64)> {
+    pub fn deal(
+        &self,
+        holders: &Tally,
+        (debtor, market): (AccountId, MarketId),
+        lots: u64,
+        most: usize,
+    ) -> Vec<(AccountId, u64)> {
         let (all, most) = (u128::from(holders.total()), most.max(DEALT_PIECES as usize));
         let turn =
             (u128::from(self.draw.wrapping_add(debtor.0.into()).wrapping_mul(GOLDEN)) * all) >> u64::BITS;
         let mut lots = u128::from(lots).min(all);
         while lots > 0 {
             let pieces = (lots * u128::from(DEALT_PIECES)).div_ceil(all).max(self.pieces.into());
+            let each_market = u128::from(DEALT_PIECES) / self.bankrupt_lots.len().max(1) as u128;
+            let pieces = pieces
+                .max(self.bankrupt_lots.get(&market).map_or(0, |&it| each_market * lots / it.max(lots)));
             let pieces = if holders.len() as u128 <= pieces { lots } else { pieces.min(lots) };
             let shares = Vec::from_iter(Circle { all, lots, pieces, turn }.shares(holders).take(most + 1));
             if shares.len() <= most {

@@ -169,13 +169,13 @@ impl RiskPass<'_> {
         }
         let spent = Vec::from_iter(self.opposite(part.slot, &turn.spent).map(|it| it.0));
         for passed in [&spent[..], &[]] {
-            let (lots, dealer) = (self.lots_in(part), turn.sequel.dealer);
+            let (lots, dealer) = (self.lots_in(part), &turn.sequel.dealer);
             if lots == 0 || turn.closings_left == 0 {
                 break;
             }
             // A deal is carried out whole, even past the turn's limit, or else it would fall on the lowest accounts.
             let deal = |sizes: &Tally| {
-                (dealer.deal(sizes, turn.pool.account, lots, turn.most), lots.min(sizes.total()))
+                (dealer.deal(sizes, (turn.pool.account, market), lots, turn.most), lots.min(sizes.total()))
             };
             let (shares, due) = self.accounts.index_mut().with_sizes(market, side, passed, deal);
             for (other, share) in shares {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::AccountId;
+use tidewater_types::fixes::MoneyFix;
 
 use super::Pledge;
 use crate::limits::{QUICK_SETTLING_STEPS, RING_DUST};
@@ -80,7 +81,13 @@ impl RiskPass<'_> {
 
     /// `first` and all from whom money could reach it, if none of them has any or waits for a market.
     fn past_recovery(&self, first: AccountId, steps: &mut usize) -> Option<BTreeSet<AccountId>> {
-        let waits = |market| self.markets[market].is_frozen() || self.markets[market].is_unsettled;
+        let waits = |id| {
+            let market = &self.markets[id];
+            let may_jump = market.prices.pending().is_some() || !self.liquidates_in(id);
+            market.is_frozen()
+                || market.is_unsettled
+                || may_jump && self.block.has(MoneyFix::PledgeAwaitsPrices)
+        };
         let (mut reached, mut debtors) = (BTreeSet::from([first]), vec![first]);
         let (mut spare, mut is_ring) = (0, false);
         while let Some(debtor) = debtors.pop() {

@@ -7,6 +7,7 @@ mod giving_back;
 mod pledges;
 mod pools;
 mod relief;
+mod soundness;
 mod trades;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -139,6 +139,18 @@ fn one_that_is_bankrupt_at_both_hands_over_the_pending_move_and_no_more() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a friend gets the winning leg")]
+fn known_issue_a_hedger_that_is_bankrupt_at_the_pending_prices_hands_over_nothing() {
+    let mut hedge = Hedge::with_a_leg_down_and_pending([6_599, 7_000]);
+    hedge.venue.move_marks(&[(A, 6_599), (B, 7_000)]);
+    assert_eq!(
+        dollars(&hedge.venue, [hedge.friend]),
+        [500_000],
+        "known issue: a friend gets the winning leg"
+    );
+}
+
+#[test]
 fn what_it_gains_by_closing_at_the_pending_price_cannot_leave_or_be_lost_elsewhere() {
     let mut hedge = Hedge::new();
     let Hedge { hal, friend, .. } = hedge;

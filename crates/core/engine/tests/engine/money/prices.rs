@@ -2,11 +2,13 @@
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::risk::Terms;
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
-use super::pair;
+use super::{RICH, pair, terms};
 use crate::desk::{A, Trader};
-use crate::venue::{Venue, audit, post_only, restored};
+use crate::venue::{DOLLAR, Venue, audit, post_only, restored};
 
 /// At a leverage of 10, a price is near within one part in so many.
 const NEAR: u32 = 40;
@@ -141,4 +143,36 @@ fn every_mark_is_near_one_that_was_firm_within_the_last_second() {
             }
         }
     }
+}
+
+/// Whether a long at a leverage of 50 is sold to a deep bid, which follows a slide of so many cents a second from 0.1 below.
+fn is_sold_in_a_slide(rules: Rules, cents_per_s: u64, gap_ms: u64) -> bool {
+    let mut venue = Venue::under(rules);
+    venue.operate(terms(A, Terms { max_leverage: Some(50), ..Terms::default() }));
+    let [ann, winner, maker] = [21_000 * DOLLAR, RICH, RICH].map(|deposit| venue.open(deposit));
+    venue.trade(A, ann, winner, 10_000);
+    for cents in
+        (1..).map(|step| 10_000 - (step * gap_ms * cents_per_s / 1_000) as u32).take_while(|&it| it > 9_000)
+    {
+        venue.send(maker.0, Action::CancelAll { account: None, market: None, agent: None });
+        venue.send(maker.0, Action::Place(post_only(maker.1, Side::Buy, 10_000, cents - 10)));
+        price(&mut venue, gap_ms, cents);
+    }
+    venue.lots(maker, A) == 10_000
+}
+
+/// The figures of `journal/slip-or-slide.md`.
+#[test]
+fn liquidation_keeps_up_with_a_slide_of_0_4_percent_a_second() {
+    let fastest = |rules| {
+        [100, 400, 1_000]
+            .map(|gap_ms| (1..).take_while(|&it| is_sold_in_a_slide(rules, 5 * it, gap_ms)).count() * 5)
+    };
+    assert_eq!([Rules::V4, Rules::NEWEST].map(fastest), [[80, 60, 45]; 2]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: the slide outruns liquidation")]
+fn known_issue_liquidation_keeps_up_with_a_slide_of_1_percent_a_second() {
+    assert!(is_sold_in_a_slide(Rules::NEWEST, 100, 400), "known issue: the slide outruns liquidation");
 }

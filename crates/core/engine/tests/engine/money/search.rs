@@ -8,6 +8,7 @@ mod paths;
 mod plants;
 mod scenarios;
 mod stops;
+mod upgrades;
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -51,7 +52,11 @@ struct Search {
     always_restores: bool,
     /// Falsifies each block before it is judged.
     plant: fn(&mut [Record]),
-    /// One of three lies, or is silent.
+    /// Whether it runs rules 4 until its first crash.
+    awaits_upgrade: bool,
+    /// Whether a copy of the venue plays everybody's withdrawals after every block.
+    plays_withdrawals: bool,
+    /// Just under half of them lie, or are silent.
     oracles: Vec<SenderId>,
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
@@ -85,7 +90,7 @@ impl Search {
         let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), price));
         venue.move_marks(&Vec::from_iter(first));
         gang.shuffle(&mut rng);
-        let more = (0..2).filter(|_| seed % 7 == 6).map(|_| venue.add_oracle());
+        let more = (0..[0, 0, 0, 0, 0, seed / 7 % 9, 2][seed as usize % 7]).map(|_| venue.add_oracle());
         let oracles = [SenderId::ORACLE].into_iter().chain(more).collect();
         let halvings = *[0, 0, 9, 11, 13].choose(&mut rng).unwrap();
         venue.engine.halve_budgets(halvings);
@@ -108,6 +113,8 @@ impl Search {
             halvings,
             always_restores: false,
             plant: |_| {},
+            awaits_upgrade: false,
+            plays_withdrawals: false,
             oracles,
             prices,
             taken,
@@ -126,7 +133,8 @@ impl Search {
         self.use_leverage();
         let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
         let lie = (self.venue.now / 700 % 4) as u32;
-        for (&oracle, halves) in self.oracles.iter().zip([2, 2, lie]) {
+        for (at, &oracle) in self.oracles.iter().enumerate() {
+            let halves = if at <= self.oracles.len() / 2 { 2 } else { lie };
             let prices = spoken.clone().map(|(market, it)| (MarketId(market), Price(it.0 * halves / 2)));
             self.venue.send(oracle, Action::Prices(prices.collect()));
         }
@@ -153,7 +161,31 @@ impl Search {
             self.restore();
         }
         self.watch.follow(&self.venue.engine, &records)?;
-        self.check_savings()
+        self.check_savings()?;
+        if self.plays_withdrawals {
+            self.play_withdrawals()?;
+        }
+        self.upgrade_in_a_crash()
+    }
+
+    /// All the others take every unit that they can, and then the saver asks for its deposit.
+    fn play_withdrawals(&mut self) -> Verdict {
+        let copy = restored(&self.venue.engine.snapshot());
+        let original = std::mem::replace(&mut self.venue.engine, copy);
+        self.control(Control::StartTrading);
+        for &(owner, account) in self.gang.iter().chain([&self.outsider]) {
+            for bit in (0..64).rev() {
+                self.venue.send(owner, Action::Withdraw { account, amount: Money(1 << bit) });
+            }
+        }
+        let effect = self.withdraw_savings();
+        self.venue.engine = original;
+        effect
+    }
+
+    fn withdraw_savings(&mut self) -> Verdict {
+        let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
+        ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")
     }
 
     /// The saver could withdraw all of its deposit, even after everyone else had withdrawn all that they may.
@@ -410,8 +442,7 @@ impl Search {
         let gang = self.watch.accounts().filter(|it| ![self.outsider.1, self.saver.1].contains(it));
         let kept: i128 = gang.map(|account| self.watch.equity(account)).sum();
         ensure(self.is_exposed || kept + self.taken <= self.watch.granted(), "the gang gains")?;
-        let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
-        ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")
+        self.withdraw_savings()
     }
 }
 
@@ -455,7 +486,13 @@ fn a_settled_value_below_every_price_gives_a_bankrupt_account_only_its_deficit()
 /// `journal/deficits.md` has what is known of it.
 #[test]
 fn a_saver_s_deposit_is_there_whatever_others_may_withdraw() {
-    assert_eq!(Search::new(&FEW, 88_380).run(), Ok(()));
+    for seed in (0..10).chain([88_380]) {
+        assert_eq!(
+            Search { plays_withdrawals: true, ..Search::new(&FEW, seed) }.run(),
+            Ok(()),
+            "seed {seed}"
+        );
+    }
 }
 
 #[test]

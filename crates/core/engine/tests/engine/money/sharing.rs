@@ -212,3 +212,32 @@ fn a_crowd_of_hedgers_with_few_outsiders_or_none_settles() {
 fn a_crash_of_10000_hedgers_among_others_is_not_slowed_by_the_search_for_rings() {
     assert!(crowd(5_000, 500_000_000) <= 20);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a large ring is slow to settle")]
+fn known_issue_a_ring_of_2000_hedgers_settles_within_30_blocks() {
+    assert!(crowd(1_000, 0) <= 30, "known issue: a large ring is slow to settle");
+}
+
+#[test]
+#[should_panic(expected = "one keeps another's money")]
+fn known_issue_no_member_of_a_ring_of_2000_takes_more_than_its_deficit() {
+    crowd(1_000, 1);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a winner gets out")]
+fn known_issue_the_stop_of_a_loser_below_maintenance_margin_lets_no_winner_out() {
+    let (mut venue, [bankrupt, loser, ann, bob]) = set_up(1, [5_000, 20_500, 100_000, 100_000]);
+    venue.trade(A, bankrupt, ann, 1_000);
+    venue.trade(A, loser, bob, 1_000);
+    let closing =
+        |account, side| Order { reduce_only: true, ..crate::venue::order(account, side, 1_000, 8_000) };
+    venue.run(ann.0, Action::Place(closing(ann.1, Side::Buy)));
+    venue.run(
+        loser.0,
+        stops::Stop::new(closing(loser.1, Side::Sell), stops::Trigger::stop(Price(9_500))).into(),
+    );
+    venue.move_marks(&[(A, 8_000)]);
+    assert_eq!(dollars(&venue, [ann]), dollars(&venue, [bob]), "known issue: a winner gets out");
+}

@@ -10,7 +10,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::oracles::{Votes, agreed};
+use super::oracles::{Ages, Votes, agreed};
 use super::risk::ceil;
 use super::trading::direction;
 use super::{Exchange, ensure};
@@ -71,6 +71,7 @@ pub struct Controls {
     pause: Pause,
     /// Since when each bankrupt account has waited for pending prices.
     pub waits: BTreeMap<AccountId, u64>,
+    ages: Ages,
     is_funding_due: bool,
     newest: BTreeMap<String, Key>,
 }
@@ -133,6 +134,17 @@ impl Market {
         } else {
             self.pending = Some(price);
         }
+    }
+
+    /// The mark, and those that it may yet turn out to have slipped from.
+    pub fn marks(&self, now: u64) -> impl Iterator<Item = i128> {
+        let slot_end = |at: u64| self.earlier.iter().rfind(|it| it.2 / 100 == at / 100).unwrap().2;
+        let is_open = !self.delisted;
+        self.earlier
+            .iter()
+            .filter(move |it| is_open && now - slot_end(it.2) < 2_000)
+            .map(|it| it.1)
+            .chain([self.mark])
     }
 
     pub fn is_silent(&self, now: u64) -> bool {
@@ -304,8 +316,13 @@ impl Exchange {
         }
         market.votes.insert(sender, (price.0.into(), key, now));
         self.oracles.insert(sender, true);
+        if self.oracles.values().filter(|&&counts| counts).count() > 1 {
+            let least =
+                self.controls.ages.entry(sender).or_default().entry(now / 10_000).or_insert(i128::MAX);
+            *least = (i128::from(now) - i128::from(key.created())).min(*least);
+        }
         if let Some((price, ran, made)) =
-            agreed(&market.votes, &self.oracles, (market.mark, market.leverage), now)
+            agreed(&market.votes, &self.oracles, &self.controls.ages, (market.mark, market.leverage), now)
         {
             market.heard_at = price.map_or(market.heard_at, |_| ran);
             market.hear(price, now, made);

@@ -7,10 +7,14 @@ use tidewater_types::{Key, SenderId};
 /// Each oracle's newest price, its key, and when it ran.
 pub type Votes = BTreeMap<SenderId, (i128, Key, u64)>;
 
+/// The least age of each oracle's keys, in each 10 s.
+pub type Ages = BTreeMap<SenderId, BTreeMap<u64, i128>>;
+
 /// The price, unless they are split. With the latest time since which a majority have run, and that since which a majority were made.
 pub fn agreed(
     votes: &Votes,
     oracles: &BTreeMap<SenderId, bool>,
+    ages: &Ages,
     (mark, leverage): (i128, i128),
     now: u64,
 ) -> Option<(Option<i128>, u64, u64)> {
@@ -24,7 +28,10 @@ pub fn agreed(
             .max()
     };
     let ran = latest(fresh.clone().map(|it| it.2).collect())?;
-    let made = latest(fresh.clone().map(|it| it.1.created()).collect())?;
+    let lag = |oracle| ages.get(oracle).and_then(|it| it.values().rev().take(2).min().copied()).unwrap_or(0);
+    let voters = votes.iter().filter(|(oracle, it)| oracles.contains_key(oracle) && now - it.2 <= 30_000);
+    let made =
+        latest(voters.map(|(oracle, it)| (i128::from(it.1.created()) + lag(oracle)) as u64).collect())?;
     let mut prices: Vec<i128> = fresh.map(|it| it.0).collect();
     let reached = |sign: i128| {
         let is_reached =

@@ -136,7 +136,12 @@ impl Exchange {
             }
             let dust = if sources.insert(debtor) { 0 } else { 1_000 };
             let mut markets = sources.iter().flat_map(|&it| self.account(it).positions.keys());
-            let waits = markets.any(|&id| self.market(id).is_frozen || self.market(id).is_unsettled);
+            let waits = markets.any(|&id| {
+                !self.liquidates_in(id)
+                    || self.market(id).is_frozen
+                    || self.market(id).is_unsettled
+                    || self.market(id).pending.is_some()
+            });
             let can_pay = sources.iter().any(|&it| self.spare(it) > 0 && !self.is_backer(it));
             if !waits && !can_pay && sources.iter().map(|&it| self.spare(it)).sum::<i128>() <= dust {
                 self.pledges.retain(|it, _| !sources.contains(&it.0));

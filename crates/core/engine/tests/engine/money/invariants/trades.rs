@@ -1,11 +1,11 @@
 //! What no trade may do while a price is pending, and how winners share a deficit.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_engine::Engine;
 use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Fill, Record};
-use tidewater_types::query::Audit;
+use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
 
@@ -36,11 +36,31 @@ impl Watch {
             risk.pending_price.map_or(0, |price| value(price) - value(marks[usize::from(risk.market.0)]))
         };
         let mut deal: Option<Deal> = None;
+        // Earlier in this block.
+        let (mut liquidated, mut bankrupt) = (BTreeSet::new(), BTreeSet::new());
         self.note_bankrupt(&equities);
         for (at, record) in records.iter().enumerate() {
             let gains = self.gains(record);
-            gains.iter().for_each(|(account, gain)| *equities.get_mut(account).unwrap() += gain);
+            for &(account, gain) in &gains {
+                let equity = equities.get_mut(&account).unwrap();
+                bankrupt.extend((*equity < self.frozen_gain(account).max(0)).then_some(account));
+                *equity += gain;
+            }
             let Record::Fill(fill) = record else { continue };
+            if let (account, gain) = gains[0]
+                && fill.taker.order.is_none()
+                && fill.maker.order.is_some()
+                && liquidated.insert(account)
+            {
+                let Some(Answer::FullMarkets(markets)) =
+                    engine.query(SenderId::OPERATOR, &Query::FullMarkets)
+                else {
+                    panic!()
+                };
+                let is_sound =
+                    self.is_sound(&markets, account, equities[&account] - gain, |it| lots[&(account, it)]);
+                ensure(!is_sound || bankrupt.contains(&account), "a sound account is liquidated")?;
+            }
             let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
                 if matches!(it.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }))
                 && (self.pools.real(fill.taker.account) != fill.taker.account

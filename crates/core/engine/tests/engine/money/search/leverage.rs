@@ -23,7 +23,7 @@ impl Search {
         positions.into_iter().for_each(|it| self.choose(it, true));
     }
 
-    fn run_with_leverage(&mut self) -> Verdict {
+    pub(super) fn run_with_leverage(&mut self) -> Verdict {
         self.isolate_some();
         (0..self.pick(&[0, 3, 9])).for_each(|_| self.set_tiers());
         self.block(20)?;
@@ -37,6 +37,32 @@ impl Search {
             Self::run_rings_in_a_halt,
         ];
         self.pick(&courses)(self)
+    }
+
+    /// Accounts drift to their maintenance margin over a deep book, while tiers change and markets are halted or delisted.
+    pub(super) fn run_to_maintenance(&mut self) -> Verdict {
+        self.is_exposed = true;
+        (0..5).for_each(|_| self.set_tiers());
+        self.block(20)?;
+        for trader in self.gang.repeat(3) {
+            let (market, percent) =
+                (MarketId(self.rng.random_range(0..self.moving)), self.pick(&[10, 50, 90]));
+            self.open(market, [trader, self.outsider], percent)?;
+        }
+        self.is_quoting = true;
+        self.block(20)?;
+        let trends = Vec::from_iter((0..self.moving).map(|_| self.pick(&[990, 997, 1_000, 1_003, 1_010])));
+        for _ in 0..25 {
+            self.prices.iter_mut().zip(&trends).for_each(|(it, trend)| it.0 = (it.0 * trend / 1_000).max(10));
+            let market = MarketId(self.rng.random_range(0..self.moving));
+            match self.rng.random_range(0..4) {
+                0 => self.set_tiers(),
+                1 => self.disturb(market),
+                _ => {}
+            }
+            self.block(1_100)?;
+        }
+        self.finish()
     }
 
     fn trader(&self, account: AccountId) -> Trader {
@@ -111,6 +137,11 @@ impl Search {
 #[test]
 fn no_gang_gains_by_isolated_margin_or_tiers() {
     assert_nothing_found(FEW, 2, Search::run_with_leverage);
+}
+
+#[test]
+fn no_sound_account_is_liquidated() {
+    assert_nothing_found(FEW, 4, Search::run_to_maintenance);
 }
 
 #[test]

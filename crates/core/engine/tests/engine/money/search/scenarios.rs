@@ -191,18 +191,18 @@ impl Search {
     /// For under a second the oracle leads a market astray, in steps of any size.
     pub(super) fn run_slips(&mut self) -> Verdict {
         self.level()?;
-        self.hedge(2)?;
+        let markets = self.pick(&[1, 2, 2, 2]);
+        self.hedge(markets)?;
         for _ in 0..4 {
             (0..2).try_for_each(|_| self.let_prices_act())?;
             let (start, steps) = (self.prices[1].0, self.pick(&[2, 10, 40]));
             let (step, gap_ms) = (self.pick(&[1, STEP, 30]), self.pick(&[0, 1, 950 / steps]));
             let thousandths = self.pick(&[1000 - step, 1000 + step]);
             for _ in 0..steps {
-                let is_held = self.watch.audit.markets[1].open_interest > 0;
                 self.move_price(MAIN, thousandths);
                 self.block(gap_ms)?;
                 let is_near = self.watch.mark(MAIN).0.abs_diff(start) <= start / 200;
-                ensure(is_near || !is_held, "a slip of the oracle moves the mark far")?;
+                ensure(is_near, "a slip of the oracle moves the mark far")?;
             }
             self.prices[1].0 = start;
             self.block(0)?;

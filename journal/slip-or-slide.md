@@ -1,0 +1,35 @@
+# A slip or a slide
+
+## The problem
+
+The manual promises that prices which are wrong for under a second close no sound position. [A near price broke that](bugs/money/near-slip-liquidates.md).
+Yet the same tester showed that the guard makes liquidation too late in a true slide, which release 0.3.0 had handled.
+
+## No rule meets both
+
+A long at a leverage of 50 is sound down to 98.94, and bankrupt at 97.95. The price falls from 99.6 by 0.4 every 400 ms, and a deep bid
+follows 0.1 below. The first price at which the long is not sound, 98.8, comes at 0.8 s. The last bid that it can afford, 98.3, is gone at
+1.6 s. So it must be sold before 1.6 s.
+
+Now let 98.8 and 98.4 be wrong, with a maker that quotes by the same source, and let 99.2 return at 1.6 s. The prices were wrong for 0.8 s,
+so it must not be sold. Until 1.6 s the engine has had the same messages in both cases.
+
+## The options
+
+| option | a slip | a slide |
+|---|---|---|
+| Act on each near price, as 0.3.0 did | Ten steps in 5 ms moved a mark by 11% | Keeps up with 1% a second |
+| Guard far prices only, as 0.4.0 did | Liquidates whoever has under 1.5 times its maintenance margin | As below |
+| Act at once where the best bid bears the price out | Liquidates anybody if makers follow the slip, or if one bids low in a thin book. Reasoned | Would keep up with that slide. Reasoned |
+| **Wait for the second, near or far** | Closes nothing | As below |
+
+The fastest slide in which that long is sold whole to the bid, in steps of 0.05%, is the same under rules 4 and 5:
+
+| a price every | 100 ms | 400 ms | 1 s |
+|---|---|---|---|
+| % a second | 0.8 | 0.6 | 0.45 |
+
+I had expected the wait for near prices to lower these. It does not, since a slide that is fast enough to matter is already pending.
+
+The promise is kept, and the slide stays a known issue. Its deficit is bounded by about a second of the move, and falls on the fund and on
+profit from that move. A slip would take the deposits of accounts that did nothing wrong. `money::prices` has the figures and the failing case.
