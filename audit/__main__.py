@@ -13,9 +13,13 @@ from audit import plants
 from audit.checks import SAFETY, SERVICE, Check
 from audit.checks.service import cold_starts
 from audit.history import History
+from audit.plants import Result
+from audit.plants.tools import PLANTS, Plant
 from audit.run import LONG, SHORT, run
 
 EXAMPLES = 3
+MOST_RUNS = 3
+Plants = list[tuple[Check, Plant]]
 
 
 def _arguments() -> argparse.Namespace:
@@ -29,7 +33,8 @@ def _arguments() -> argparse.Namespace:
     return parser.parse_args()
 
 
-def _judge(record: Path, checks: list[Check]) -> bool:
+def _judge(record: Path, checks: list[Check], unsown: Plants) -> tuple[bool, Plants]:
+    """Whether all held and was caught, and the plants that found nothing to spoil."""
     history = History(record)
     print(
         f"{len(history.times('fault'))} faults, {len(history.blocks)} blocks,"
@@ -44,9 +49,13 @@ def _judge(record: Path, checks: list[Check]) -> bool:
     found = {check: list(check(history)) for check in checks}
     for check, violations in found.items():
         print(f"{check.__name__:22}{len(violations)}", *violations[:EXAMPLES], sep="\n    ")
-    missed = list(plants.missed(history, found))
-    print(f"planted violations that were missed: {missed or 'none'}")
-    return not any(found.values()) and not missed
+    results = dict(plants.sow(history, found, unsown))
+    unsown = [it for it in unsown if results.get(it[1]) == Result.NOTHING_TO_SPOIL]
+    passed = (Result.CAUGHT, Result.NOTHING_TO_SPOIL)
+    missed = [plants.name(it) for it, result in results.items() if result not in passed]
+    print(f"planted violations that were not caught: {missed or 'none'}")
+    print(f"plants that found nothing to spoil: {[plants.name(it) for _, it in unsown] or 'none'}")
+    return not any(found.values()) and not missed, unsown
 
 
 def main() -> int:
@@ -54,18 +63,26 @@ def main() -> int:
     plan = LONG if arguments.long else SHORT
     checks = SAFETY + SERVICE if plan.judges_service else SAFETY
     if arguments.record:
-        return 0 if _judge(arguments.record, checks) else 1
+        return 0 if _judge(arguments.record, checks, PLANTS) == (True, []) else 1
     if arguments.faults is not None:
         plan = dataclasses.replace(plan, faults=arguments.faults)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
-    folder = Path(tempfile.mkdtemp(prefix=f"seed-{arguments.seed}-", dir=arguments.scratch))
-    record = folder / "record.jsonl"
-    run(arguments.binary.resolve(), folder, plan, arguments.seed, record)
-    if _judge(record, checks):
+    unsown = PLANTS
+    for _ in range(MOST_RUNS):
+        folder = Path(tempfile.mkdtemp(prefix=f"seed-{arguments.seed}-", dir=arguments.scratch))
+        record = folder / "record.jsonl"
+        run(arguments.binary.resolve(), folder, plan, arguments.seed, record)
+        has_held, unsown = _judge(record, checks, unsown)
+        if not has_held:
+            print(f"FAILED. The record, and each node's log and data, are in {folder}")
+            return 1
         shutil.rmtree(folder)
-        return 0
-    print(f"FAILED. The record, and each node's log and data, are in {folder}")
+        if not unsown:
+            return 0
+        print("Something never happened, so another run trades for longer. It too must hold.")
+        plan = dataclasses.replace(plan, calm_s=4 * plan.calm_s)
+    print("FAILED. Those plants found nothing to spoil in any run.")
     return 1
 
 

@@ -8,3 +8,9 @@
 | The audit called a take out of turn whose stamp was later than its commit | [audit-trusted-a-stamp-past-its-commit](audit-trusted-a-stamp-past-its-commit.md) |
 | On slow links, seals ignored a sound worker for longer than a fault excuses | [probation-outlasted-the-excuse](probation-outlasted-the-excuse.md) |
 | After a restart, `stalled` excused the election and the wait for workers | [stalled-excused-the-election](stalled-excused-the-election.md) |
+| Starting venues stalled the machine that tested them | [venues-stalled-their-host](venues-stalled-their-host.md) |
+| Tests' retries hid outages and reopenings that had no cause | [retries-hid-outages](retries-hid-outages.md) |
+| Tests raced each other, the venue and the hour | [tests-raced](tests-raced.md) |
+| The audit guessed what the venue had called an outage | [audit-guessed-outages](audit-guessed-outages.md) |
+| A benchmark's fault struck seconds after the time that it recorded | [fault-struck-late](fault-struck-late.md) |
+| CI had lost real disks, new cases and the check of the ambushes | [ci-lost-coverage](ci-lost-coverage.md) |
