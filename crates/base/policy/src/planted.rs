@@ -52,6 +52,8 @@ bugs! {
     RefuseWhatIsInDoubt,
     /// A restarted replica counts as caught up once it has the anchors, before it has their batches or state.
     RejoinWithoutBatches,
+    /// The engine's lean path runs an entry that it has refused.
+    RunWhatTheLeanPathRefused,
     /// The engine runs an entry that it has refused.
     RunWhatWasRefused,
     /// The leader seals blocks without waiting for the gateways' watermarks.

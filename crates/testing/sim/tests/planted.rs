@@ -20,6 +20,7 @@
 //! | `TrustTheClocksInReach` | The venue's clock runs ahead |
 //! | `KeepRefusedKeys`, `SealWithoutWatermarks` | `late` |
 //! | `RefuseByKey`, `RefuseWhatIsInDoubt`, `RunWhatWasRefused` | `refused_but_executed` |
+//! | `RunWhatTheLeanPathRefused` | `diverged` |
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
@@ -47,6 +48,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
         Bug::RefuseByKey => (Ambush::SlowTheLinksIntoLumps, "refused_but_executed"),
+        Bug::RunWhatTheLeanPathRefused => (Ambush::CutOffAGateway, "diverged"),
         Bug::RefuseWhatIsInDoubt | Bug::RunWhatWasRefused => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
         Bug::SealWithoutWatermarks => (Ambush::HearLate, "late"),
@@ -64,7 +66,10 @@ fn failure(bug: Bug, seed: u64, is_planted: bool) -> Option<String> {
         if is_planted {
             bug.plant();
         }
-        if matches!(bug, Bug::KeepRefusedKeys | Bug::RefuseByKey | Bug::RunWhatWasRefused) {
+        if matches!(
+            bug,
+            Bug::KeepRefusedKeys | Bug::RefuseByKey | Bug::RunWhatTheLeanPathRefused | Bug::RunWhatWasRefused
+        ) {
             refuse_at_random(2);
         }
         run_ambush(trap(bug).0, seed).failure

@@ -132,7 +132,9 @@ impl<'a> Decider<'a> {
             && let Err(refused) = self.desk.judge_share(&plain.decode(kind), attempt, class)
         {
             self.desk.refusals.push(refused);
-            return self.end(Ending::Refused);
+            if !Bug::RunWhatTheLeanPathRefused.is_planted() {
+                return self.end(Ending::Refused);
+            }
         }
         if is_naming {
             self.rows.take(named, &mut self.piece.moves);
@@ -184,7 +186,9 @@ impl<'a> Decider<'a> {
         }
         if let Err(refused) = self.desk.admit(&routed) {
             self.desk.refusals.push(refused);
-            return self.end(Ending::Refused);
+            if !Bug::RunWhatTheLeanPathRefused.is_planted() {
+                return self.end(Ending::Refused);
+            }
         }
         if is_repeat {
             let fate = self.desk.note_repeat(&routed);
