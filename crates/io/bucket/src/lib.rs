@@ -4,16 +4,17 @@ mod credentials;
 mod folder;
 
 use std::future;
-use std::io::{self, Read};
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::io::{self, ErrorKind, Read};
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
-use object_store::aws::AmazonS3;
+use object_store::aws::{AmazonS3, Checksum};
 use object_store::path::Path;
-use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
+use object_store::{ClientOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
 use tidewater_archive::{Extent, SPANS, Store};
 use tidewater_types::epoch::Epoch;
 use tidewater_types::venue::Genesis;
@@ -39,11 +40,16 @@ const READS_AT_ONCE: usize = 16;
 
 pub struct Bucket {
     client: AmazonS3,
-    /// It has no limit of its own on silence, which would run from the start of a request.
-    uploader: AmazonS3,
+    /// They have no limit of their own on silence, which would run from the start of a request. The first sends checksums, which
+    /// a bucket with Object Lock demands and some stores refuse. So each takes over when the other has failed.
+    uploaders: [AmazonS3; 2],
+    omits_checksums: AtomicBool,
     silence: Duration,
     doublings: AtomicU32,
-    root: Path,
+    /// The prefix as it was given, and with the percent signs that releases up to 0.4.0 put in.
+    prefixes: [Path; 2],
+    /// The second of those if it has files, or else the first.
+    root: OnceLock<Path>,
     /// It runs on the thread of whoever calls.
     runtime: Runtime,
 }
@@ -65,14 +71,18 @@ impl Bucket {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let client =
             builder.clone().with_client_options(options.clone().with_read_timeout(SILENCE)).build()?;
-        let uploader =
-            builder.with_credentials(client.credentials().clone()).with_client_options(options).build()?;
+        let uploader = builder.with_credentials(client.credentials().clone()).with_client_options(options);
         Ok(Self {
             client,
-            uploader,
+            uploaders: [
+                uploader.clone().with_checksum_algorithm(Checksum::SHA256).build()?,
+                uploader.build()?,
+            ],
+            omits_checksums: AtomicBool::new(false),
             silence: SILENCE,
             doublings: AtomicU32::new(0),
-            root: Path::from(prefix),
+            prefixes: [Path::parse(prefix).unwrap_or_else(|_| Path::from(prefix)), Path::from(prefix)],
+            root: OnceLock::new(),
             runtime,
         })
     }
@@ -83,18 +93,32 @@ impl Bucket {
         let patience = self.silence * (1 << doublings);
         let Ok(result) = tokio::time::timeout(patience, step).await else {
             self.doublings.store(MOST_DOUBLINGS.min(doublings + 1), Relaxed);
-            return Err(io::Error::new(io::ErrorKind::TimedOut, format!("an upload took over {patience:?}")));
+            return Err(io::Error::new(ErrorKind::TimedOut, format!("an upload took over {patience:?}")));
         };
         result.map_err(classify)
     }
 
     /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
     pub fn of_venue(self, genesis: &Genesis) -> Self {
-        Self { root: self.root.join(venue_folder(genesis)), ..self }
+        Self {
+            prefixes: self.prefixes.map(|it| it.join(venue_folder(genesis))),
+            root: OnceLock::new(),
+            ..self
+        }
     }
 
-    fn folder(&self, epoch: Epoch) -> Path {
-        self.root.clone().join(folder_name(epoch))
+    fn root(&self) -> io::Result<&Path> {
+        if let Some(root) = self.root.get() {
+            return Ok(root);
+        }
+        let [given, escaped] = &self.prefixes;
+        let is_in_use =
+            given != escaped && self.runtime.block_on(self.client.list(Some(escaped)).try_next())?.is_some();
+        Ok(self.root.get_or_init(|| if is_in_use { escaped } else { given }.clone()))
+    }
+
+    fn folder(&self, epoch: Epoch) -> io::Result<Path> {
+        Ok(self.root()?.clone().join(folder_name(epoch)))
     }
 
     /// S3 lists in order of name. A store that does not is sent some pieces twice.
@@ -118,17 +142,44 @@ impl Bucket {
         Ok(self.runtime.block_on(wanted.try_collect())?)
     }
 
-    fn get_at(&self, path: &Path) -> io::Result<Bytes> {
-        Ok(self.runtime.block_on(async { self.client.get(path).await?.bytes().await })?)
+    /// Finds out what a failed read, from `start` on, says of the file. S3 may answer 403 for one that is missing, and answers
+    /// 416 for one that is too short.
+    async fn explain(
+        &self,
+        error: object_store::Error,
+        (folder, name): (&Path, &str),
+        start: Option<u64>,
+    ) -> io::Error {
+        let error = classify(error);
+        if error.kind() != ErrorKind::PermissionDenied
+            && (start.is_none() || error.kind() == ErrorKind::NotFound)
+        {
+            return error;
+        }
+        let [before, path] = [&name[..name.len() - 1], name].map(|name| folder.clone().join(name));
+        let listing = self.client.list_with_offset(Some(folder), &before);
+        match listing.try_skip_while(|it| future::ready(Ok(it.location < path))).try_next().await {
+            Ok(Some(file)) if file.location == path && Some(file.size) <= start => {
+                io::Error::new(ErrorKind::UnexpectedEof, error)
+            }
+            Ok(next) if next.as_ref().is_none_or(|it| it.location != path) => {
+                io::Error::new(ErrorKind::NotFound, error)
+            }
+            _ => error,
+        }
+    }
+
+    fn download(&self, epoch: Epoch, name: &str) -> io::Result<GetResult> {
+        let folder = self.folder(epoch)?;
+        let got = self.runtime.block_on(self.client.get(&folder.clone().join(name)));
+        got.map_err(|error| self.runtime.block_on(self.explain(error, (&folder, name), None)))
     }
 }
 
 /// The library keeps only "not found" apart.
 fn classify(error: object_store::Error) -> io::Error {
     match error {
-        object_store::Error::PermissionDenied { .. } => {
-            io::Error::new(io::ErrorKind::PermissionDenied, error)
-        }
+        object_store::Error::PermissionDenied { .. } => io::Error::new(ErrorKind::PermissionDenied, error),
         error => error.into(),
     }
 }
@@ -143,32 +194,37 @@ fn venue_folder(genesis: &Genesis) -> String {
 
 impl Store for Bucket {
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
-        self.list_in(&self.folder(epoch), prefix, after)
+        self.list_in(&self.folder(epoch)?, prefix, after)
     }
 
     fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>> {
-        self.list_while(&self.folder(epoch), after, |name| name < before)
+        self.list_while(&self.folder(epoch)?, after, |name| name < before)
     }
 
     fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>> {
+        let root = self.root().map_err(|error| error.to_string());
         let read = async |Extent { folder, name, bytes }: &Extent| {
-            let path = self.folder(*folder).join(&**name);
-            match *bytes {
+            let folder = root.clone().map_err(io::Error::other)?.clone().join(folder_name(*folder));
+            let path = folder.clone().join(&**name);
+            let read = match *bytes {
                 Some((start, end)) => self.client.get_range(&path, start..end).await,
-                None => self.client.get(&path).await?.bytes().await,
+                None => async { self.client.get(&path).await?.bytes().await }.await,
+            };
+            match read {
+                Ok(bytes) => Ok(bytes.into()),
+                Err(error) => Err(self.explain(error, (&folder, name), bytes.map(|(start, _)| start)).await),
             }
         };
-        let reads =
-            extents.iter().map(async |it| Ok(tokio::time::timeout(READ_LIMIT, read(it)).await??.into()));
+        let reads = extents.iter().map(async |it| tokio::time::timeout(READ_LIMIT, read(it)).await?);
         self.runtime.block_on(stream::iter(reads).buffered(READS_AT_ONCE).collect())
     }
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
-        self.get_at(&self.folder(epoch).join(name)).map(Vec::from)
+        Ok(self.runtime.block_on(self.download(epoch, name)?.bytes())?.into())
     }
 
     fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
-        let chunks = self.runtime.block_on(self.client.get(&self.folder(epoch).join(name)))?.into_stream();
+        let chunks = self.download(epoch, name)?.into_stream();
         Ok(Box::new(Download { runtime: &self.runtime, chunks, chunk: Bytes::new() }))
     }
 
@@ -177,12 +233,14 @@ impl Store for Bucket {
             let mut part = Vec::new();
             content.take(PART_BYTES).read_to_end(&mut part).map(|_| Bytes::from(part))
         };
-        let (path, mut part) = (self.folder(epoch).join(name), next_part()?);
-        self.runtime.block_on(async {
+        let (path, mut part) = (self.folder(epoch)?.join(name), next_part()?);
+        let omits_checksums = self.omits_checksums.load(Relaxed);
+        let uploader = &self.uploaders[usize::from(omits_checksums)];
+        let upload = async {
             if (part.len() as u64) < PART_BYTES {
-                return self.patiently(self.uploader.put(&path, part.into())).await.map(drop);
+                return self.patiently(uploader.put(&path, part.into())).await.map(drop);
             }
-            let upload = self.patiently(self.uploader.put_multipart(&path)).await?;
+            let upload = self.patiently(uploader.put_multipart(&path)).await?;
             let mut upload = WriteMultipart::new_with_chunk_size(upload, PART_BYTES as usize);
             let send_parts = async {
                 while !part.is_empty() {
@@ -198,11 +256,12 @@ impl Store for Bucket {
                 return Err(error);
             }
             self.patiently(upload.finish()).await.map(drop)
-        })
+        };
+        self.runtime.block_on(upload).inspect_err(|_| self.omits_checksums.store(!omits_checksums, Relaxed))
     }
 
     fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
-        Ok(self.runtime.block_on(self.client.delete(&self.folder(epoch).join(name)))?)
+        Ok(self.runtime.block_on(self.client.delete(&self.folder(epoch)?.join(name)))?)
     }
 }
 
@@ -252,7 +311,7 @@ mod tests {
             ..Bucket::open("s3://record", &endpoint, "us-east-1", credentials).unwrap()
         };
         let put = || bucket.put(Epoch(0), "piece", &mut &b"1"[..]);
-        assert_eq!(put().unwrap_err().kind(), io::ErrorKind::TimedOut);
+        assert_eq!(put().unwrap_err().kind(), ErrorKind::TimedOut);
         assert!((0..20).any(|_| put().is_ok()));
     }
 }

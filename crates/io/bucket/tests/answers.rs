@@ -1,0 +1,69 @@
+//! What S3 and its likes answer, beyond a file or 404.
+
+use std::io::{self, BufRead, BufReader, ErrorKind, Write};
+use std::net::TcpListener;
+use std::thread;
+
+use tidewater_archive::{Extent, Fault, Store};
+use tidewater_bucket::{Bucket, Credentials};
+use tidewater_types::Epoch;
+
+/// A store that lists these `keys`, of ten bytes each. Any other request gets the `status` for its head.
+fn open(url: &str, keys: &'static [&str], status: fn(&str) -> u16) -> Bucket {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for stream in listener.incoming().map(Result::unwrap) {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n");
+            let facts = "<Size>10</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+            let files = String::from_iter(
+                keys.iter().map(|key| format!("<Contents><Key>{key}</Key>{facts}</Contents>")),
+            );
+            let (status, body) = match head.contains("list-type=") {
+                true => (200, format!("<ListBucketResult>{files}</ListBucketResult>")),
+                false => (status(&head), String::new()),
+            };
+            let length = body.len();
+            write!(&stream, "HTTP/1.1 {status} X\r\nConnection: close\r\nETag: \"1\"\r\nContent-Length: {length}\r\n\r\n{body}")
+                .unwrap();
+        }
+    });
+    Bucket::open(url, &endpoint, "us-east-1", Credentials::keys("test", "test")).unwrap()
+}
+
+fn put(bucket: &Bucket) -> io::Result<()> {
+    bucket.put(Epoch(0), "piece", &mut io::empty())
+}
+
+#[test]
+fn a_file_that_ends_before_the_range_is_damaged() {
+    let bucket = open("s3://record", &["epoch-0000/rows"], |_| 416);
+    let fault = |start| {
+        let extent = Extent { folder: Epoch(0), name: "rows".into(), bytes: Some((start, 20)) };
+        Fault::of(&bucket.read(&[extent]).remove(0).unwrap_err())
+    };
+    assert_eq!([10, 9].map(fault), [Fault::Damaged, Fault::Passing]);
+}
+
+#[test]
+fn a_forbidden_file_is_missing_only_if_it_is_not_listed() {
+    let bucket = open("s3://record", &["epoch-0000/span-1", "epoch-0000/span-3"], |_| 403);
+    let kinds = ["span-2", "span-3", "span-4"].map(|name| bucket.get(Epoch(0), name).unwrap_err().kind());
+    assert_eq!(kinds, [ErrorKind::NotFound, ErrorKind::PermissionDenied, ErrorKind::NotFound]);
+}
+
+#[test]
+fn uploads_reach_a_store_that_demands_checksums_and_one_that_refuses_them() {
+    put(&open("s3://record", &[], |head| if head.contains("x-amz-checksum-") { 200 } else { 400 })).unwrap();
+    let plain = open("s3://record", &[], |head| if head.contains("x-amz-checksum-") { 400 } else { 200 });
+    assert_eq!([(); 3].map(|()| put(&plain).is_ok()), [false, true, true]);
+}
+
+#[test]
+fn a_prefix_is_used_as_given_unless_an_earlier_release_has_stored_files_under_its_escaped_form() {
+    let url = "s3://record/live~1";
+    put(&open(url, &[], |head| if head.starts_with("PUT /record/live~1/") { 200 } else { 400 })).unwrap();
+    let escaped = |head: &str| if head.starts_with("PUT /record/live%257E1/") { 200 } else { 400 };
+    put(&open(url, &["live%7E1/epoch-0000/input"], escaped)).unwrap();
+}
