@@ -77,16 +77,15 @@ pub fn back_up(BackupArgs { to, dir, node, from, recent }: BackupArgs) -> Result
     }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);
-    if is_running {
-        await_blocks(&cluster, node)?;
-    }
+    let may_be_old = is_running && !await_blocks(&cluster, node)?;
     let manifest = backup::back_up(&cluster, node, &to)?;
     let logs = if manifest.has_logs() { ", and its logs beyond that" } else { "" };
     print(format_args!("{} holds {node}'s history up to block {}{logs}.", to.display(), manifest.height))?;
     if !is_running && !manifest.has_logs() && node.replica().is_some() {
         remark("Its logs are left out, since not all of its workers are here and stopped.");
     }
-    Ok(report_gaps(&to, &manifest, false))
+    let verdict = report_gaps(&to, &manifest, false);
+    Ok(if may_be_old { ExitCode::FAILURE } else { verdict })
 }
 
 /// A backup with a gap is kept, since there may be no better one.
@@ -112,15 +111,16 @@ fn venue_height(cluster: &ClusterFile) -> Option<u64> {
     reports.filter_map(|report| metric(&report, "committed_height")).reduce(f64::max).map(|it| it as u64)
 }
 
-/// A follower that has outlived the replicas gets no more blocks, and has stored all that it ran within a second.
-fn await_blocks(cluster: &ClusterFile, node: NodeId) -> Result<()> {
+/// Says whether the node is shown to have all that the venue has answered. A follower that hears no replica has stored all that it
+/// ran within a second, but cannot tell whether it has outlived them or is cut off.
+fn await_blocks(cluster: &ClusterFile, node: NodeId) -> Result<bool> {
     match await_snapshot(cluster, node) {
         Err(_) if matches!(node, NodeId::Follower(_)) && venue_height(cluster).is_none() => {
             thread::sleep(SAVED_WITHIN);
             remark(format_args!("No replica answers, so this holds only what {node} had been sent."));
-            Ok(())
+            Ok(false)
         }
-        waited => waited,
+        waited => waited.map(|()| true),
     }
 }
 

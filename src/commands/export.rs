@@ -5,10 +5,12 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 use indicatif::ProgressIterator;
-use tidewater_archive::{Archive, Kind};
+use tidewater_archive::Archive;
 use tidewater_runner::Replayer;
+use tidewater_runner::snapshot::Name;
 use tidewater_types::Height;
 use tidewater_types::units::Catalog;
+use tidewater_verify::{first_readable, read_blocks};
 
 use super::archive::Blocks;
 use super::table::{print, remark};
@@ -29,20 +31,30 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
     let archive = blocks.open()?;
-    let held = archive.catalog.held(Kind::Records);
+    let held = archive.numbers();
     let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
-    let first = blocks.from().map_or_else(|| archive.first_to_read(held, last), |from| Ok(from.number()))?;
+    let snapshots = Vec::from_iter(archive.files.list()?.iter().filter_map(|(file, _)| Name::parse(file)));
+    let first = match blocks.from() {
+        Some(from) => from.number(),
+        None => first_readable(&archive, &snapshots, archive.first_to_read(&held, last)?..=last),
+    };
     ensure!(first <= last, "there is no block from {first} to {last}");
-    let height = |number| anyhow::Ok(archive.header(Height(number))?.height);
+    let height = |number| {
+        anyhow::Ok(
+            archive
+                .any_header(number)?
+                .with_context(|| format!("block {number} is missing or damaged"))?
+                .height,
+        )
+    };
     let (start, end) = (height(first)?, height(last)?);
     let (markets, listed_by) = markets(&archive)?;
     // Markets that were listed after that snapshot are learnt from their blocks.
     let mut markets = tidewater_export::Markets(markets);
-    (listed_by + 1..first).try_for_each(|number| markets.learn(&archive.block(Height(number))?))?;
-    let read =
-        (first..=last).progress_count(last - first + 1).map(|number| Ok(archive.block(Height(number))?));
+    read_blocks(&archive, listed_by + 1..=first - 1).try_for_each(|block| markets.learn(&block?))?;
+    let read = read_blocks(&archive, first..=last).progress_count(last - first + 1).map(|block| Ok(block?));
     let [fills, lines] = tidewater_export::export(read, markets, out)?;
-    if blocks.from().is_none() && held.first().is_some_and(|oldest| oldest.start < first) {
+    if blocks.from().is_none() && held.first().is_some_and(|oldest| oldest.end < first) {
         remark(
             "blocks before a gap in the archive are left out. Give --from and --to for each stretch of them",
         );

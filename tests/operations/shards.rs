@@ -1,6 +1,7 @@
 //! The number of workers changes while the venue trades, by the steps of `docs/operations.md`.
 
 use std::fs;
+use std::process::Command;
 use std::sync::mpsc::{self, TryRecvError};
 use std::thread;
 
@@ -102,6 +103,10 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
     venue.verify_the_whole_record(&backup);
 
     venue.stop(|_| true);
+    let by_hand = dir.join("by-hand");
+    let copied =
+        Command::new("cp").arg("-r").args([&venue.folder_of(FIRST).path().join("data"), &by_hand]).status();
+    assert!(copied.unwrap().success());
     venue.init_with_shards(2);
     for words in [INIT, "init hosts.toml --dir . --stopped"] {
         assert!(fail(&dir, words).contains("0 replicas answer"));
@@ -117,8 +122,9 @@ fn a_change_outlives_a_kill_of_everything_at_each_stage_and_no_worker_is_removed
     kill_all_and_withdraw(&mut venue);
     assert_eq!(venue.account().0, "96");
 
-    // A backup of three shards is as good with two.
+    // A backup of three shards is as good with two, unless it has logs.
     venue.stop(|_| true);
+    assert!(fail(&dir, "restore by-hand --after-epoch 0").contains("still had 3 workers"));
     succeed(&dir, &format!("restore {backup} --after-epoch 0"));
     for host in venue.cluster.nodes_by_host().into_keys() {
         succeed(venue.cluster.folder.host(host).path(), &format!("restore {backup}"));

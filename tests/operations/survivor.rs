@@ -31,7 +31,7 @@ fn a_follower_that_outlives_the_replicas_is_backed_up_with_every_block_that_it_r
     let output = command(&folder, "backup running").output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
     assert!(
-        output.status.success() && said.contains(&reached) && said.contains("No replica answers"),
+        output.status.code() == Some(1) && said.contains(&reached) && said.contains("No replica answers"),
         "{said}"
     );
     venue.stop(|_| true);

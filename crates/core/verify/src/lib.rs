@@ -1,5 +1,6 @@
 //! Runs archived blocks again, away from any node: to check an archive, or to ready one for a restore.
 
+mod blocks;
 mod ledgers;
 mod ordered;
 mod roll_forward;
@@ -7,8 +8,9 @@ mod span;
 mod tail;
 mod verify;
 
+pub use blocks::read_blocks;
 pub use ledgers::Ledgers;
 pub use roll_forward::{RolledForward, check_file, newest_snapshot};
-pub use span::{check_beginning, check_span};
+pub use span::{check_beginning, check_span, first_readable};
 pub use tail::{WithTail, fold_tail};
 pub use verify::{Verified, VerifyError, verify};

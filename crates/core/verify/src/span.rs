@@ -3,14 +3,16 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Archive, Catalog, Kind, Piece, ReadError};
 use tidewater_runner::Replayer;
 use tidewater_runner::snapshot::Name;
-use tidewater_types::Height;
 use tidewater_types::disk::Files;
+use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::seal::Rules;
+use tidewater_types::{Height, UnixMillis};
 
-use crate::VerifyError;
+use crate::{VerifyError, verify};
 
 pub struct Span {
     pub archive: Archive,
@@ -54,6 +56,16 @@ pub fn check_beginning(files: Arc<dyn Files>, to: Option<Height>) -> Result<(), 
     }
 }
 
+/// Where among `numbers` a reader can begin. A node discards records and `snapshots` before their input, and those blocks can be
+/// neither run nor hashed.
+pub fn first_readable(archive: &Archive, snapshots: &[Name], numbers: RangeInclusive<u64>) -> u64 {
+    let (first, last) = numbers.clone().into_inner();
+    let recorded =
+        archive.catalog.held(Kind::Records).overlapping(first..last + 1).next().map(|run| run.start);
+    let run = snapshots.iter().map(|name| name.height.number() + 1).filter(|next| numbers.contains(next));
+    recorded.into_iter().chain(run).min().map_or(first, |it| it.max(first))
+}
+
 /// Whether the snapshot is of a state under the rules of release 0.1.0.
 fn is_released(archive: &Archive, snapshot: Name) -> Result<bool, VerifyError> {
     Ok(Replayer::load(&*archive.files, &snapshot.file())?.engine().rules() == Rules::V1)
@@ -91,7 +103,8 @@ impl Span {
         span.check_input()?;
         if from.is_none() {
             span.check_start()?;
-            span.skip_bare_input();
+            span.numbers =
+                first_readable(&span.archive, &span.snapshots, span.numbers.clone())..=last.number();
         }
         to.map_or_else(|| span.check_end(), |_| Ok(()))?;
         Ok(span)
@@ -116,7 +129,7 @@ impl Span {
     }
 
     /// Fates are stored before their blocks' records. Under load a node leaves both out, and makes them again later, so
-    /// each gap in the records may explain one here.
+    /// each gap in the records may explain one here. Only a replay shows whether it does.
     fn check_fates(&self) -> Result<(), VerifyError> {
         let catalog = &self.archive.catalog;
         let (fates, records) = (catalog.held(Kind::Fates), catalog.held(Kind::Records));
@@ -144,17 +157,36 @@ impl Span {
         }
         let explained = records.gaps(&(*self.numbers.start()..newest.end.max(*self.numbers.start()))).count();
         let gaps: Vec<_> =
-            fates.gaps(&(start..end.max(start))).map(|gap| Piece::new(Kind::Fates, gap).name()).collect();
+            fates.gaps(&(start..end.max(start))).map(|gap| Piece::new(Kind::Fates, gap)).collect();
         if gaps.len() > explained {
-            return Err(VerifyError::Mismatch(format!("{} is missing", gaps.join(" and "))));
+            let names = Vec::from_iter(gaps.iter().map(|gap| gap.name()));
+            return Err(VerifyError::Mismatch(format!("{} is missing", names.join(" and "))));
         }
-        Ok(())
+        let (Some(oldest), Some(newest)) = (gaps.first(), gaps.last()) else { return Ok(()) };
+        let (first, last) = match newest.end < shift(1) {
+            true => (self.block_at(oldest.start)?, self.block_at(newest.end + 2 * KEY_LIFETIME_MS)?),
+            // The clock has been set back, so a time does not say where its block is.
+            false => self.numbers.clone().into_inner(),
+        };
+        verify(self.archive.files.clone(), Some(Height(first)), Some(Height(last)), |_| {}).map(drop)
     }
 
-    /// A node that discards its oldest blocks removes the genesis with them.
+    /// The number of the first block of this time or later, or else of the last.
+    fn block_at(&self, time: UnixMillis) -> Result<u64, VerifyError> {
+        let (mut first, mut last) = self.numbers.clone().into_inner();
+        while first < last {
+            let middle = first.midpoint(last);
+            let header = self.archive.any_header(middle)?.ok_or(VerifyError::Missing(Height(middle)))?;
+            if header.time < time { first = middle + 1 } else { last = middle }
+        }
+        Ok(first)
+    }
+
+    /// A node that discards its oldest blocks removes the genesis with them. One with a mark has left them to the store.
     fn check_start(&self) -> Result<(), VerifyError> {
         let has_genesis = self.snapshots.first().is_some_and(|name| name.height == Height(0));
-        if has_genesis && let Some(first) = self.late_start()? {
+        let stored = self.names.iter().filter_map(|name| Mark::parse(name)).map(Mark::number).max();
+        if has_genesis && let Some(first) = self.late_start()?.filter(|&first| stored < Some(first - 1)) {
             return Err(VerifyError::Missing(Height(first - 1)));
         }
         Ok(())
@@ -164,19 +196,6 @@ impl Span {
     fn late_start(&self) -> Result<Option<u64>, VerifyError> {
         let first = self.archive.catalog.held(Kind::Input).first().map_or(1, |run| run.start);
         Ok((first > 1 && self.is_since_the_release(first)?).then_some(first))
-    }
-
-    /// A node discards records and snapshots before their input. Those blocks can be neither run nor hashed.
-    fn skip_bare_input(&mut self) {
-        let (first, last) = self.numbers.clone().into_inner();
-        let recorded =
-            self.archive.catalog.held(Kind::Records).overlapping(first..last + 1).next().map(|run| run.start);
-        let run = self
-            .snapshots
-            .iter()
-            .map(|name| name.height.number() + 1)
-            .find(|next| self.numbers.contains(next));
-        self.numbers = recorded.into_iter().chain(run).min().map_or(first, |it| it.max(first))..=last;
     }
 
     /// A restore needs a snapshot from which the input leads to the last block. The release's input may trail.

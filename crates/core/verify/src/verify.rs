@@ -8,10 +8,11 @@ use tidewater_archive::{Archive, Fault, InputBytes, Kind, Piece, Ranges, ReadErr
 use tidewater_rules::SwitchError;
 use tidewater_runner::snapshot::{LoadError, Name};
 use tidewater_runner::{ReplayError, Replayer, Sealed};
+use tidewater_types::Height;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
-use tidewater_types::{Digest, Height};
 
+use crate::blocks::check_link;
 use crate::ledgers::Ledgers;
 use crate::ordered::OrderCheck;
 use crate::roll_forward::check_file;
@@ -203,11 +204,7 @@ impl Checker<'_> {
         };
         let (header, parent) = (block.header, self.verified.last);
         let is_first = self.verified.first == Height(0);
-        if Digest::of(&block.body) != header.body || header.height.number() != at.number() {
-            return Err(VerifyError::Mismatch(format!("block {at} is not what its header says")));
-        } else if !is_first && header.parent != parent.digest() {
-            return Err(VerifyError::Mismatch(format!("block {at} does not follow from the block before")));
-        }
+        check_link(&block, at.number(), (!is_first).then_some(parent))?;
         if is_first {
             self.verified.first = header.height;
         }

@@ -1,5 +1,6 @@
 //! The least of a store's archive that a venue can be restored from. It reads the rest from the spans afterwards.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
@@ -13,7 +14,10 @@ use super::{Named, join_epochs};
 use crate::repair::longest_piece;
 use crate::snapshot::Name;
 
-/// As [`join_epochs`], with only the newest snapshot and what follows the last span before it. `folders` list no piece that
+/// Each takes a listing. They are an hour apart.
+const MOST_SNAPSHOTS_TRIED: usize = 48;
+
+/// As [`join_epochs`], with only a recent snapshot and what follows the last span before it. `folders` list no piece that
 /// starts before the given point of its kind, so this takes as long at any age.
 pub fn join_recent(
     folders: impl Fn([u64; 3]) -> io::Result<Folders>,
@@ -21,17 +25,37 @@ pub fn join_recent(
     manifest: impl Fn(&str) -> io::Result<Vec<u8>>,
     span_blocks: u64,
 ) -> io::Result<Arc<dyn Files>> {
-    let mut snapshot = None;
+    let mut snapshots = BTreeSet::new();
     for (_, files) in folders([u64::MAX; 3])? {
-        snapshot = snapshot.or(files.list()?.iter().filter_map(|(file, _)| Name::parse(file)).max());
+        snapshots.extend(files.list()?.iter().filter_map(|(file, _)| Name::parse(file)));
     }
-    let number = snapshot.map_or(0, |name| name.height.number());
+    for snapshot in snapshots.into_iter().rev().take(MOST_SNAPSHOTS_TRIED) {
+        if let Some(files) = from_snapshot(snapshot, &folders, named, &manifest, span_blocks)? {
+            return Ok(files);
+        }
+    }
+    // The venue is young, or its spans are still being made.
+    join_epochs(&folders([0; 3])?, named)
+}
+
+/// `None` if that snapshot is undone or a rival's, or if records do not lead to it from a span. Only an earlier one could make them.
+fn from_snapshot(
+    snapshot: Name,
+    folders: impl Fn([u64; 3]) -> io::Result<Folders>,
+    named: Named,
+    manifest: impl Fn(&str) -> io::Result<Vec<u8>>,
+    span_blocks: u64,
+) -> io::Result<Option<Arc<dyn Files>>> {
+    let number = snapshot.height.number();
     let [oldest, listed] =
         [1, 3].map(|pieces| number.saturating_sub(span_blocks + pieces * longest_piece(Kind::Input)));
     let blocks = Archive::open(join_epochs(&folders([listed, listed, u64::MAX])?, named)?)?;
-    // If this history has stored no snapshot yet, that one may be undone or a rival's.
-    let is_true = blocks.files.list()?.iter().any(|(file, _)| Name::parse(file) == snapshot);
-    for end in (oldest.max(1)..=number).rev().filter(|end| is_true && end.is_multiple_of(span_blocks)) {
+    let is_true = blocks.files.list()?.iter().any(|(file, _)| Name::parse(file) == Some(snapshot));
+    let is_recorded =
+        |end: &u64| is_true && blocks.catalog.covers(Piece::new(Kind::Records, *end..number + 1));
+    for end in
+        (oldest.max(1)..=number).rev().filter(|end| end.is_multiple_of(span_blocks)).take_while(is_recorded)
+    {
         let Some(last) = blocks.any_header(end).map_err(io::Error::other)? else { continue };
         let name = Mark::new(&last, 0).manifest_name(0);
         let Manifest { span, pieces, .. } =
@@ -47,10 +71,9 @@ pub fn join_recent(
             &folders([listed, listed, fates.saturating_sub(longest_piece(Kind::Fates))])?,
             named,
         )?;
-        return after(span.until, Archive::open(files)?);
+        return after(span.until, Archive::open(files)?).map(Some);
     }
-    // The venue is young, or its spans are still being made.
-    join_epochs(&folders([0; 3])?, named)
+    Ok(None)
 }
 
 /// What a node holds that has adopted `mark`.

@@ -6,7 +6,7 @@ use tidewater_archive::{Archive, Kind, NewPiece, Piece};
 use tidewater_store::FakeDisk;
 use tidewater_types::Height;
 use tidewater_types::seal::Rules;
-use tidewater_verify::{VerifyError, verify};
+use tidewater_verify::{VerifyError, read_blocks, verify};
 
 use crate::history::remove;
 use crate::snapshots::damage;
@@ -158,6 +158,7 @@ fn the_quick_check_of_a_backup_finds_missing_fates_too() {
     assert!(quickly(&[]) && quickly(&[&fates[last]]));
     // Under load a node leaves both out, and makes them again later.
     assert!(quickly(&[&fates[last - 2], &records[records.len() - 3]]));
+    assert!(!quickly(&[&fates[last - 2], &records[2]]));
     for lost in [&["fates"][..], &[&fates[0]], &[&fates[last - 2]], &[&fates[last - 1], &fates[last]]] {
         assert!(!quickly(lost), "{lost:?}");
     }
@@ -187,4 +188,24 @@ fn an_archive_that_discards_verifies_at_any_time() {
         first = check(&world.node(executor(0)).disk.copy(), None, None).unwrap().first;
     }
     assert!(first > Height(500));
+}
+
+#[test]
+fn a_reader_of_blocks_runs_those_without_records_again_and_refuses_another_chains() {
+    let read = |disk: &FakeDisk| {
+        read_blocks(&Archive::open(Arc::new(disk.clone())).unwrap(), 1..=300).collect::<Result<Vec<_>, _>>()
+    };
+    let disk = archive(1);
+    let whole = read(&disk).unwrap();
+    for lost in ["records-0000000000000001", "records"] {
+        let disk = disk.copy();
+        remove(&disk, lost);
+        assert_eq!(read(&disk).unwrap(), whole);
+    }
+    rewrite_records(&disk, &archive(2), |block| {
+        if block.header.height.0 < 100 {
+            *block = whole[block.header.height.0 as usize - 1].clone();
+        }
+    });
+    assert!(read(&disk).unwrap_err().to_string().contains("block 100 does not follow"));
 }

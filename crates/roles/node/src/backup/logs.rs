@@ -62,6 +62,12 @@ pub(super) fn settle(folder: &Path, shards: u8, archived: &Anchor) -> Result<Opt
     check_whole(folder).context("`--archive-only` restores it without its logs")?;
     let disk = |node| RealDisk::inspect(&folder.join(part(node)));
     let (anchors, recalled) = read_chain(&disk(PRIMARY))?;
+    let had = anchors.range(archived.id.index..).map(|(_, anchor)| anchor.cut.shards()).max().unwrap_or(0);
+    ensure!(
+        had <= shards,
+        "its replica still had {had} workers, and it holds the logs of {shards}. Back up a replica that is running, or give \
+         `--archive-only` to drop what was not archived yet"
+    );
     let (mut held, mut pruned) = (BTreeMap::new(), 0);
     for worker in workers {
         let (its_pruned, its_held) = tidewater_worker::held_batches(&disk(worker))?;
