@@ -352,7 +352,8 @@ impl Archivist {
         (history.kept_from, history.index_written) =
             (self.reader.index_needs_from, self.reader.index_written);
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
-        let may_add = !self.space.is_low && !is_reclaiming;
+        history.stored.lacks_room = !self.space.has_spare_room();
+        let may_add = !self.space.is_low && !is_reclaiming && !history.awaits_spans(height.number());
         let again_us = self.repairs.poll(history, &self.snapshots, height, headroom, may_add, context);
         if headroom != Headroom::Full || self.space.is_low || self.conditions.needs_snapshot.is_some() {
             return Ok(again_us);

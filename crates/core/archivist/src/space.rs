@@ -102,6 +102,10 @@ impl SpaceWatch {
             .store(free_bytes.saturating_sub(reserve_bytes).saturating_sub(reserve_bytes / 4), Relaxed);
     }
 
+    pub(crate) fn has_spare_room(&self) -> bool {
+        self.spare_bytes.load(Relaxed) > 0
+    }
+
     /// Makes `scratch` refuse what would come near the reserve.
     pub(crate) fn guard(&self, scratch: Box<dyn Scratch>) -> Box<dyn Scratch> {
         Box::new(Guarded(scratch, self.spare_bytes.clone()))

@@ -32,5 +32,5 @@ mod volumes;
 pub use batch::Batch;
 pub use events::{Event, Placed, events};
 pub use index::{Blocks, Index};
-pub use spans::{Stored, index_span};
+pub use spans::{Stored, holes_in_spans, index_span};
 pub use store::{BULKY_BELOW, Entries, LIST_BYTES, Memory, Store, StoreKey};

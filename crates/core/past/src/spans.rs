@@ -91,6 +91,9 @@ impl Index {
         if only_here.is_empty()
             && (self.last() < mark.number() || ranges(&self.progress.holes) != ranges(&theirs.holes))
         {
+            if !self.progress.holes.is_empty() {
+                reading.clear_cache();
+            }
             self.start_over()?;
             self.lists.store.begin(end);
             self.resume(theirs)?;
@@ -121,6 +124,12 @@ fn progress_at(reading: &Reading, mark: Mark) -> io::Result<Progress> {
     let mut reading = reading.clone();
     reading.mark = mark;
     Index::of_spans(&reading).map(|index| index.progress)
+}
+
+/// The numbers of the blocks that were gone when the spans were made.
+pub fn holes_in_spans(reading: &Reading) -> io::Result<Vec<Range<u64>>> {
+    let progress: Progress = progress_in(|keys| reading.scan(reading.mark, keys))?.ok_or(Unread)?;
+    Ok(progress.holes.into_iter().map(|(start, end)| start..end).collect())
 }
 
 /// Makes the index of the span that follows those of `reading`, from its `blocks`. One that is `None` is gone for good.

@@ -118,9 +118,10 @@ fn problems(now: &Sample) -> Vec<(NodeName, String)> {
     silent.chain(waiting).chain(fetching).collect()
 }
 
-/// Where replicas discard, an archive may be unable to fetch what another disk still holds.
+/// Where blocks leave the replicas' disks, an archive may be unable to fetch what another disk still holds.
 fn short_archives(cluster: &ClusterFile, now: &Sample) -> Vec<(NodeName, String)> {
-    let is_archive = |&id: &_| cluster.follower(id).archive && cluster.history.discard_beyond_mb.is_some();
+    let blocks_leave = cluster.history.discard_beyond_mb.is_some() || cluster.store.is_some();
+    let is_archive = |&id: &_| cluster.follower(id).archive && blocks_leave;
     let problem = |id| {
         let node = NodeId::Follower(id);
         let oldest = now.gauge(node, "archive_whole_from_block")? as u64;

@@ -62,6 +62,12 @@ impl Cache {
         }
     }
 
+    pub(super) fn clear(&self) {
+        let mut held = self.held();
+        held.bytes = 0;
+        held.extents.clear();
+    }
+
     pub(super) fn forget(&self, extent: &Extent) {
         let mut held = self.held();
         held.bytes -= held.extents.remove(extent).map_or(0, |(_, bytes)| bytes);

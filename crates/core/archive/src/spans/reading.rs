@@ -70,6 +70,11 @@ impl Reading {
         Self { tags: tags.into(), ..self }
     }
 
+    /// Spans have been made again with other content, so no later reader may go by the cache.
+    pub fn clear_cache(&self) {
+        self.cache.clear();
+    }
+
     pub fn wants_more(&self) -> bool {
         !self.state().wanted.is_empty()
     }
@@ -157,6 +162,16 @@ impl Reading {
         })
     }
 
+    /// A copy of a lost manifest may have replaced one that begins earlier.
+    fn manifest_of(&self, span: Span) -> io::Result<Arc<Manifest>> {
+        let manifest = self.manifest(0, span.until)?;
+        if manifest.span.numbers() != span.numbers() {
+            self.note_failure(span.until, &span.until.manifest_name(0), &invalid("it begins elsewhere"));
+            return Err(Unread.into());
+        }
+        Ok(manifest)
+    }
+
     /// From the roots down, takes the first branch that `is_reached`, if any is.
     pub fn first_span(&self, is_reached: impl Fn(&Span) -> bool) -> io::Result<Option<Span>> {
         let mut above = self.manifest(0, self.mark)?;
@@ -171,7 +186,7 @@ impl Reading {
     /// The span of this block's number or this time, which must lie before the mark.
     pub fn span_at(&self, kind: Kind, point: u64) -> io::Result<Arc<Manifest>> {
         let span = self.first_span(|span| point < span.until.end(kind))?.ok_or(Unread)?;
-        let manifest = self.manifest(0, span.until)?;
+        let manifest = self.manifest_of(span)?;
         if manifest.span.range(kind).contains(&point) { Ok(manifest) } else { Err(Unread.into()) }
     }
 
@@ -240,7 +255,7 @@ impl Reading {
             Ok(branches.map(|(_, &branch)| branch).collect())
         };
         Box::new(branches.into_iter().flat_map(move |branch| match branch.level {
-            0 => Box::new(iter::once(Ok(branch))),
+            0 => Box::new(iter::once(self.manifest_of(branch).map(|_| branch))),
             _ => then(with_list(branch), |branches| self.below(branches, list, start..end)),
         }))
     }

@@ -172,6 +172,7 @@ impl Archivist {
                 if let Repair::Have(names) = &reply
                     && let Some(mark) = names.last().and_then(|(name, _)| Mark::parse(name))
                     && mark.height <= self.newest.height
+                    && mark.number() > self.history.stored.lost_until
                 {
                     self.history.adopt_mark(mark);
                 }

@@ -90,6 +90,11 @@ impl Forks {
         self.tags.iter().copied().find(|it| it.epoch == epoch).unwrap_or(EpochTag { epoch, tag: 0 })
     }
 
+    /// Whether the ends of this chain's epochs leave room for a block of that height.
+    pub(crate) fn leads_through(&self, height: Height) -> bool {
+        self.epoch_ends.iter().all(|end| (height.epoch() <= end.epoch()) == (height.number() <= end.number()))
+    }
+
     /// Whether a sound file shows by itself that what it says of the blocks up to the number `last` is not of this chain.
     pub(crate) fn disowns(&self, piece: Piece, file: &[u8], last: u64) -> bool {
         if self.tags.is_empty() {
@@ -101,11 +106,13 @@ impl Forks {
         alone.history_at(piece.kind, if is_fates { piece.start } else { last }).is_ok_and(|history| {
             let is_later =
                 self.epoch_ends.iter().any(|end| end.epoch() < history.epoch && last <= end.number());
-            let is_undone =
-                self.epoch_ends.iter().any(|end| history.epoch <= end.epoch() && end.number() < last);
             let is_rivals = history.has_rival_in(&self.tags);
             // Whoever went on after `last` changed no fate that was settled by then.
-            if is_fates { is_rivals && !is_later } else { is_rivals || is_later || is_undone }
+            if is_fates {
+                is_rivals && !is_later
+            } else {
+                is_rivals || !self.leads_through(Height(last).in_epoch(history.epoch))
+            }
         })
     }
 }

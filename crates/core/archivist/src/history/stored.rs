@@ -6,9 +6,11 @@ use tidewater_archive::spans::{Cache, Mark, Reading};
 use tidewater_archive::{Kind, Piece, Ranges};
 use tidewater_past::Stored;
 use tidewater_types::Height;
+use tidewater_types::key::shift;
 
 use super::History;
 use crate::epochs::Forks;
+use crate::spans::SETTLED_MS;
 
 /// Spans that are further behind are still being made of an archive from before there were any.
 const MOST_SPANS_BEHIND: u64 = 2;
@@ -29,6 +31,10 @@ pub struct StoredPast {
     pub archive_from: Option<u64>,
     /// Whether peers read spans that this node does not.
     pub is_elsewhere: bool,
+    /// The number of the newest mark whose span the store has lost. Peers may still name it.
+    pub lost_until: u64,
+    /// Whether fetching more would leave the disk nearly full.
+    pub lacks_room: bool,
     /// The marks in the data folder.
     pub(super) files: Vec<Mark>,
 }
@@ -58,13 +64,47 @@ impl History {
         if self.stored.cache.is_none() {
             self.stored.is_elsewhere = true;
         } else if mark.number() > self.stored.mark.number() {
-            self.stored.mark = mark;
-            self.background.put(&mark.name(), Box::new(|_| Ok(())));
-            for old in std::mem::replace(&mut self.stored.files, vec![mark]).iter().filter(|&&it| it != mark)
-            {
-                self.background.remove(&old.name());
-            }
+            self.set_mark(mark);
         }
+    }
+
+    /// The store has lost the spans after `mark`.
+    pub fn go_back_to(&mut self, mark: Mark) {
+        let stored = &mut self.stored;
+        tracing::warn!(from = %stored.mark.height, to = %mark.height, "the store has lost its newest spans");
+        (stored.lost_until, stored.checked) =
+            (stored.lost_until.max(stored.mark.number()), stored.checked.min(mark));
+        (stored.suspect, stored.wanted) = (None, Vec::new());
+        self.set_mark(mark);
+        self.note_loss();
+    }
+
+    fn set_mark(&mut self, mark: Mark) {
+        self.stored.mark = mark;
+        self.background.put(&mark.name(), Box::new(|_| Ok(())));
+        for old in std::mem::replace(&mut self.stored.files, vec![mark]).iter().filter(|&&it| it != mark) {
+            self.background.remove(&old.name());
+        }
+    }
+
+    /// Spans are made oldest first, and only they free the room for more.
+    pub fn wants_oldest_first(&self) -> bool {
+        self.stored.cache.is_some() && self.limit_bytes.is_none()
+    }
+
+    /// Whether it has no room to fetch more just now, and has the blocks of the next spans, which will make some.
+    pub fn awaits_spans(&self, newest: u64) -> bool {
+        let Some((_, span_blocks)) = self.stored.cache.as_ref().filter(|_| self.stored.lacks_room) else {
+            return false;
+        };
+        let (gaps, mark) = (self.gaps(newest), self.stored.mark);
+        let oldest = |kind| gaps.iter().rfind(|gap| gap.kind == kind).map(|gap| gap.start);
+        let last = mark.number() + 2 * span_blocks;
+        let lacks_fates =
+            |from| self.archived_header(last).is_none_or(|it| from % shift(1) + SETTLED_MS < it.time);
+        oldest(Kind::Input) > Some(last)
+            && oldest(Kind::Records) > Some(last)
+            && !oldest(Kind::Fates).is_some_and(lacks_fates)
     }
 
     /// Forgets a mark that the epoch which begins at `first` has undone.
@@ -109,9 +149,14 @@ impl History {
     }
 
     /// Removes the pieces that lie within what is `confirmed` to be in the store. It keeps the blocks after the number
-    /// `restart`, and all while a gap may need a replay.
+    /// `restart`, and all while a gap may need a replay. No replay gets past a gap in the input, whose filling may need the room.
     pub fn release(&mut self, confirmed: &[Ranges; 3], restart: u64, newest: u64) {
-        if self.gaps(newest).iter().any(|gap| !self.denied.contains(gap)) {
+        if self
+            .gaps(newest)
+            .iter()
+            .find(|gap| !self.denied.contains(gap))
+            .is_some_and(|it| it.kind != Kind::Input)
+        {
             return;
         }
         // Records rest on their input.

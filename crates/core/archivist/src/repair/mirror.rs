@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Kind, Piece, Store, attempt_prefix};
+use tidewater_archive::{Archive, Kind, Piece, Ranges, Store, attempt_prefix};
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::{Epoch, Lineage};
 use tidewater_types::machine::Status;
@@ -39,9 +39,12 @@ pub struct Mirror {
     wanted: Option<Piece>,
     /// What no peer had in the last round.
     gaps: Vec<Piece>,
+    /// What they were when the store was last listed for them. Peers may have left them to it since any earlier listing.
+    listed_for: Vec<Piece>,
     /// Once this epoch's folder has nothing more to give.
     sought: Option<Sought>,
     fetched: Option<(Piece, Vec<u8>)>,
+    must_list: bool,
     must_confirm: bool,
     /// `None` before the first turn has ended.
     is_reachable: Option<bool>,
@@ -64,6 +67,8 @@ impl Mirror {
             turn_us: 0,
             wanted: None,
             gaps: Vec::new(),
+            listed_for: Vec::new(),
+            must_list: false,
             sought: None,
             fetched: None,
             must_confirm: false,
@@ -92,6 +97,10 @@ impl Mirror {
         self.sought = may_inherit.then(|| Sought::new(gaps, local));
         self.sought.take_if(|sought| self.remote.ended.sought_in_vain.as_ref() == Some(sought));
         let may_have = self.wanted.is_some() || self.sought.is_some() || !is_listed;
+        if !may_have && !gaps.is_empty() && self.listed_for != gaps {
+            (self.listed_for, self.must_list) = (gaps.to_vec(), true);
+        }
+        let may_have = may_have || self.must_list;
         if may_have && self.is_reachable == Some(true) {
             self.turn_us = 0;
         }
@@ -101,6 +110,11 @@ impl Mirror {
     /// This history's epoch and attempt, once its blocks have been compared with those there.
     pub fn folder(&self) -> Option<(Epoch, u32)> {
         self.remote.is_ours.then_some((self.remote.epoch, self.remote.attempt))
+    }
+
+    /// What this history's folder was last seen to hold.
+    pub fn held(&self) -> [Ranges; 3] {
+        Kind::ALL.map(|kind| self.remote.catalog.held(kind).clone())
     }
 
     pub(super) fn is_down(&self) -> bool {
@@ -170,6 +184,9 @@ impl Mirror {
             wait_us: self.wait_us,
             now_us,
         };
+        if std::mem::take(&mut self.must_list) {
+            self.remote.listed_us = None;
+        }
         let since_us = std::mem::take(&mut self.remote.since_us);
         let mut remote = self.remote.clone();
         remote.since_us = since_us;

@@ -31,7 +31,7 @@ pub use self::kept::KeptSnapshots;
 pub use self::mirror::Mirror;
 use self::peers::Peers;
 pub use self::peers::offer;
-use self::rebuild::Rebuild;
+pub use self::rebuild::Rebuild;
 pub use self::remote::longest_piece;
 pub use self::streams::{check_snapshot, put_snapshot};
 use crate::history::{History, Run};
@@ -192,6 +192,7 @@ impl Repairs {
         if scope != self.scope || !self.in_round && context.now_us >= self.round_us {
             (self.scope, self.in_round) = (scope, true);
             self.round_fates_end = history.held(Kind::Fates).last().map_or(0, |last| last.end);
+            self.peers.wants_oldest_first = history.wants_oldest_first();
             self.peers.start_round(context.links);
         }
         let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;

@@ -1,7 +1,7 @@
 //! Fetches the pieces that this node lacks from other executors and followers, one peer at a time.
 
 use tidewater_archive::spans::Mark;
-use tidewater_archive::{Catalog, Piece};
+use tidewater_archive::{Catalog, Kind, Piece};
 use tidewater_types::machine::{Context, Links};
 use tidewater_types::peer::{Repair, ToExecutor};
 use tidewater_types::{Micros, NodeId, QUORUM};
@@ -10,6 +10,8 @@ use crate::transfer::{Arrival, Downloaded, Transfer};
 
 /// Of each kind in a request, and in all in its answer.
 pub const MOST_NAMES: usize = 64;
+/// Among the names of a request. Release 0.4.0 passes over it.
+const OLDEST_FIRST: &str = "oldest-first";
 /// A server reads at low priority, and takes its readers in turn.
 const PATIENCE_US: Micros = 3_000_000;
 
@@ -32,14 +34,24 @@ pub struct Peers {
     /// How many gaps of each kind this peer has denied, and whether there are more to ask for.
     denied: usize,
     has_more_gaps: bool,
+    pub wants_oldest_first: bool,
 }
 
 /// What a node that holds `catalog` answers to [`Repair::Need`]. It also names its mark.
 pub fn offer(catalog: &Catalog, mark: Mark, needed: &[String]) -> Repair {
     let gaps = needed.iter().filter_map(|name| Piece::parse(name));
-    let pieces = gaps.flat_map(|gap| catalog.reaching_into(gap).rev()).take(MOST_NAMES);
+    let mut pieces = Vec::new();
+    if needed.iter().any(|name| name == OLDEST_FIRST) {
+        // A span needs all kinds, so the asker gets a little of each, and asks again.
+        for kind in Kind::IN_ORDER_OF_WRITING {
+            let of_kind = gaps.clone().rev().filter(|gap| gap.kind == kind);
+            pieces.extend(of_kind.flat_map(|gap| catalog.reaching_into(gap)).take(1));
+        }
+    } else {
+        pieces.extend(gaps.flat_map(|gap| catalog.reaching_into(gap).rev()).take(MOST_NAMES));
+    }
     let mark = (mark != Mark::default()).then(|| (mark.name(), 0));
-    Repair::Have(pieces.map(|(piece, bytes)| (piece.name(), bytes)).chain(mark).collect())
+    Repair::Have(pieces.into_iter().map(|(piece, bytes)| (piece.name(), bytes)).chain(mark).collect())
 }
 
 impl Peers {
@@ -55,6 +67,7 @@ impl Peers {
             offered: Vec::new(),
             denied: 0,
             has_more_gaps: false,
+            wants_oldest_first: false,
         }
     }
 
@@ -191,9 +204,9 @@ impl Peers {
             let kinds = gaps.chunk_by(|a, b| a.kind == b.kind);
             self.has_more_gaps = kinds.clone().any(|gaps| gaps.len() > self.denied + MOST_NAMES);
             let of_kinds = kinds.flat_map(|gaps| gaps.iter().skip(self.denied).take(MOST_NAMES));
-            context
-                .out
-                .send(peer, ToExecutor::Repair(Repair::Need(of_kinds.map(|gap| gap.name()).collect())));
+            let names =
+                of_kinds.map(|gap| gap.name()).chain(self.wants_oldest_first.then(|| OLDEST_FIRST.into()));
+            context.out.send(peer, ToExecutor::Repair(Repair::Need(names.collect())));
             self.asked_us = Some(context.now_us);
         }
     }

@@ -26,6 +26,7 @@ impl Turn {
         let before = before.transpose()?.unwrap_or_default();
         let mut span = Span { level: 0, after: before.span.until, until, time: 0 };
         Kind::ALL.into_iter().try_for_each(|kind| sources.list(Piece::new(kind, span.range(kind))))?;
+        sources.fates_end = until.fates_end;
         let mut walk = Walk { sources, span, open: Open::default(), pieces: Vec::new(), last: None };
         walk.take_fates()?;
 

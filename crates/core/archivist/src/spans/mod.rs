@@ -7,9 +7,15 @@
 //! 3. Every node **reads back** the part of it that is on its own disk, and only then removes that. If any is damaged, it makes
 //!    the span again. So does a node whose reader finds damage.
 //!
+//! If the store loses the newest spans, a node goes back to the last that is left. It then misses the later blocks again, and fetches
+//! them. What nobody has is gone, until it turns up in the store.
+//!
 //! An archive of an earlier release goes the same way from its first block, and a kill loses one span's work at most.
 
+mod losses;
 mod making;
+mod mending;
+mod remaking;
 mod sources;
 mod spill;
 mod turn;
@@ -22,6 +28,7 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::Status;
 use tidewater_types::{Height, Micros};
 
+pub use self::turn::SETTLED_MS;
 use self::turn::{Outcome, Turn};
 use crate::history::History;
 use crate::repair::Mirror;
@@ -51,6 +58,7 @@ pub struct Keeper {
     has_failed: bool,
     /// The span that waits for a peer's pieces, and when to look whether another node has mended it.
     unmended: Option<(Mark, Micros)>,
+    again_from: Option<u64>,
     made_total: u64,
 }
 
@@ -77,6 +85,7 @@ impl Keeper {
             warn_us: 0,
             has_failed: false,
             unmended: None,
+            again_from: None,
             made_total: 0,
         }
     }
@@ -113,7 +122,12 @@ impl Keeper {
         history.stored.suspect = history.stored.suspect.or(overdue.map(|(span, _)| span));
         let next_end = (mark.number() + 1).next_multiple_of(self.span_blocks);
         let has_unread = unread.iter().any(|ranges| !ranges.is_empty());
-        if !has_unread && next_end > newest.number() && history.stored.suspect.is_none() {
+        let again_from = self.again_from.take().filter(|&number| number <= mark.number());
+        if !has_unread
+            && again_from.is_none()
+            && next_end > newest.number()
+            && history.stored.suspect.is_none()
+        {
             self.turn_us = now_us + REST_US;
             return;
         }
@@ -136,6 +150,10 @@ impl Keeper {
             checked: history.stored.checked,
             suspect: history.stored.suspect.take().into(),
             failed_deletes: 0.into(),
+            lacked: None.into(),
+            again_from,
+            lost_until: history.stored.lost_until,
+            stored: if history.stored.lacks_room { mirror.held() } else { Default::default() },
         };
         (self.turn, self.turn_us) = (Some(Pending::start(&mut *self.queue, move || turn.run())), now_us);
     }
@@ -170,6 +188,11 @@ impl Keeper {
             history.stored.checked = history.stored.checked.max(checked.until);
             self.examined.iter_mut().zip(checked.examined).for_each(|(all, new)| all.extend(new));
             self.confirmed.iter_mut().zip(checked.confirmed).for_each(|(all, new)| all.extend(new));
+        }
+        self.again_from = outcome.again_from;
+        if let Some(mark) = outcome.back_to {
+            history.go_back_to(mark);
+            (self.examined, self.confirmed, self.unmended) = Default::default();
         }
         // Each is then read back when it comes, which mends the span.
         for piece in outcome.wanted {

@@ -1,13 +1,15 @@
 //! Finds the store's pieces for a span, and uploads those that it lacks.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::io;
 
-use tidewater_archive::spans::StoredPiece;
-use tidewater_archive::{Archive, Kind, Piece, Ranges, Store, attempt_prefix, check};
+use tidewater_archive::spans::{Manifest, Span, StoredPiece};
+use tidewater_archive::{Archive, Catalog, Kind, Piece, Ranges, Store, attempt_prefix, check};
 use tidewater_types::Epoch;
 use tidewater_types::block::BlockHeader;
 
+use super::remaking::remake;
 use super::turn::{Turn, if_sound};
 use crate::epochs::all_stored;
 use crate::repair::{ABANDONED, Attempt, OwnChain, header_in, is_off_chain, longest_piece};
@@ -21,12 +23,38 @@ pub struct Sources<'a> {
     everything: Option<Archive>,
     /// What may be left out if the store lacks it too.
     gone: [Ranges; 3],
+    /// The ends of what a replay has been tried for.
+    replayed: BTreeSet<Piece>,
+    /// No replay goes on for later fates.
+    pub fates_end: u64,
 }
 
 impl<'a> Sources<'a> {
     /// `None` until this node knows its folder.
     pub fn new(turn: &'a Turn, known: Vec<StoredPiece>, gone: [Ranges; 3]) -> Option<Self> {
-        turn.folder.map(|(epoch, attempt)| Self { turn, epoch, attempt, known, everything: None, gone })
+        turn.folder.map(|(epoch, attempt)| Self {
+            turn,
+            epoch,
+            attempt,
+            known,
+            everything: None,
+            gone,
+            replayed: BTreeSet::new(),
+            fates_end: turn.mark.fates_end,
+        })
+    }
+
+    /// For making `span` again. What its `manifest` lacks may stay gone.
+    pub fn of(turn: &'a Turn, manifest: &Manifest, span: Span) -> Option<Self> {
+        let mut sources = Self::new(turn, manifest.pieces.clone(), Default::default())?;
+        let lacking = |kind| sources.listed(kind).gaps(&span.range(kind)).collect();
+        sources.gone = Kind::ALL.map(lacking);
+        Some(sources)
+    }
+
+    /// What the pieces that it knows of hold.
+    pub fn listed(&self, kind: Kind) -> Ranges {
+        self.known.iter().filter(|it| it.piece.kind == kind).map(|it| it.piece.range()).collect()
     }
 
     /// Learns which pieces this history's folder has of `range`.
@@ -74,7 +102,7 @@ impl<'a> Sources<'a> {
         copies.sort_by_key(|it| Reverse(it.piece.end));
         // No hash says whose history a piece of fates is of, so only a node's own is beyond doubt.
         let own_fates = own.filter(|_| kind == Kind::Fates);
-        let is_only_there = own.is_none() && !copies.is_empty();
+        let bad_end = copies.first().map(|it| it.piece.end);
         for stored in copies.into_iter().filter(|it| own_fates.is_none_or(|own| own == it.piece)) {
             let Some(file) = if_sound(turn.piece(stored, last))? else {
                 self.take_away(stored)?;
@@ -84,26 +112,69 @@ impl<'a> Sources<'a> {
                 return Ok(Some((stored, file)));
             }
         }
-        // After a fork, another of this history's folders may have it.
-        if is_only_there
-            && (self.epoch == Epoch(0) || self.everything()?.catalog.covering(kind, point).is_none())
-        {
-            let cause = format!("the store's only {} piece that holds {point} is damaged", kind.name());
-            return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
+        if let Some(own) = own {
+            return self.upload(own, read(&turn.local, own)?, last).map(Some);
         }
-        let source = if own.is_some() { &turn.local } else { self.everything()? };
-        let Some(piece) = source.catalog.covering(kind, point) else {
-            let lack =
-                || io::Error::other(format!("no {} piece holds {point}, here or in the store", kind.name()));
-            return if self.gone[kind as usize].contains(&point) { Ok(None) } else { Err(lack()) };
-        };
-        let file = read(source, piece)?;
+        // Another of this history's folders may have it.
+        let everything = self.everything()?.clone();
+        let other = everything.catalog.covering(kind, point);
+        if let Some(piece) = other
+            && let Some(taken) =
+                if_sound(read(&everything, piece).and_then(|file| self.upload(piece, file, last)))?
+        {
+            return Ok(Some(taken));
+        }
+        let bad_end = bad_end.or(other.map(|it| it.end));
+        let is_gone = bad_end.is_none() && self.gone[kind as usize].contains(&point);
+        let next = everything.catalog.held(kind).overlapping(point..u64::MAX).next().map(|run| run.start);
+        let end = bad_end.unwrap_or(next.unwrap_or(u64::MAX).min(if kind == Kind::Fates {
+            self.fates_end
+        } else {
+            last + 1
+        }));
+        let may_replay = kind == Kind::Fates || everything.catalog.held(Kind::Input).contains(&point);
+        let (mut taken, mut made) = (None, Catalog::default());
+        if may_replay && self.replayed.insert(Piece { kind, start: 0, end }) {
+            remake(
+                &everything,
+                Piece::new(kind, other.map_or(point, |bad| bad.start)..end),
+                |piece, file| {
+                    made.insert(piece, 0);
+                    let uploaded = self.upload(piece, file, last)?;
+                    taken = piece.range().contains(&point).then_some(uploaded).or(taken.take());
+                    Ok(())
+                },
+            )?;
+            if let Some(bad) = other.filter(|bad| made.covers(*bad) && !made.contains(*bad)) {
+                // Readers of the folder could still come upon it.
+                self.chain().check_name(&self.own_folder(), bad)?;
+                let has_failed = self.own_folder().delete(self.epoch, &bad.name()).is_err();
+                turn.failed_deletes.update(|count| count + u64::from(has_failed));
+            }
+        }
+        if taken.is_none() && !is_gone && point < end {
+            turn.lacked.set(Some(Piece::new(kind, point..end)));
+        }
+        match (taken, bad_end) {
+            (None, Some(_)) => {
+                let cause = format!("the store's only {} piece that holds {point} is damaged", kind.name());
+                Err(io::Error::new(io::ErrorKind::InvalidData, cause))
+            }
+            (None, None) if !is_gone => {
+                let cause = format!("no {} piece holds {point}, here or in the store", kind.name());
+                Err(io::Error::new(io::ErrorKind::NotFound, cause))
+            }
+            (taken, _) => Ok(taken),
+        }
+    }
+
+    fn upload(&mut self, piece: Piece, file: Vec<u8>, last: u64) -> io::Result<(StoredPiece, Vec<u8>)> {
         let stored = self.stored(piece, file.len() as u64);
-        turn.check(stored, &file, last)?;
+        self.turn.check(stored, &file, last)?;
         self.chain().check_name(&self.own_folder(), piece)?;
-        turn.put(stored.epoch, &stored.name(), &file)?;
+        self.turn.put(stored.epoch, &stored.name(), &file)?;
         self.known.push(stored);
-        Ok(Some((stored, file)))
+        Ok((stored, file))
     }
 
     /// Puts a bad copy out of the sight of those who read the folder, if this node can replace all of it.

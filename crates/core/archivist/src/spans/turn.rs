@@ -16,7 +16,7 @@ use crate::repair::{Attempt, Intruded, check_snapshot, is_off_chain, put_snapsho
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
 /// Under all rules since the first, a block retires the keys that are this much older.
-const SETTLED_MS: u64 = KEY_LIFETIME_MS + 3_000;
+pub const SETTLED_MS: u64 = KEY_LIFETIME_MS + 3_000;
 
 /// At most, so that short spans also mean a short replay in a restore.
 const SPANS_PER_SNAPSHOT: u64 = 8;
@@ -45,6 +45,14 @@ pub struct Turn {
     /// The end of a span in which damage was met.
     pub suspect: Cell<Option<Mark>>,
     pub failed_deletes: Cell<u64>,
+    /// What was last needed, and found nowhere.
+    pub lacked: Cell<Option<Piece>>,
+    /// See [`Outcome::again_from`].
+    pub again_from: Option<u64>,
+    /// The number of the newest mark whose span the store has lost.
+    pub lost_until: u64,
+    /// What the store is known to hold, if this node has no room to fetch it.
+    pub stored: [Ranges; 3],
 }
 
 #[derive(Default)]
@@ -52,6 +60,10 @@ pub struct Outcome {
     /// With whether this node made it.
     pub next: Option<(Mark, bool)>,
     pub checked: Option<Checked>,
+    /// The store has lost the spans after this one.
+    pub back_to: Option<Mark>,
+    /// Blocks have turned up, so the spans from this number on are to be made again.
+    pub again_from: Option<u64>,
     pub mended: u64,
     /// The last span that was suspected, and what is needed from peers to mend it.
     pub looked_at: Option<Mark>,
@@ -100,9 +112,16 @@ impl Turn {
                 None if self.may_make => self.make_next(),
                 found => Ok(found.zip(Some(false))),
             });
+        let again_from = match (self.again_from, &next) {
+            (Some(number), _) => self.make_again(number),
+            (None, &Ok(Some((made, true)))) => self.turned_up(made),
+            (None, _) => Ok(None),
+        };
+        let again = again_from.map(|it| outcome.again_from = it);
         let checked = self.read_next_back();
         let mended = self.mend_all(&mut outcome);
-        let results = [next.map(|it| outcome.next = it), checked.map(|it| outcome.checked = it), mended];
+        let results =
+            [again, next.map(|it| outcome.next = it), checked.map(|it| outcome.checked = it), mended];
         outcome.intruded =
             self.folder.filter(|_| results.iter().any(|it| it.as_ref().is_err_and(Intruded::is)));
         outcome.failed_deletes = self.failed_deletes.get();
@@ -125,8 +144,11 @@ impl Turn {
     }
 
     pub fn manifest(&self, level: u8, end: Mark) -> io::Result<Manifest> {
-        let name = end.manifest_name(level);
-        Manifest::decode(&name, &self.get(&name)?)
+        self.manifest_named(&end.manifest_name(level))
+    }
+
+    pub fn manifest_named(&self, name: &str) -> io::Result<Manifest> {
+        Manifest::decode(name, &self.get(name)?)
     }
 
     /// Has that span mended if `read` failed for damage.
@@ -207,7 +229,8 @@ impl Turn {
     /// A span whose last block is gone runs on to the next end.
     fn make_next(&self) -> io::Result<Option<(Mark, bool)>> {
         let is_ready = |kind: Kind, end: u64| {
-            let known = self.local.catalog.held(kind) | &self.gone[kind as usize];
+            let known =
+                &(self.local.catalog.held(kind) | &self.gone[kind as usize]) | &self.stored[kind as usize];
             known.gaps(&(self.mark.end(kind)..end)).next().is_none()
         };
         let gone = Kind::ALL.map(|kind| match (self.archive_from, &self.gone[kind as usize]) {
@@ -219,6 +242,12 @@ impl Turn {
         for end in
             self.ends().take_while(|end| is_ready(Kind::Input, end + 1) && is_ready(Kind::Records, end + 1))
         {
+            // A peer that is still at a lost span would take this one for it, and not know what it lacks.
+            if end <= self.lost_until
+                && self.gone[Kind::Input as usize].overlaps(&(self.mark.number() + 1..end + 1))
+            {
+                continue;
+            }
             let Some(last) = sources.header(end)? else { continue };
             let until = Mark::new(&last, self.fates_end(last).max(self.mark.fates_end));
             if let Some(found) = self.made_by_another(&last)? {
@@ -236,7 +265,7 @@ impl Turn {
         Ok(None)
     }
 
-    fn fates_end(&self, last: BlockHeader) -> u64 {
+    pub fn fates_end(&self, last: BlockHeader) -> u64 {
         let newest = self.local.catalog.held(Kind::Fates).last().map_or(0, |times| times.end);
         // Each later epoch may have set the clock back once more.
         let later_epochs = self.newest.epoch().0 - last.height.epoch().0;
@@ -261,7 +290,7 @@ impl Turn {
         Ok(Some(Checked { until, examined, confirmed }))
     }
 
-    fn read_back(&self, manifest: &Manifest, ranges: &[Ranges; 3], with_index: bool) -> io::Result<()> {
+    pub fn read_back(&self, manifest: &Manifest, ranges: &[Ranges; 3], with_index: bool) -> io::Result<()> {
         let until = manifest.span.until;
         for &stored in &manifest.pieces {
             if ranges[stored.piece.kind as usize].overlaps(&stored.piece.range()) {
@@ -318,65 +347,5 @@ impl Turn {
             }
         }
         Ok(())
-    }
-
-    /// A span is made from those before it, which may need mending first.
-    fn mend_all(&self, outcome: &mut Outcome) -> io::Result<()> {
-        let mut spans = Vec::from_iter(self.suspect.take());
-        while let Some(span) = spans.pop() {
-            outcome.looked_at = Some(span);
-            match (self.mend(span, &mut outcome.wanted), self.suspect.take()) {
-                (Err(_), Some(earlier)) if earlier.height < span.height => spans.extend([span, earlier]),
-                (Ok(false), _) => break,
-                (result, _) => outcome.mended += u64::from(result?),
-            }
-        }
-        Ok(())
-    }
-
-    /// Makes a span again if any of it is damaged or gone, and says whether it did. It adds to `wanted` the pieces of which
-    /// neither this node nor the store has a sound copy.
-    fn mend(&self, until: Mark, wanted: &mut Vec<Piece>) -> io::Result<bool> {
-        let manifest = if_sound(self.manifest(0, until))?;
-        let known = manifest.as_ref().map(|it| it.pieces.clone()).unwrap_or_default();
-        let gone = manifest.as_ref().map(|it| Kind::ALL.map(|kind| lacking(it, kind))).unwrap_or_default();
-        let Some(mut sources) = Sources::new(self, known, gone) else { return Ok(false) };
-        if let Some(manifest) = &manifest {
-            let mut is_sound = if_sound(self.read_back(manifest, &Default::default(), true))?.is_some();
-            for &stored @ StoredPiece { piece, .. } in &manifest.pieces {
-                if if_sound(self.piece(stored, until.number()))?.is_none() {
-                    is_sound = false;
-                    sources.list(piece)?;
-                    let first = piece.start.max(manifest.span.range(piece.kind).start);
-                    wanted.extend(
-                        if_sound(sources.take(piece.kind, first, until.number()))?.is_none().then_some(piece),
-                    );
-                }
-            }
-            if is_sound {
-                return Ok(false);
-            } else if let Some(piece) = wanted.first() {
-                return Err(io::Error::other(format!(
-                    "the store's {piece} is damaged or gone, so peers are asked for it"
-                )));
-            }
-        }
-        let after = manifest.map_or_else(|| self.start_of(until, &mut sources), |it| Ok(it.span.after))?;
-        self.publish(&self.make(sources, after, until)?)?;
-        tracing::warn!(last = %until.height, "made a span of the store again, since some of it was damaged or gone");
-        Ok(true)
-    }
-
-    /// Of a span whose manifest is lost. If those that name it are lost too, it goes by today's length.
-    fn start_of(&self, until: Mark, sources: &mut Sources) -> io::Result<Mark> {
-        let reading = Reading::new(self.cache.clone(), self.mark);
-        match reading.patiently(&*self.store, || reading.first_span(|it| it.until.height >= until.height)) {
-            Ok(Some(span)) => return Ok(span.after),
-            Err(error) if reading.damaged().is_none() => return Err(error),
-            _ if until.number() <= self.span_blocks => return Ok(Mark::default()),
-            _ => {}
-        }
-        let last = sources.header(until.number() - self.span_blocks)?.ok_or(ErrorKind::NotFound)?;
-        Ok(Mark::new(&last, self.fates_end(last).min(until.fates_end)))
     }
 }

@@ -1,5 +1,7 @@
 //! A node whose past is in the store, beside one that keeps everything.
 
+mod losses;
+
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
