@@ -6,10 +6,11 @@ use std::sync::{Arc, Mutex};
 use tidewater_archivist::{Pending, SpaceWatch, finished};
 use tidewater_types::disk::{Disk, Space};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, ToExecutor};
+use tidewater_types::peer::{Message, ToExecutor, ToWorker};
 use tidewater_types::{Micros, NodeId, ReplicaId};
 
-/// A worker that also says whether its disk is nearly full.
+/// A worker that also says whether its disk is nearly full. Only its primary can have its log pruned, so without one it leaves the
+/// reserve alone, and fetches its peers' batches later.
 pub struct WorkerSpace<M> {
     worker: M,
     executor: NodeId,
@@ -20,24 +21,41 @@ pub struct WorkerSpace<M> {
     space: SpaceWatch,
     /// What the executor has heard on its present link.
     told: Option<bool>,
+    has_primary: bool,
 }
 
 impl<M> WorkerSpace<M> {
     pub fn new(worker: M, replica: ReplicaId, disk: Box<dyn Disk>, reserve_mb: Option<u64>) -> Self {
         let space = SpaceWatch::of_logs(reserve_mb);
         let (queue, disk) = (disk.second_queue(), Arc::new(Mutex::new(disk)));
-        Self { worker, executor: NodeId::Executor(replica), queue, disk, looking: None, space, told: None }
+        Self {
+            worker,
+            executor: NodeId::Executor(replica),
+            queue,
+            disk,
+            looking: None,
+            space,
+            told: None,
+            has_primary: false,
+        }
     }
 }
 
 impl<M: Machine> Machine for WorkerSpace<M> {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
-        self.worker.handle_message(now, from, message, out);
+        if !self.space.is_low
+            || self.has_primary
+            || !matches!(message, Message::Worker(ToWorker::Batch { .. }))
+        {
+            self.worker.handle_message(now, from, message, out);
+        }
     }
 
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
         if peer == self.executor {
             self.told = None;
+        } else if matches!(peer, NodeId::Primary(_)) {
+            self.has_primary = up;
         }
         self.worker.handle_link(now, peer, up, out);
     }

@@ -37,7 +37,9 @@ fn damaged_records_and_fates_are_made_again_from_the_stores_own_input() {
         }
     };
     let (key, height) = venue.orders[2];
-    let holds = |it: Piece| it.range().contains(&height.number()) || it.range().contains(&key.created());
+    let holds = |it: Piece| {
+        it.range().contains(&if it.kind == Kind::Fates { key.created() } else { height.number() })
+    };
     venue.damage(|name| Piece::parse(name).is_some_and(|it| it.kind != Kind::Input && holds(it)));
     venue.restart(0, in_spans());
     venue.world.run_ms(2_000);
