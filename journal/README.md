@@ -160,5 +160,6 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What the last check of 0.4.0 found, and what it did not finish | [last-check](last-check.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
 | Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
+| Tests of real processes that do not depend on luck | [tests-without-luck](tests-without-luck.md) |
 | Putting three of them back, and two blunt ambushes | [checks-put-back](checks-put-back.md) |
 | What belongs in the manual | [short-manual](short-manual.md) |
