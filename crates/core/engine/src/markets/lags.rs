@@ -15,7 +15,7 @@ use crate::limits::ORACLE_LAG_PERIOD_MS;
 struct Lag {
     period: u64,
     /// In that period, and in the last before it in which the oracle spoke.
-    least_ms: [i64; 2],
+    least_ms: [i128; 2],
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -24,7 +24,7 @@ pub(super) struct Lags(BTreeMap<SenderId, Lag>);
 impl Lags {
     pub fn note(&mut self, vote: &Vote) {
         let (period, age_ms) =
-            (vote.ran / ORACLE_LAG_PERIOD_MS, vote.ran.wrapping_sub(vote.key.created()) as i64);
+            (vote.ran / ORACLE_LAG_PERIOD_MS, i128::from(vote.ran) - i128::from(vote.key.created()));
         let lag = self.0.entry(vote.oracle).or_insert(Lag { period, least_ms: [age_ms; 2] });
         let [newer, older] = lag.least_ms;
         *lag = Lag {
@@ -40,6 +40,6 @@ impl Lags {
     /// When its key was created, by the venue's clock.
     pub fn made(&self, vote: &Vote) -> UnixMillis {
         let lag_ms = self.0.get(&vote.oracle).map_or(0, |it| it.least_ms[0].min(it.least_ms[1]));
-        vote.key.created().saturating_add_signed(lag_ms)
+        (i128::from(vote.key.created()) + lag_ms).clamp(0, u64::MAX.into()) as u64
     }
 }

@@ -30,8 +30,11 @@ pub fn agreed(
     let ran = latest(fresh.clone().map(|it| it.2).collect())?;
     let lag = |oracle| ages.get(oracle).and_then(|it| it.values().rev().take(2).min().copied()).unwrap_or(0);
     let voters = votes.iter().filter(|(oracle, it)| oracles.contains_key(oracle) && now - it.2 <= 30_000);
-    let made =
-        latest(voters.map(|(oracle, it)| (i128::from(it.1.created()) + lag(oracle)) as u64).collect())?;
+    let made = latest(
+        voters
+            .map(|(oracle, it)| (i128::from(it.1.created()) + lag(oracle)).min(u64::MAX.into()) as u64)
+            .collect(),
+    )?;
     let mut prices: Vec<i128> = fresh.map(|it| it.0).collect();
     let reached = |sign: i128| {
         let is_reached =
