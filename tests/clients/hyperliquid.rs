@@ -10,7 +10,7 @@ use tidewater_types::{GatewayId, NodeId, ReplicaId};
 use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
-use crate::python::{installed, succeeds};
+use crate::python::installed;
 use crate::support::{ALICE, Http, Venue, WebSocket, catch_up, link};
 use crate::{assert_says, eventually};
 
@@ -18,14 +18,13 @@ async fn pytest(files: &str) {
     let (mut python, venue) =
         (Command::new(installed("hyperliquid").join("bin/python")), Venue::start().await);
     python
-        .args(format!("-B -m pytest -q -p no:cacheprovider --tb short {files}").split(' '))
+        .args(format!("-B -m pytest -v -p no:cacheprovider --tb short {files}").split(' '))
+        .args(["-o", "faulthandler_timeout=300", "-o", "faulthandler_exit_on_timeout=true"])
         .current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/hyperliquid"))
         .env("TIDEWATER_DIR", venue.path())
         .env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"))
         .kill_on_drop(true);
-    tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut python))
-        .await
-        .expect("a test hangs");
+    assert!(python.status().await.unwrap().success());
 }
 
 #[tokio::test(flavor = "multi_thread")]

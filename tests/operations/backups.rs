@@ -164,11 +164,17 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
 fn a_store_with_damaged_or_lost_files_gives_a_backup_and_never_passes_for_whole() {
     let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
-    succeed(venue.folder_of(PRIMARY).path(), "backup ../../stored");
+    // Records are written after their input, so a running node's backup may lack the newest, which this test needs.
+    let (mut whole, mut last_block) = (0, None);
+    eventually("a backup with all of its records", || {
+        fs::remove_dir_all(dir.join("stored")).ok();
+        succeed(venue.folder_of(PRIMARY).path(), "backup ../../stored");
+        whole = number_after("blocks 1 to ", &succeed(&dir, "verify stored"));
+        last_block = Archive::open(Arc::new(Folder(dir.join("stored")))).unwrap().block(Height(whole)).ok();
+        last_block.is_some()
+    });
+    let last_block = last_block.unwrap();
     venue.stop(|_| true);
-    let whole = number_after("blocks 1 to ", &succeed(&dir, "verify stored"));
-    let last_block =
-        Archive::open(Arc::new(Folder(dir.join("stored")))).unwrap().block(Height(whole)).unwrap();
     let is_records = |file: &PathBuf| file.file_name().unwrap().to_str().unwrap().starts_with("records-");
     fs::write(files_in(&dir.join("stored")).into_iter().filter(is_records).min().unwrap(), "damaged")
         .unwrap();

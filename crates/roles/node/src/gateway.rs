@@ -54,7 +54,8 @@ pub(crate) fn run(
 
     let listen = |address| listen(cluster.listen_address(address, !config.private)?);
     let wake = driver.net.waker();
-    let mut sockets = Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone())?;
+    let mut sockets =
+        Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone(), options.least_outage_us)?;
     let mut drain = Drain::new(shutdown);
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
@@ -64,7 +65,7 @@ pub(crate) fn run(
     let backend = backends::Json { arrivals, closed: drain.closed.clone(), behind };
     let api_public = public.clone();
     let shown = Box::new(move || api_public.hashes());
-    acceptor::spawn(listen(&config.http)?, tls.clone(), backend)?;
+    acceptor::spawn(listen(&config.http)?, tls.clone(), backend, options.least_outage_us)?;
     let api = tidewater_api::serve(
         callers,
         options.api_connections,

@@ -49,7 +49,12 @@ pub trait Backend: Send + 'static {
     fn receive(&self, stream: TlsStream) -> io::Result<()>;
 }
 
-pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, backend: impl Backend) -> io::Result<()> {
+pub fn spawn(
+    mut listener: TcpListener,
+    tls: Arc<ServerConfig>,
+    backend: impl Backend,
+    least_outage_us: Micros,
+) -> io::Result<()> {
     let poller = Poller::new()?;
     poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
     let (handshakes, callers, waiting) = Default::default();
@@ -63,6 +68,7 @@ pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, backend: impl Ba
         waiting,
         accepted: 0,
         opened_us: mono_us(),
+        turn_timeout_us: TURN_TIMEOUT_US.max(least_outage_us),
     };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| acceptor.run()).map(drop)
 }
@@ -90,6 +96,7 @@ struct Acceptor<H> {
     accepted: usize,
     /// When the backend last kept up, or a caller could have its turn although it did not.
     opened_us: Micros,
+    turn_timeout_us: Micros,
 }
 
 impl<H: Backend> Acceptor<H> {
@@ -182,7 +189,7 @@ impl<H: Backend> Acceptor<H> {
             }
         }
         while let Some((token, _)) =
-            self.waiting.pop_front_if(|(_, at_us)| now_us >= *at_us + TURN_TIMEOUT_US)
+            self.waiting.pop_front_if(|(_, at_us)| now_us >= *at_us + self.turn_timeout_us)
         {
             self.close(token);
         }

@@ -125,13 +125,19 @@ pub struct Sockets {
 }
 
 impl Sockets {
-    pub fn open(listener: TcpListener, tls: Arc<ServerConfig>, wake: Wake) -> io::Result<Self> {
+    pub fn open(
+        listener: TcpListener,
+        tls: Arc<ServerConfig>,
+        wake: Wake,
+        least_outage_us: Micros,
+    ) -> io::Result<Self> {
         let (pressure, (door, arrivals)) =
             (Pressure::default(), crossbeam_channel::bounded(backends::MAX_ARRIVALS));
         acceptor::spawn(
             listener,
             tls,
             backends::Binary { arrivals: door, wake, behind: pressure.behind.clone() },
+            least_outage_us,
         )?;
         Ok(Self {
             arrivals,

@@ -53,7 +53,7 @@ impl Server {
         let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
         let address = listener.local_addr().unwrap();
         let tls = Arc::new(tls.unwrap());
-        let sockets = Sockets::open(listener, tls.clone(), poller.waker()).unwrap();
+        let sockets = Sockets::open(listener, tls.clone(), poller.waker(), 0).unwrap();
         Self { gateway: gateway(), sockets, poller, now: Now::default(), address, tls, trust }
     }
 
