@@ -69,13 +69,27 @@ whole venue set its data aside.
 | On the word of four replicas | A follower has three upstreams, and three that are caught up can readmit a fourth |
 | **If the speaker is caught up and hears a quorum, or on the word of four** | Chosen. The four are for a cold start, in which nobody is caught up |
 
-A node with no past still follows anybody, since one survivor must be able to force a start with three empty machines.
-
 A key that ran in the block which was open gets the new epoch in its height. Sealing that block in the old epoch first would keep
 the height, and would use it twice if the missing replicas had sealed it too. The survivors cannot tell, so the manual says it.
 
 The tag is in a piece's file, and not in its name. A name would make truth a look-up, but peers, the store, backups and
 0.3.0's files all share the names. The reasoning from hashes stays for files that have no tag.
+
+## Whom an empty replica joins
+
+At first a node with no past followed anybody, since one survivor must be able to force a start with three empty machines, and three
+that are caught up must be able to readmit a fourth. Neither is live. So it also followed three stray machines, and
+[made them four](bugs/ordering/abandoned-history-took-over.md).
+
+| option | why not |
+|---|---|
+| It follows anybody, and is no witness | No data is set aside, but it stays with the strays, and the last three wait for it |
+| It goes back to a lower epoch if it gets nowhere | Its workers would have to follow it down, and each move sets a folder aside |
+| A greeting says whether its history can take a replica in | Stray machines are the likeliest to run an old release, which says nothing |
+| **It links with each history without entering it, and listens** | Chosen. Vertices show who is caught up or forced, in any release |
+
+A visit ends with a fresh start of the process, so no link to another history outlives it. Two histories that each have three replicas
+caught up look alike, and it joins whichever it hears first. That takes strays which have not restarted since they were given up.
 
 ## The store
 

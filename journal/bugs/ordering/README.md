@@ -2,6 +2,7 @@
 
 | what went wrong | entry |
 |---|---|
+| Three stray machines and one empty replica made a trading venue set all its data aside | [abandoned-history-took-over](abandoned-history-took-over.md) |
 | Six replicas waited for a seventh that had a bad sector, and it waited for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bad-sector-stopped-each-start.md) |
 | A certificate could be that of another message with the same key | [certificate-of-a-reused-key](certificate-of-a-reused-key.md) |
@@ -14,6 +15,7 @@
 | On slow disks, a term's first anchor could be stored without its four promises | [first-anchor-lacked-its-promises](first-anchor-lacked-its-promises.md) |
 | At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](first-verdict-late-at-a-long-pace.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
+| A forced start with four intact disks undid a confirmed cancel | [forced-start-left-a-survivor-out](forced-start-left-a-survivor-out.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
 | A leader struck out two replicas that only it could not hear, and four linked ones then elected nobody | [leader-struck-whom-others-heard](leader-struck-whom-others-heard.md) |
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
@@ -22,6 +24,7 @@
 | After a partition, a cold start waited five times as long as the partition had lasted | [outage-stretched-the-timers](outage-stretched-the-timers.md) |
 | Read errors that passed made all seven replicas delete their logs | [passing-read-errors-deleted-every-log](passing-read-errors-deleted-every-log.md) |
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](restart-had-750-ms-more.md) |
+| A restart hid that a log was empty or damaged, and the venue then undid a confirmed deposit | [restart-hid-an-empty-disk](restart-hid-an-empty-disk.md) |
 | After a cold start, retries were turned away for batches that would never be committed | [retry-waited-for-a-lost-batch](retry-waited-for-a-lost-batch.md) |
 | On slow disks, syncs that nobody needed still made a few gaps longer than four | [slow-disks-still-stalled](slow-disks-still-stalled.md) |
 | Links that slowed down and delivered in lumps cost the leader its term, and blocks stopped for over 5 s | [slow-links-deposed-the-leader](slow-links-deposed-the-leader.md) |

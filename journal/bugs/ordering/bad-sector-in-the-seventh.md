@@ -9,5 +9,4 @@
   Asking for all six would still have needed a person when two primaries have bad sectors, or one has and another is wiped. Four would let an error that
   passes take a region's three logs, and leave no slack for an old disk. In case the error does pass, the file is moved to `given-up/` and not deleted. So are the segments that it cuts off,
   which used to be written over.
-- **Limit:** A worker that gave a file up, and restarts again before it has caught up, takes its log for whole.
 - **Tests:** `a_bad_sector_is_given_up_when_five_with_whole_logs_wait_for_it`, of the node, and `what_a_bad_sector_cuts_off_is_kept_though_the_log_goes_on`, of the store.

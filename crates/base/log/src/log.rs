@@ -10,6 +10,7 @@ use tidewater_types::Micros;
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 
 use crate::bad_sectors;
+use crate::distrust::Distrust;
 use crate::format::{self, FRAME_BYTES, Header, VERSION};
 use crate::recover::{Condition, file_name, recover};
 use crate::sync_time::SyncTime;
@@ -67,6 +68,7 @@ pub struct Log {
     syncing: VecDeque<(Ticket, Position)>,
     sync_time: SyncTime,
     durable: Position,
+    distrust: Distrust,
 }
 
 impl Log {
@@ -99,7 +101,11 @@ impl Log {
             syncing: VecDeque::new(),
             sync_time: SyncTime::default(),
             durable: last,
+            distrust: found.distrust,
         };
+        if found.condition != Condition::Whole {
+            log.distrust();
+        }
         // On a nearly full disk, room that it gave up might never come back.
         let wanted = if log.has_room_for_spares() { 0 } else { MIN_SPARE_FILES };
         let kept = &found.former_spares[..wanted.min(found.former_spares.len())];
@@ -108,7 +114,9 @@ impl Log {
             log.add_blank_spare(file);
         }
         for file in found.unreadable_files.into_iter().filter(|file| !log.blank_files.contains(file)) {
-            log.chores.remove(&file_name(file));
+            // It may be all that shows the damage, until the mark is on the disk.
+            let queue = if found.condition == Condition::Whole { &mut log.chores } else { &mut log.disk };
+            queue.remove(&file_name(file));
         }
         // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
         log.start_segment(found.next_number);
@@ -117,6 +125,24 @@ impl Log {
             bad_sectors::set_aside(&mut *log.disk, &file_name(file));
         }
         Ok((log, found.condition))
+    }
+
+    /// Whether nothing has been found missing since its node last caught up, by this start or any before it.
+    pub fn is_trusted(&self) -> bool {
+        self.distrust == Distrust::None
+    }
+
+    /// The node knows that the log lacks something. Later starts know so too, if they find any record that follows.
+    pub fn distrust(&mut self) {
+        self.distrust.mark(&mut *self.disk);
+    }
+
+    /// The node has appended all that the log may have lacked. It [is trusted](Log::is_trusted) once that is on the disk.
+    pub fn note_caught_up(&mut self) {
+        if self.distrust == Distrust::Marked {
+            self.write_group();
+            self.distrust.lift(&mut *self.disk);
+        }
     }
 
     /// Adds a record. It is durable once [`Log::poll`] returns its position or a later one.
@@ -135,6 +161,7 @@ impl Log {
     /// The position of the newest durable record.
     pub fn poll(&mut self) -> io::Result<Position> {
         let completed = self.disk.completed()?;
+        self.distrust.follow(completed);
         while let Some((_, position)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= completed) {
             assert!(position >= self.durable, "syncs complete in order");
             self.durable = position;

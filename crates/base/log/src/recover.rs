@@ -7,6 +7,7 @@ use tidewater_types::disk::{Disk, SECTOR_BYTES};
 
 use crate::Position;
 use crate::bad_sectors::{self, Unreadable, is_given_up};
+use crate::distrust::{DISTRUST_MARK, Distrust};
 use crate::format::{self, FILE_PREFIX, FRAME_BYTES, Header, VERSION};
 
 /// What opening a log found. A log that looks whole may still be old, or have lost its end.
@@ -19,8 +20,9 @@ pub enum Condition {
     Whole,
 }
 
-pub struct Recovered {
+pub(crate) struct Recovered {
     pub condition: Condition,
+    pub distrust: Distrust,
     /// The segments that hold the returned records: each one's file, by number.
     pub segments: BTreeMap<u64, u64>,
     /// Where the records of the last one end.
@@ -56,7 +58,7 @@ pub fn read_log(
 }
 
 /// For a node's start. One that succeeds clears the marks of those that failed.
-pub fn recover(
+pub(crate) fn recover(
     disk: &dyn Disk,
     version: u32,
     visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
@@ -125,6 +127,7 @@ fn read_back(
     }
     Ok(Recovered {
         condition: if has_lost_a_segment { Condition::Damaged } else { condition },
+        distrust: if lengths.contains_key(DISTRUST_MARK) { Distrust::Marked } else { Distrust::None },
         segments,
         end,
         spare_files,

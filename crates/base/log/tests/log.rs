@@ -242,6 +242,7 @@ fn what_a_bad_sector_cuts_off_is_kept_though_the_log_goes_on() {
     assert_eq!((0..4).find_map(|_| start(&disk, true)), Some(Condition::Damaged));
     disk.set_unreadable(None);
     assert_eq!(start(&disk, true), Some(Condition::Whole));
+    assert!(!open(disk.copy().handle()).0.is_trusted());
     for name in files[..2].iter().copied().map(file_name) {
         let kept = disk.read(&format!("given-up/{name}-1"), 0, usize::MAX).unwrap();
         assert!(kept == before.read(&name, 0, usize::MAX).unwrap(), "{name} has changed");
@@ -414,5 +415,42 @@ fn a_restart_on_a_full_disk_neither_takes_room_nor_gives_any_up() {
         disk.settle();
         assert_eq!(disk.list().unwrap(), before);
         next += 1;
+    }
+}
+
+#[test]
+fn a_log_that_was_empty_or_damaged_is_distrusted_through_any_restart_until_its_node_has_caught_up() {
+    let (whole, files) = trimmed_log();
+    let with_a_bad_header = |file| {
+        let disk = whole.copy();
+        let (mut log, ..) = open(disk.handle());
+        log.note_caught_up();
+        disk.settle();
+        assert!(open(disk.copy().handle()).0.is_trusted());
+        disk.handle().write(&file_name(file), 20, vec![0xff]);
+        disk.settle();
+        disk
+    };
+    let disks = files.iter().copied().map(with_a_bad_header).chain([FakeDisk::default()]);
+    for (disk, seed) in disks.flat_map(|disk| (0..12).map(move |seed| (disk.copy(), seed))) {
+        for steps in [seed % 4, 10, 10] {
+            let (mut log, _, found) = open(disk.handle());
+            assert!(!log.is_trusted(), "seed {seed}");
+            log.append(&record(found.last().map_or(1, |last| last.0 + 1)));
+            log.sync();
+            (0..steps).for_each(|_| disk.step());
+            disk.crash(seed);
+        }
+        let (mut log, _, found) = open(disk.handle());
+        let last = found.last().unwrap().0 + 1;
+        log.append(&record(last));
+        log.note_caught_up();
+        while !log.is_trusted() {
+            disk.step();
+            log.poll().unwrap();
+            let (restarted, _, found) = open(disk.copy().handle());
+            assert_eq!(restarted.is_trusted(), log.is_trusted());
+            assert!(!log.is_trusted() || found.last().unwrap().0 == last);
+        }
     }
 }

@@ -130,6 +130,8 @@ pub struct Candidate {
     /// It has waited long enough for a seventh replica.
     pub settle_for_six: bool,
     pub forced: bool,
+    /// The replicas that are known to have outlived the disaster, and may have their data.
+    pub survivors: Replicas,
 }
 
 /// Whether `promises` from those that are caught up show that the chain which ends with `vote` holds every committed
@@ -183,7 +185,10 @@ pub fn elects(promises: &[Option<Ballot>], roll: Roll, candidate: Candidate) -> 
         return Some(Start::Cold);
     }
     // The operator can vouch for replicas that are gone, but the best chain in reach must still win.
-    (candidate.forced && any >= majority && any == promises.iter().flatten().count()).then_some(Start::Forced)
+    let is_best = any >= majority && any == promises.iter().flatten().count();
+    // Empty replicas stand in only for those, and never for a survivor that is away to be given its flag.
+    let lacks_nobody = covered || candidate.survivors.iter().all(|index| promises[index].is_some());
+    (candidate.forced && is_best && lacks_nobody).then_some(Start::Forced)
 }
 
 /// Whether a leader may name this incarnation of a replica, in an anchor under `start`. `elector` is the one whose

@@ -12,7 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dag::quorum::Roll;
-use tidewater_log::{Condition, Log, Position};
+use tidewater_log::{Log, Position};
 use tidewater_policy::planted::Bug;
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
@@ -66,11 +66,10 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Returns the chain on `disk`, and whether the disk looks whole. `recall` gets any batches that an
-    /// upgrade left.
-    pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<(Self, bool)> {
+    /// Returns the chain on `disk`. `recall` gets any batches that an upgrade left.
+    pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<Self> {
         let (mut accepted, mut term, mut committed) = (genesis(shards), Term::default(), 0);
-        let (log, condition) = Log::open(disk, |position, record| match record {
+        let (mut log, _) = Log::open(disk, |position, record| match record {
             Record::V1 { term: promised, committed: known, anchor, on_trust } => {
                 (term, committed) = (promised, known);
                 if let Some(anchor) = anchor {
@@ -83,10 +82,11 @@ impl Chain {
         let rooted = accepted.iter().any(|it| it.anchor.id.index == committed);
         if !rooted {
             (accepted, committed) = (genesis(shards), 0);
+            log.distrust();
         }
         let synced = (term, name(&accepted[accepted.len() - 1].anchor));
         let (offered, unsynced) = Default::default();
-        let chain = Self {
+        Ok(Self {
             log,
             term,
             accepted,
@@ -97,8 +97,20 @@ impl Chain {
             synced,
             synced_committed: committed,
             logged_from: 0,
-        };
-        Ok((chain, rooted && condition == Condition::Whole))
+        })
+    }
+
+    /// See [`Log::is_trusted`].
+    pub fn is_trusted(&self) -> bool {
+        self.log.is_trusted()
+    }
+
+    pub fn distrust(&mut self) {
+        self.log.distrust();
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.log.note_caught_up();
     }
 
     /// The highest term promised, which may not be on the disk yet.
@@ -295,9 +307,10 @@ impl Chain {
         self.log.sync();
     }
 
-    /// Calls `wait` until all that has been written is synced.
-    pub fn wait_for_the_disk(&mut self, mut wait: impl FnMut()) -> io::Result<()> {
-        while !self.unsynced.is_empty() {
+    /// For a restore, which makes this chain all that there is. Calls `wait` until that is on the disk.
+    pub fn finish_restoring(mut self, mut wait: impl FnMut()) -> io::Result<()> {
+        self.note_caught_up();
+        while !self.unsynced.is_empty() || !self.is_trusted() {
             self.sync();
             wait();
             self.collect_syncs()?;

@@ -8,11 +8,12 @@
 //! worker, or has votes that nobody joined goes last. A leader hands over when another replica has been
 //! clearly better placed for 400 ms, or at once when one of its own workers is stuck, is stopping or hears no peers.
 
-use tidewater_types::dag::{AnchorId, Standing, Start, Term};
+use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
 use crate::adoption::Adoption;
 use crate::peers::Heard;
+use crate::survivors;
 use crate::suspicion::Suspicion;
 use crate::view::View;
 use tidewater_dag::quorum::{Ballot, Candidate, elects};
@@ -241,7 +242,7 @@ impl Election {
                 supporters[other.author.index()] =
                     is_heard(other.author, other.incarnation).then(|| other.coming_ballot());
             }
-            let start = |vote| elects(&supporters, view.roll(), self.candidate(vote, view));
+            let start = |vote| elects(&supporters, view.roll(), self.candidate(now_us, vote, view));
             let highest = supporters.iter().flatten().map(|it| it.vote).max()?;
             let is_behind = leader == view.me
                 && start(ballot.vote) != Some(Start::Warm)
@@ -278,7 +279,7 @@ impl Election {
         // A standing only ever rises. So if each has said the same again, all were true when the last came.
         let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
         let is_confirmed = others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
-        let candidate = Candidate { is_confirmed, ..self.candidate(own.vote, view) };
+        let candidate = Candidate { is_confirmed, ..self.candidate(now_us, own.vote, view) };
         elects(&promises, view.roll(), candidate)
             .filter(|_| view.may_lead())
             // One that has restarted takes the venue's time from four wall clocks.
@@ -297,7 +298,7 @@ impl Election {
             ballots[other.author.index()] =
                 hears(other, view.me, view.incarnation, view).then(|| other.ballot());
         }
-        let candidate = Candidate { settle_for_six: true, ..self.candidate(own.vote, view) };
+        let candidate = Candidate { settle_for_six: true, ..self.candidate(now_us, own.vote, view) };
         elects(&ballots, view.roll(), candidate).is_none()
     }
 
@@ -330,13 +331,14 @@ impl Election {
     }
 
     /// For a forecast, which takes the promises for confirmed.
-    fn candidate(&self, vote: AnchorId, view: &View) -> Candidate {
+    fn candidate(&self, now_us: Micros, vote: AnchorId, view: &View) -> Candidate {
         Candidate {
             vote,
             unborn: view.chain.is_unborn(),
             is_confirmed: true,
             settle_for_six: self.settle_for_six,
             forced: self.forced,
+            survivors: if self.forced { survivors::known(now_us, view) } else { Replicas::NONE },
         }
     }
 }

@@ -42,10 +42,10 @@ impl History {
 impl Primary {
     /// Writes a chain that begins at `anchor` to an empty disk, and calls `wait` until it is synced.
     pub fn seed(disk: Box<dyn Disk>, shards: u8, anchor: Arc<Anchor>, wait: impl FnMut()) -> io::Result<()> {
-        let (mut chain, _) = Chain::open(disk, shards, drop)?;
+        let mut chain = Chain::open(disk, shards, drop)?;
         chain.promise(anchor.id.term);
         chain.restart_from(anchor);
-        chain.wait_for_the_disk(wait)
+        chain.finish_restoring(wait)
     }
 
     /// The venue has traded, and is in `epoch` or a later one.
@@ -58,6 +58,7 @@ impl Primary {
     pub fn note_stored(&mut self, index: u64) -> bool {
         let is_old = self.stored() < index;
         if is_old {
+            self.view.chain.distrust();
             self.view.standing = Standing::Blank;
         }
         is_old

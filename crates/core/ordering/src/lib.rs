@@ -80,10 +80,12 @@ mod speaker;
 mod stalls;
 mod stranded;
 mod stuck;
+mod survivors;
 mod suspicion;
 mod trail;
 mod upgrading;
 mod view;
+mod visit;
 
 pub use chain::Record;
 pub use primary::Primary;

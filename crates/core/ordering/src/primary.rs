@@ -32,6 +32,7 @@ use crate::pruning::Pruning;
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
 use crate::view::View;
+use crate::visit::Visit;
 use crate::{losses, stranded, upgrading};
 
 pub(crate) enum Role {
@@ -57,6 +58,7 @@ pub struct Primary {
     pub(crate) catch_up: CatchUp,
     pub(crate) backfill: Option<Backfill>,
     pub(crate) salvage: Salvage,
+    pub(crate) visit: Option<Visit>,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
     /// When the seal of each block was written, from the newest committed one on. A new term can drop the rest.
@@ -79,7 +81,8 @@ impl Primary {
         disk: Box<dyn Disk>,
     ) -> io::Result<Self> {
         let mut recalled = Vec::new();
-        let (chain, whole) = Chain::open(disk, layout.shards, |batch| recalled.push(batch))?;
+        let chain = Chain::open(disk, layout.shards, |batch| recalled.push(batch))?;
+        let whole = chain.is_trusted();
         let (incarnation, standing) = match whole {
             _ if Bug::VoteBeforeCatchUp.is_planted() => {
                 (Incarnation(u64::from(me.0) + 1), if whole { Standing::Active } else { Standing::Blank })
@@ -102,6 +105,7 @@ impl Primary {
             catch_up: CatchUp::default(),
             backfill: None,
             salvage: Salvage::default(),
+            visit: None,
             joined: None,
             sealed_us: BTreeMap::new(),
             recalled,
@@ -150,10 +154,13 @@ impl Primary {
     ) -> Result<(), Halt> {
         match (from, message) {
             (NodeId::Primary(replica), ToPrimary::Vertex { difference, history }) => {
-                if let Some(heard) = self.view.peers.decode(replica, &difference) {
-                    self.receive(now_us, heard, history)?;
+                match self.view.peers.decode(replica, &difference) {
+                    Some(heard) if self.visit.is_some() => self.view.peers.record(now_us, heard),
+                    Some(heard) => self.receive(now_us, heard, history)?,
+                    None => {}
                 }
             }
+            _ if self.visit.is_some() => {}
             (NodeId::Primary(asker), ToPrimary::NeedAnchors { after }) => {
                 let whole = !matches!(self.role, Role::Following) || asker == self.view.chain.term().leader;
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
@@ -334,9 +341,13 @@ impl Primary {
                 && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
                 || Bug::RejoinWithoutBatches.is_planted())
         {
-            view.standing = Standing::Active;
-            self.election.note_caught_up();
-            tracing::info!(height = committed.height.0, "caught up");
+            // If four could trade while their disks still said otherwise, a power cut would leave no cold start.
+            view.chain.note_caught_up();
+            if view.chain.is_trusted() {
+                view.standing = Standing::Active;
+                self.election.note_caught_up();
+                tracing::info!(height = view.chain.committed().height.0, "caught up");
+            }
         }
         Ok(())
     }
@@ -347,6 +358,7 @@ impl Primary {
         if index <= view.chain.committed().id.index {
             view.commits = Commits::default();
         }
+        view.chain.distrust();
         view.chain.retract(index);
         view.holdings.follow(&view.chain);
         self.reincarnate(Standing::Blank);
@@ -476,6 +488,9 @@ impl Machine for Primary {
         if !std::mem::replace(&mut self.dialled, true) {
             self.view.commits = Commits::new(now_us, &self.view.chain);
             (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
+        }
+        if self.visit.is_some() {
+            return Ok(now_us + self.view.timers.heartbeat_us);
         }
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);

@@ -5,7 +5,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::primary::{Primary, Role};
-use crate::{outage, stranded};
+use crate::{outage, stranded, survivors};
 
 /// Far longer than a busy worker keeps its primary waiting.
 const WORKER_SILENCE_US: Micros = 1_000_000;
@@ -74,6 +74,12 @@ impl Primary {
     fn waiting_for(&self, now_us: Micros) -> Option<String> {
         let (view, chain) = (&self.view, &self.view.chain);
         let others = view.peers.heard(now_us);
+        if let Some(visit) = &self.visit {
+            return Some(visit.complaint());
+        }
+        if let Some(survivor) = survivors::complaint(now_us, view).filter(|_| self.election.is_forced()) {
+            return Some(survivor);
+        }
         if let Some(index) = view.unheld {
             return Some(format!(
                 "batches of anchor {index}, which no replica in reach is known to hold. The forced start gives them up \

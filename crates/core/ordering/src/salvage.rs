@@ -15,12 +15,13 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_types::batch::{LaneId, Tip};
-use tidewater_types::dag::{Anchor, Standing};
+use tidewater_types::dag::{Anchor, Replicas, Standing};
 use tidewater_types::disk::Disk;
 use tidewater_types::{Micros, QUORUM};
 
 use crate::chain::Chain;
 use crate::primary::{Primary, Role};
+use crate::survivors;
 
 #[derive(Default)]
 pub(crate) struct Salvage {
@@ -81,6 +82,7 @@ impl Primary {
                 && others.clone().all(|it| it.gossip.has_workers)
                 && self.has_workers(now_us)
                 && !view.may_trail_a_snapshot
+                && survivors::awaited(now_us, view) == Replicas::NONE
                 && self.feed.snapshot() >= self.snapshot_needed()
         };
         let Some(index) = view.unheld.filter(is_settled) else {
@@ -121,12 +123,12 @@ impl Primary {
 
     /// Takes the anchors from `index` on out of the log on `disk`, and calls `wait` until that is synced.
     pub fn cut_back(disk: Box<dyn Disk>, shards: u8, index: u64, wait: impl FnMut()) -> io::Result<()> {
-        let (mut chain, _) = Chain::open(disk, shards, drop)?;
+        let mut chain = Chain::open(disk, shards, drop)?;
         if !(chain.base().id.index + 1..=chain.accepted().id.index).contains(&index) {
             return Err(io::Error::other(format!("the primary's log cannot be cut back to anchor {index}")));
         }
         chain.retract(index);
-        chain.wait_for_the_disk(wait)
+        chain.finish_restoring(wait)
     }
 }
 

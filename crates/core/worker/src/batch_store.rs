@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_log::{Condition, Log, Position, format, read_log};
+use tidewater_log::{Log, Position, format, read_log};
 use tidewater_policy::planted::Bug;
 use tidewater_policy::reorder::{ReorderBuffer, weight};
 use tidewater_types::batch::{Batch, LaneId, Tip};
@@ -75,7 +75,6 @@ pub struct BatchStore {
     /// A record of the floors, and how far the log can be trimmed once that is synced.
     trim: Option<(Position, Position)>,
     pruned: u64,
-    opened: Condition,
 }
 
 /// What a log's records have said so far.
@@ -130,7 +129,7 @@ pub fn held_batches(disk: &dyn Disk) -> io::Result<(u64, BTreeMap<LaneId, u64>)>
 impl BatchStore {
     pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut found = Found::default();
-        let (log, opened) = Log::open(disk, |position, record| found.add(position, record))?;
+        let (log, _) = Log::open(disk, |position, record| found.add(position, record))?;
         let (pruned, lanes) = (found.pruned, found.into_lanes().collect());
         Ok(Self {
             log,
@@ -141,12 +140,15 @@ impl BatchStore {
             sync_due_us: 0,
             trim: None,
             pruned,
-            opened,
         })
     }
 
-    pub fn opened_whole(&self) -> bool {
-        self.opened == Condition::Whole
+    pub fn is_trusted(&self) -> bool {
+        self.log.is_trusted()
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.log.note_caught_up();
     }
 
     /// The newest batch stored without a gap, synced or not.

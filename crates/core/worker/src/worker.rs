@@ -394,6 +394,9 @@ impl Worker {
                 author.commit(seq);
             }
         }
+        if self.since.is_some() && self.owed.is_empty() {
+            self.batch_store.note_caught_up();
+        }
         self.intake.admission.set_working_capacity(progress.capacity);
         self.missing_batches.note(now_us, &progress.lanes, &self.batch_store);
         self.lanes = progress.lanes;
@@ -625,7 +628,9 @@ impl Machine for Worker {
         let condition = self.condition(now.mono_us);
         if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
             status.waiting_for = Some(format!("{cause}; {missing} committed batches to fetch"));
-        } else if !self.owed.is_empty() && !Bug::RejoinWithoutBatches.is_planted() {
+        } else if !(self.owed.is_empty() && self.batch_store.is_trusted())
+            && !Bug::RejoinWithoutBatches.is_planted()
+        {
             status.waiting_for = Some(format!("{missing} committed batches to fetch"));
         }
         status.add("lanes_healthy", &[], f64::from(u8::from(condition == Condition::Healthy)));
@@ -639,8 +644,7 @@ impl Machine for Worker {
         self.intake.arrivals.gateways.report(&mut status);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
         status.add("refused_by_engine_total", &[], self.intake.refused as f64);
-        let has_caught_up = self.since.is_some() && self.owed.is_empty();
-        status.add("log_whole", &[], (self.batch_store.opened_whole() || has_caught_up).into());
+        status.add("log_whole", &[], self.batch_store.is_trusted().into());
         status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);
         self.intake.admission.report(now.mono_us, &mut status);
         status

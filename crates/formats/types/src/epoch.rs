@@ -194,6 +194,17 @@ impl Lineage {
         Self { since: Epoch(u16::MAX), begun: false, is_live: false, ..self }
     }
 
+    /// How a replica greets. One that cannot vouch for its epoch does not say that it has begun, so nobody follows it there, nor
+    /// counts it among the four. That the venue has traded is true in any history.
+    pub fn as_greeting(self, is_live: bool, vouches: bool) -> Self {
+        Self { is_live, begun: self.begun && (vouches || self.epoch == Epoch(0)), ..self }
+    }
+
+    /// What a node's becomes when it joins `theirs`. Its data is good only if it was there already.
+    pub fn joining(self, theirs: Self) -> Self {
+        if self.is_with(theirs) { self } else { Self { since: theirs.epoch, is_live: false, ..theirs } }
+    }
+
     /// What `me` becomes on hearing of `theirs` from `peer`.
     pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
         // A gateway's key may be stolen, and a follower knows only what it was told. Most relays hear only relays.
@@ -205,7 +216,7 @@ impl Lineage {
             let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
             return Self { begun: self.begun || theirs.begun, tag, ..self };
         }
-        let afresh = Self { since: theirs.epoch, is_live: false, ..theirs };
+        let afresh = self.joining(theirs);
         match (me, peer) {
             _ if theirs.epoch <= self.epoch || theirs == theirs.as_visitor() => self,
             // A worker goes where its primary goes, and keeps its data if that kept its own.
@@ -214,7 +225,7 @@ impl Lineage {
             }
             (NodeId::Primary(_), NodeId::Primary(_))
             | (NodeId::Gateway(_) | NodeId::Follower(_) | NodeId::Relay(_), _)
-                if theirs.begun && (theirs.is_live || !self.is_born()) =>
+                if theirs.begun && theirs.is_live =>
             {
                 afresh
             }

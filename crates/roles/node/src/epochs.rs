@@ -15,9 +15,9 @@ use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
 use tidewater_net::mono_us;
 use tidewater_ordering::Primary;
-use tidewater_types::NodeId;
 use tidewater_types::epoch::{EpochTag, Greetings, Lineage};
 use tidewater_types::seal::Rules;
+use tidewater_types::{NodeId, ReplicaId};
 
 use crate::data::{self, Data};
 use crate::driver::Driver;
@@ -38,7 +38,13 @@ pub(crate) struct Epochs {
     shared: Arc<Mutex<Lineage>>,
     /// Likewise. See [`Lineage::is_live`].
     is_live: Arc<AtomicBool>,
+    /// Likewise. See [`Primary::vouches`]. Any other process does.
+    vouches: Arc<AtomicBool>,
     greetings: Greetings,
+    /// Other primaries' greetings that a primary has yet to hear of.
+    unread: Vec<(ReplicaId, Lineage)>,
+    /// See [`Primary::visiting`].
+    visiting: Option<Lineage>,
 }
 
 impl Epochs {
@@ -66,6 +72,7 @@ impl Epochs {
             marks.set_lineage(lineage).unwrap_or_else(|error| tracing::warn!("{error:#}"));
         }
         let (shared, is_live) = (Arc::new(Mutex::new(lineage)), Arc::<AtomicBool>::default());
+        let vouches = Arc::new(AtomicBool::new(!matches!(nodes[0], NodeId::Primary(_))));
         Ok(nodes
             .iter()
             .map(|&node| Self {
@@ -76,13 +83,17 @@ impl Epochs {
                 voted: EpochTag::default(),
                 shared: shared.clone(),
                 is_live: is_live.clone(),
+                vouches: vouches.clone(),
                 greetings: Greetings::default(),
+                unread: Vec::new(),
+                visiting: None,
             })
             .collect())
     }
 
     pub(crate) fn greeting(&self) -> Lineage {
-        Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage }
+        let [is_live, vouches] = [&self.is_live, &self.vouches].map(|it| it.load(Ordering::Relaxed));
+        self.visiting.unwrap_or(self.lineage.as_greeting(is_live, vouches))
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
@@ -94,16 +105,35 @@ impl Epochs {
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
-            node => {
-                if matches!(node, NodeId::Primary(_)) {
-                    // Indexes of the epoch that has ended say nothing of this one. Its disk is now empty.
-                    self.marks.set_stored(1)?;
-                }
-                self.marks.set_lineage(lineage)?;
-                return Err(Stop::Restart(lineage.epoch).into());
-            }
+            _ => return self.start_afresh(lineage),
+        }
+        if let (NodeId::Primary(_), NodeId::Primary(replica)) = (self.node, peer) {
+            self.unread.push((replica, theirs));
         }
         Ok(())
+    }
+
+    fn start_afresh(&self, lineage: Lineage) -> Result<()> {
+        if matches!(self.node, NodeId::Primary(_)) && lineage.epoch != self.lineage.epoch {
+            // Indexes of the epoch that has ended say nothing of this one. Its disk is now empty.
+            self.marks.set_stored(1)?;
+        }
+        self.marks.set_lineage(lineage)?;
+        Err(Stop::Restart(lineage.epoch).into())
+    }
+
+    /// Takes in what a primary's turn has changed, and tells it who has greeted it.
+    fn follow(&mut self, primary: &mut Primary) -> Result<()> {
+        for (peer, theirs) in self.unread.drain(..) {
+            primary.note_greeting(mono_us(), self.lineage, peer, theirs);
+        }
+        self.is_live.store(primary.is_live(), Ordering::Relaxed);
+        self.vouches.store(primary.vouches(), Ordering::Relaxed);
+        (self.voted, self.visiting) = (primary.voted_epoch(), primary.visiting());
+        match self.visiting.and_then(|_| primary.found_history(mono_us())) {
+            Some(history) => self.start_afresh(self.lineage.joining(history)),
+            None => primary.epoch().map_or(Ok(()), |epoch| self.follow_commits(epoch)),
+        }
     }
 
     /// From now on an older release stops before it opens any file. The machine's thread does not wait for the disk.
@@ -180,11 +210,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
             _ = answer.send(verdict.map_err(|error| error.to_string()));
         }
         stored.store(primary.machine.stored(), Ordering::Relaxed);
-        driver.epochs.is_live.store(primary.machine.is_live(), Ordering::Relaxed);
-        driver.epochs.voted = primary.machine.voted_epoch();
-        if let Some(epoch) = primary.machine.epoch() {
-            driver.change_epochs(|epochs| epochs.follow_commits(epoch))?;
-        }
+        driver.change_epochs(|epochs| epochs.follow(&mut primary.machine))?;
         driver.wait(&mut primary, deadline_us)?;
     }
 }

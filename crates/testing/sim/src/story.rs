@@ -5,6 +5,8 @@ mod clocks;
 #[cfg(test)]
 mod draining;
 #[cfg(test)]
+mod empty_replicas;
+#[cfg(test)]
 mod gaps;
 pub mod histories;
 #[cfg(test)]

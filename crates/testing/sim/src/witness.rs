@@ -63,8 +63,8 @@ pub struct Witness {
     pub has_gone_back: bool,
     /// Some leader has struck replicas out.
     pub has_struck: bool,
-    /// It holds a rival history of the venue's epoch, so what it says is not judged.
-    pub stray: Option<ReplicaId>,
+    /// They hold a history that was given up, so what they say is not judged.
+    pub strays: Vec<ReplicaId>,
     events: Recorder,
     blocks: BlockRecorder,
     failure: Option<Failure>,
@@ -93,7 +93,7 @@ impl Witness {
             latest_stamp_us: 0,
             has_gone_back: false,
             has_struck: false,
-            stray: None,
+            strays: Vec::new(),
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
             failure: None,
@@ -126,7 +126,7 @@ impl Witness {
     }
 
     pub fn ignores(&self, node: NodeId) -> bool {
-        self.stray.is_some() && node.replica() == self.stray
+        node.replica().is_some_and(|replica| self.strays.contains(&replica))
     }
 
     /// The replica whose anchor committed last.
@@ -220,7 +220,7 @@ impl Witness {
     pub fn vertex(&mut self, replica: ReplicaId, mut difference: &[u8]) {
         let read = self.differs.entry(replica).or_default().read(&mut difference);
         let (gossip, vertex): (Gossip, Vertex) = read.expect("a primary writes whole differences");
-        if self.stray == Some(replica) {
+        if self.strays.contains(&replica) {
             return;
         }
         self.latest_stamp_us = self.latest_stamp_us.max(gossip.stamp_clock.time_us);

@@ -14,6 +14,7 @@
 //! | A restarted replica trusts no disk; a replaced incarnation counts for nothing | A fork |
 //! | A cold start needs more than a majority, current standings, and an absent replica that could not make a quorum | A fork |
 //! | The promises of a cold start held at one moment; its leader, or a forced start's, names only its electors | A fork |
+//! | A forced start that counts empty replicas waits for every survivor | A fork |
 //! | Three that are caught up suffice only after a committed strike, among five, and with a fourth of the same moment | A fork |
 //! | A struck incarnation is never named again, and its replica still counts as running | A fork |
 //! | A witness is only ever the fourth, and an heir that restarts is none | A fork |
@@ -325,6 +326,22 @@ fn a_cold_leader_is_left_behind_and_a_disk_is_then_lost() {
     };
     search.holds();
     search.breaks_with(Flaw::ColdNamesAnyone);
+}
+
+#[test]
+fn a_majority_with_its_data_forces_a_start_beside_an_empty_replica() {
+    let search = Search::<3> {
+        opening: |venue| {
+            venue.propose(0, Proposal::USUAL, None);
+            (0..2).for_each(|at| venue.vote(at, None));
+            (0..3).for_each(|at| venue.restart(at, if at == 0 { Disk::Empty } else { Disk::Kept }, None));
+            (venue.is_forced, venue.survivors) = (true, (1..3).collect());
+        },
+        candidates: &[&[1, 2], &[1, 2]],
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::LeavesASurvivorOut);
 }
 
 #[test]

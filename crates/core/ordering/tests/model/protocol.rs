@@ -34,6 +34,8 @@ pub enum Flaw {
     ColdNamesAnyone,
     /// So does the leader of a forced start.
     ForcedNamesAnyone,
+    /// In a forced start, an empty replica stands in for one that has its data.
+    LeavesASurvivorOut,
     /// A successor leads on suspicions, without the second step.
     SuspicionIsThePromise,
     /// A promise to one successor counts for another.
@@ -175,6 +177,8 @@ pub struct Venue<const N: usize> {
     pub forked: bool,
     /// The operator's word, which holds for the next term that is won.
     pub is_forced: bool,
+    /// Whom a forced candidate knows to have survived.
+    pub survivors: Replicas,
 }
 
 fn tip<const N: usize>(chain: &Chain<N>) -> AnchorId {
@@ -245,6 +249,7 @@ impl<const N: usize> Venue<N> {
             terms,
             forked: false,
             is_forced: false,
+            survivors: Replicas::NONE,
         }
     }
 
@@ -337,6 +342,7 @@ impl<const N: usize> Venue<N> {
             settle_for_six: bad < N / 2 || running > N / 2,
             is_confirmed: false,
             forced: self.is_forced || flaw == Some(Flaw::ColdMajority),
+            survivors: if flaw == Some(Flaw::LeavesASurvivorOut) { Replicas::NONE } else { self.survivors },
         };
         let mut parent = newest(&replica.chain);
         parent.is_few |= flaw == Some(Flaw::NeedsNoStrike);

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use tidewater_config::ClusterFile;
+use tidewater_log::DISTRUST_MARK;
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
 use tidewater_types::{Height, NodeId};
@@ -86,7 +87,9 @@ impl Staged {
                 }
             } else if logs.is_some() {
                 let from = of_logs.0.join(part(node));
-                data::names(&from)?.iter().try_for_each(|name| folder.add(name, &from.join(name)))?;
+                // Whatever these logs lack is given up.
+                let mut names = data::names(&from)?.into_iter().filter(|name| name != DISTRUST_MARK);
+                names.try_for_each(|name| folder.add(&name, &from.join(&name)))?;
             }
         }
         Ok(Self { folders, archived, logs })

@@ -39,16 +39,16 @@ pub fn run(seed: u64) -> Outcome {
 }
 
 impl Story<'_> {
-    fn nodes_of(&self, replicas: &[ReplicaId]) -> Vec<Index> {
+    pub(super) fn nodes_of(&self, replicas: &[ReplicaId]) -> Vec<Index> {
         let is_of = |node: NodeId| node.replica().is_some_and(|replica| replicas.contains(&replica));
         (0..self.world.nodes.len()).filter(|&index| is_of(self.world.nodes[index].id)).collect()
     }
 
-    fn stop(&mut self, nodes: &[Index]) {
+    pub(super) fn stop(&mut self, nodes: &[Index]) {
         nodes.iter().for_each(|&index| self.world.stop(index, false));
     }
 
-    fn start(&mut self, nodes: &[Index]) {
+    pub(super) fn start(&mut self, nodes: &[Index]) {
         for &index in nodes {
             let at_us =
                 self.world.now_us() + self.world.random.random_range(0..self.world.scenario.beat_us());
@@ -56,7 +56,7 @@ impl Story<'_> {
         }
     }
 
-    fn run_beats(&mut self, most: u64) -> Result<(), Failure> {
+    pub(super) fn run_beats(&mut self, most: u64) -> Result<(), Failure> {
         let span_us = self.world.random.random_range(1..=most * self.world.scenario.beat_us());
         self.world.run_for(span_us)
     }
@@ -85,7 +85,7 @@ impl Story<'_> {
         }
     }
 
-    fn wipe(&mut self, nodes: &[Index]) {
+    pub(super) fn wipe(&mut self, nodes: &[Index]) {
         for &index in nodes {
             (self.world.nodes[index].disk, self.world.nodes[index].lineage) = Default::default();
         }
@@ -146,7 +146,7 @@ impl Story<'_> {
     fn shut_out(&mut self, replica: ReplicaId, others: &[Index]) -> Result<(), Failure> {
         self.world.note(format_args!("replica {replica} of the first history comes back"));
         let stray = self.nodes_of(&[replica]);
-        self.world.witness.stray = Some(replica);
+        self.world.witness.strays = vec![replica];
         self.start(&stray);
         self.world.run_for(4 * self.world.scenario.beat_us())?;
         for (&near, &far) in stray.iter().flat_map(|near| others.iter().map(move |far| (near, far))) {
@@ -156,7 +156,7 @@ impl Story<'_> {
             }
         }
         self.stop(&stray);
-        self.world.witness.stray = None;
+        self.world.witness.strays.clear();
         Ok(())
     }
 
@@ -246,7 +246,7 @@ impl Story<'_> {
     }
 
     /// Every node must end in `epoch`, on the chain that the witness has seen, and the venue must trade.
-    fn settle_in(&mut self, epoch: Epoch) -> Result<(), Failure> {
+    pub(super) fn settle_in(&mut self, epoch: Epoch) -> Result<(), Failure> {
         self.wait_for("every node to enter the epoch", |world, _| {
             world.nodes.iter().all(|it| it.lineage.epoch == epoch)
         })?;

@@ -14,7 +14,8 @@ impl World<'_> {
             return false;
         }
         let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.greeting(index)));
-        for (index, (id, mine), (peer, theirs)) in [(a, first, second), (b, second, first)] {
+        for (index, (id, _), (peer, theirs)) in [(a, first, second), (b, second, first)] {
+            let (mine, now) = (self.nodes[index].lineage, self.nodes[index].now(self.now_us()));
             let lineage = mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(peer, theirs));
             if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
                 && mine.has_voted_for(primary.voted_epoch(), theirs)
@@ -25,6 +26,11 @@ impl World<'_> {
             } else if !matches!(id, NodeId::Executor(_)) {
                 self.nodes[index].lineage.tag = lineage.tag;
                 self.nodes[index].lineage.begun |= lineage.begun && id.replica().is_none();
+                if let (Some(Program::Primary(primary)), NodeId::Primary(peer)) =
+                    (&mut self.nodes[index].program, peer)
+                {
+                    primary.note_greeting(now.mono_us, mine, peer, theirs);
+                }
             }
         }
         first.1.is_with(second.1)
@@ -32,17 +38,20 @@ impl World<'_> {
 
     fn greeting(&self, index: Index) -> Lineage {
         let process = &self.nodes[self.index(self.nodes[index].process())].program;
-        Lineage {
-            is_live: match process {
-                Some(Program::Primary(it)) => it.is_live(),
-                Some(Program::Relay(it)) => it.is_live(self.nodes[index].now(self.now_us()).mono_us),
-                _ => false,
-            },
-            ..self.nodes[index].lineage
+        let node = &self.nodes[index];
+        match process {
+            Some(Program::Primary(it)) => {
+                let visiting = it.visiting().filter(|_| node.id == node.process());
+                visiting.unwrap_or(node.lineage.as_greeting(it.is_live(), it.vouches()))
+            }
+            Some(Program::Relay(it)) => {
+                Lineage { is_live: it.is_live(node.now(self.now_us()).mono_us), ..node.lineage }
+            }
+            _ => node.lineage,
         }
     }
 
-    fn start_afresh(&mut self, index: Index, lineage: Lineage) {
+    pub(super) fn start_afresh(&mut self, index: Index, lineage: Lineage) {
         let id = self.nodes[index].id;
         self.note(format_args!("{id} starts afresh in epoch {}", lineage.epoch));
         for index in self.process_of(index) {

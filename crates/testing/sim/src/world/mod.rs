@@ -276,6 +276,10 @@ impl<'a> World<'a> {
         match (program, id) {
             (Program::Executor(both), _) => self.witness.header(now_us, id, both.executor.header())?,
             (Program::Primary(primary), _) => {
+                if let Some(history) = primary.found_history(now.mono_us) {
+                    self.start_afresh(index, self.nodes[index].lineage.joining(history));
+                    return Ok(());
+                }
                 primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it))
             }
             (Program::Gateway(_), NodeId::Gateway(gateway)) => self.serve_clients(index, gateway),
