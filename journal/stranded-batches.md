@@ -51,3 +51,19 @@ Two rarer stalls remained, each with all three workers of the leader's region cu
 |---|---|---|
 | 20254 on `b9a9d62`, `continental` | 274 ms of 250 | The leader's worker fails, and it hands over. Its successor's fails 29 ms after it takes office, with the block already 160 ms old |
 | 582402 before `b9a9d62`, `global` | 1,330 ms of 880 | A replica with stranded votes wins the election, and nothing commits until the cut ends |
+
+## When nobody may drop the anchor
+
+A new leader can drop an anchor only if four replicas in reach have not voted for it. With one replica down, three voters are enough to
+prevent that, and if the other three have lost their workers the [whole venue stops](bugs/ordering/one-dead-worker-stopped-every-shard.md).
+
+| option | verdict |
+|---|---|
+| Drop it all the same | Forks. It may have committed with a replica that is out of reach |
+| Certify first unless five workers take the lane in | Costs every cancel a round trip while a region is away, and two workers of five still fail together |
+| Commit it on three disks | Breaks the meaning of an ack |
+| Another shard's worker stores the batch | A venue of one shard has none, and it needs links across shards |
+| The primary stores it | Chosen. Its executor has links to every worker, and its log already has a record for batches |
+
+The two new messages stay within one process, so it works beside 0.4.0. The primary gives receipts for what it holds, since the batch
+would otherwise have no certificate until the worker is back.

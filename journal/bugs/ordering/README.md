@@ -21,6 +21,7 @@
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](no-certificate-after-late-workers.md) |
 | A take that had waited, and whose key was ahead of the clock, had no certificate | [no-certificate-for-a-take-that-waited](no-certificate-for-a-take-that-waited.md) |
+| With a region lost, one dead worker stopped every shard | [one-dead-worker-stopped-every-shard](one-dead-worker-stopped-every-shard.md) |
 | After a partition, a cold start waited five times as long as the partition had lasted | [outage-stretched-the-timers](outage-stretched-the-timers.md) |
 | Read errors that passed made all seven replicas delete their logs | [passing-read-errors-deleted-every-log](passing-read-errors-deleted-every-log.md) |
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](restart-had-750-ms-more.md) |

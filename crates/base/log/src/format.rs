@@ -11,7 +11,7 @@
 //! | where | content |
 //! |---|---|
 //! | First 4,096 bytes | One record: the version, the segment's number, the number of the one before and where that ends, and the number of the oldest that is needed |
-//! | A primary's records | Its promised term, the newest committed index, and sometimes an anchor that it votes for, with the lanes that the vote took on trust; or, after an upgrade, batches that go back to the workers |
+//! | A primary's records | Its promised term, the newest committed index, and sometimes an anchor that it votes for, with the lanes that the vote took on trust; or batches that it holds in a worker's place |
 //! | A worker's records | A packed batch, or each lane's tip below which batches have been dropped |
 
 use std::io;

@@ -20,12 +20,14 @@ use tidewater_types::dag::{Anchor, AnchorId, Link, Replicas, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 
+use crate::custody::Custody;
+
 /// What a primary's log holds.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Record {
     /// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
     V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId> },
-    /// Only an upgrade writes this: batches that the release kept here, which go back to the workers.
+    /// Batches that are held in a worker's place, and go back to it.
     BatchesV1(Vec<Batch>),
 }
 
@@ -50,6 +52,7 @@ impl Accepted {
 
 pub struct Chain {
     log: Log,
+    custody: Custody,
     term: Term,
     /// Never empty. The first is the base, which is committed.
     accepted: VecDeque<Accepted>,
@@ -66,9 +69,9 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Returns the chain on `disk`. `recall` gets any batches that an upgrade left.
-    pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<Self> {
+    pub fn open(disk: Box<dyn Disk>, shards: u8) -> io::Result<Self> {
         let (mut accepted, mut term, mut committed) = (genesis(shards), Term::default(), 0);
+        let mut custody = Custody::default();
         let (mut log, _) = Log::open(disk, |position, record| match record {
             Record::V1 { term: promised, committed: known, anchor, on_trust } => {
                 (term, committed) = (promised, known);
@@ -76,7 +79,7 @@ impl Chain {
                     splice(&mut accepted, Accepted::new(anchor, position, on_trust));
                 }
             }
-            Record::BatchesV1(batches) => batches.into_iter().for_each(&mut recall),
+            Record::BatchesV1(batches) => custody.add(position, batches),
         })?;
         // Only damage leaves a chain that lacks the newest anchor known to be committed.
         let rooted = accepted.iter().any(|it| it.anchor.id.index == committed);
@@ -88,6 +91,7 @@ impl Chain {
         let (offered, unsynced) = Default::default();
         Ok(Self {
             log,
+            custody,
             term,
             accepted,
             offered,
@@ -146,6 +150,20 @@ impl Chain {
 
     pub fn tip(&self) -> &Arc<Anchor> {
         self.offered.back().unwrap_or_else(|| self.accepted())
+    }
+
+    /// The parent of the first anchor that waits for a vote, if one does.
+    pub fn before_the_offered(&self) -> Option<&Arc<Anchor>> {
+        self.get(self.offered.front()?.id.index - 1)
+    }
+
+    pub fn custody(&self) -> &Custody {
+        &self.custody
+    }
+
+    pub fn take_into_custody(&mut self, batches: Vec<Batch>) {
+        let position = self.log.append(&Record::BatchesV1(batches.clone()));
+        self.custody.add(position, batches);
     }
 
     pub fn matched(&self) -> u64 {
@@ -249,11 +267,14 @@ impl Chain {
         self.logged_from.max(self.base().id.index)
     }
 
-    /// Votes for the offered anchors, in order, while `vote(before, anchor)` gives the lanes to take on trust.
-    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Vec<LaneId>>) {
+    /// Votes for the offered anchors, in order, while `vote(custody, before, anchor)` gives the lanes to take on trust.
+    pub fn accept_while(&mut self, mut vote: impl FnMut(&Custody, &Anchor, &Anchor) -> Option<Vec<LaneId>>) {
         while let Some(next) = self.offered.front()
-            && let Some(on_trust) =
-                vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
+            && let Some(on_trust) = vote(
+                &self.custody,
+                self.get(next.id.index - 1).expect("an offered anchor has its parent"),
+                next,
+            )
         {
             assert!(next.id.index > self.committed, "a committed anchor is never replaced");
             let anchor = self.offered.pop_front();
@@ -300,7 +321,8 @@ impl Chain {
         }
         let excess = index.min(self.synced_committed).saturating_sub(self.base().id.index);
         self.accepted.drain(..excess as usize);
-        self.log.trim(self.accepted[0].position);
+        let Accepted { anchor: base, position, .. } = &self.accepted[0];
+        self.log.trim(self.custody.prune(base).map_or(*position, |oldest| oldest.min(*position)));
     }
 
     pub fn sync(&mut self) {
@@ -324,6 +346,7 @@ impl Chain {
 
     pub fn collect_syncs(&mut self) -> io::Result<()> {
         let durable = self.log.poll()?;
+        self.custody.durable = durable;
         while let Some((_, term, vote, committed)) =
             self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
         {

@@ -98,7 +98,7 @@ mod tests {
     fn a_takeover_does_not_put_the_seal_off() {
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![220_000]], pace_us: 2_000 };
-        let chain = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
+        let chain = Chain::open(FakeDisk::default().handle(), 1).unwrap();
         let view = View::new(ReplicaId(0), Incarnation(1), Standing::Active, layout, chain);
         assert_eq!(Deadline::inherited(&view).longest_block_us(500_000, false, &view), 660_000);
     }

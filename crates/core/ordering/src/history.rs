@@ -42,7 +42,7 @@ impl History {
 impl Primary {
     /// Writes a chain that begins at `anchor` to an empty disk, and calls `wait` until it is synced.
     pub fn seed(disk: Box<dyn Disk>, shards: u8, anchor: Arc<Anchor>, wait: impl FnMut()) -> io::Result<()> {
-        let mut chain = Chain::open(disk, shards, drop)?;
+        let mut chain = Chain::open(disk, shards)?;
         chain.promise(anchor.id.term);
         chain.restart_from(anchor);
         chain.finish_restoring(wait)

@@ -12,6 +12,7 @@ use tidewater_types::vertex::Watermark;
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
 
 use crate::chain::Chain;
+use crate::custody::Custody;
 use crate::peers::Peers;
 
 const REMEMBERED_RUNS: usize = 16;
@@ -120,6 +121,11 @@ impl Holdings {
         self.first(self.needed).any(|worker| worker.starved)
     }
 
+    /// Whether a worker is down, has been silent since `since_us`, or cannot get a batch.
+    pub fn has_failed(&self, shard: Shard, since_us: Micros) -> bool {
+        self.workers[usize::from(shard.0)].starved || self.heard_since(since_us).all(|heard| heard != shard)
+    }
+
     pub fn note_stopping(&mut self, shard: Shard) {
         self.workers[usize::from(shard.0)].is_stopping = true;
     }
@@ -207,16 +213,18 @@ impl Holdings {
         quorum_reaches(others.chain([self.tip(lane)]).map(|tip| tip.seq)).unwrap_or(0)
     }
 
-    /// The lanes to which `anchor` adds batches that this replica has not synced.
+    /// The lanes to which `anchor` adds batches that this replica does not hold.
     pub fn lacking<'a>(
         &'a self,
+        custody: &'a Custody,
         before: &'a Anchor,
         anchor: &'a Anchor,
     ) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
-        tidewater_dag::moved(before, anchor).filter(|&(lane, tip)| tip.seq > self.tip(lane).seq)
+        tidewater_dag::moved(before, anchor)
+            .filter(|&(lane, tip)| tip.seq > self.tip(lane).seq && !custody.holds(before, lane, tip))
     }
 
-    /// Allows a vote if each batch that `anchor` adds is on a worker's disk, or is certified without this replica,
+    /// Allows a vote if each batch that `anchor` adds is on this replica's disks, or is certified without this replica,
     /// and gives the lanes of the second kind. If four replicas vote on these terms, four hold every batch.
     ///
     /// Four votes of the current `term` certify as well as four receipts. A cold start has no receipts that
@@ -225,6 +233,7 @@ impl Holdings {
         &self,
         peers: &Peers,
         term: Term,
+        custody: &Custody,
         before: &Anchor,
         anchor: &Anchor,
     ) -> Option<Vec<LaneId>> {
@@ -236,7 +245,7 @@ impl Holdings {
             (is_certified || anchor.id.index <= peers.seconded(term) || Bug::VoteWithoutBatches.is_planted())
                 .then_some(lane)
         };
-        self.lacking(before, anchor).map(trust).collect()
+        self.lacking(custody, before, anchor).map(trust).collect()
     }
 
     /// How many batches up to `anchor` the running workers have yet to sync.

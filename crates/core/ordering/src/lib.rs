@@ -1,4 +1,4 @@
-//! The primary: it orders batch digests, and never sees a batch.
+//! The primary: it orders batch digests, and sees a batch only when it stands in for a worker that has failed.
 //!
 //! Each primary writes a chain of vertices, without waiting for anyone's round. A vertex carries its replica's
 //! receipts, and links to the newest vertex of each other replica. The leader's vertices are anchors, and
@@ -58,6 +58,7 @@ mod catch_up;
 mod chain;
 mod clock;
 mod commits;
+mod custody;
 mod deadline;
 mod divergence;
 mod election;
@@ -78,6 +79,7 @@ mod resharding;
 mod salvage;
 mod speaker;
 mod stalls;
+mod stand_in;
 mod stranded;
 mod stuck;
 mod survivors;

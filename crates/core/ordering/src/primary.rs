@@ -8,7 +8,6 @@ use std::sync::Arc;
 use bytes::Bytes;
 use tidewater_policy::followed_clock::FollowedClock;
 use tidewater_policy::planted::Bug;
-use tidewater_types::batch::Batch;
 use tidewater_types::clock::Reading;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
@@ -31,6 +30,7 @@ use crate::peers::Heard;
 use crate::pruning::Pruning;
 use crate::salvage::Salvage;
 use crate::speaker::Speaker;
+use crate::stand_in::{self, StandIn};
 use crate::view::View;
 use crate::visit::Visit;
 use crate::{losses, stranded, upgrading};
@@ -63,8 +63,7 @@ pub struct Primary {
     pub(crate) joined: Option<Arc<Anchor>>,
     /// When the seal of each block was written, from the newest committed one on. A new term can drop the rest.
     sealed_us: BTreeMap<Height, Micros>,
-    /// What an upgrade found in the log. The workers may lack it, until snapshots cover the old rules' anchors.
-    recalled: Vec<Batch>,
+    stand_in: StandIn,
     progress_due_us: Micros,
     /// As the workers were last told.
     is_cut_off: bool,
@@ -80,8 +79,7 @@ impl Primary {
         incarnation: Incarnation,
         disk: Box<dyn Disk>,
     ) -> io::Result<Self> {
-        let mut recalled = Vec::new();
-        let chain = Chain::open(disk, layout.shards, |batch| recalled.push(batch))?;
+        let chain = Chain::open(disk, layout.shards)?;
         let whole = chain.is_trusted();
         let (incarnation, standing) = match whole {
             _ if Bug::VoteBeforeCatchUp.is_planted() => {
@@ -108,7 +106,7 @@ impl Primary {
             visit: None,
             joined: None,
             sealed_us: BTreeMap::new(),
-            recalled,
+            stand_in: StandIn::default(),
             progress_due_us: 0,
             is_cut_off: false,
             dialled: false,
@@ -222,6 +220,9 @@ impl Primary {
                 self.view.rules.workers.insert(shard, rules);
             }
             (NodeId::Executor(_), ToPrimary::Prepared(rules)) => self.view.rules.prepared = rules,
+            (NodeId::Executor(_), ToPrimary::Borrowed(batches)) => {
+                stand_in::keep(batches, &mut self.view, out)
+            }
             (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (
@@ -293,7 +294,9 @@ impl Primary {
     pub(crate) fn vote_and_commit(&mut self, now_us: Micros) {
         let View { chain, peers, holdings, .. } = &mut self.view;
         let term = chain.term();
-        chain.accept_while(|before, anchor| holdings.grounds_to_vote(peers, term, before, anchor));
+        chain.accept_while(|custody, before, anchor| {
+            holdings.grounds_to_vote(peers, term, custody, before, anchor)
+        });
         if let Some(index) = self.view.late_commit() {
             self.view.chain.commit_late(index);
         }
@@ -471,8 +474,9 @@ impl Machine for Primary {
                 self.view.holdings.forget(shard);
                 self.view.rules.workers.remove(&shard);
                 self.view.load.note_worker(shard, 0, false);
-                let recalled = self.recalled.iter().filter(|batch| up && batch.lane.shard == shard);
-                recalled.for_each(|batch| out.send(peer, ToWorker::Returned(batch.clone())));
+                let held =
+                    self.view.chain.custody().batches().filter(|batch| up && batch.lane.shard == shard);
+                held.for_each(|batch| out.send(peer, ToWorker::Returned(batch.clone())));
             }
             NodeId::Executor(_) => self.feed.stop(),
             _ => {}
@@ -520,16 +524,13 @@ impl Machine for Primary {
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),
             Role::HandingOver(_) => {}
         }
+        self.stand_in.ask(now_us, &self.view, out);
         let is_cut_off = self.view.peers.is_cut_off(now_us, self.view.stalls.woke_us());
         if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off || now_us >= self.progress_due_us
         {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
             self.prune(now_us);
             self.ask_for_older_anchors(now_us, out);
-            // A chain that has never been pruned starts at the genesis, whatever rules follow it.
-            if self.view.chain.base().rules != Rules::V1 && self.view.chain.base().id.index > 0 {
-                self.recalled = Vec::new();
-            }
             self.election.note_holdings(now_us, &self.view);
             self.watch_shards(now_us);
             losses::watch(now_us, &mut self.view);

@@ -123,7 +123,7 @@ impl Primary {
 
     /// Takes the anchors from `index` on out of the log on `disk`, and calls `wait` until that is synced.
     pub fn cut_back(disk: Box<dyn Disk>, shards: u8, index: u64, wait: impl FnMut()) -> io::Result<()> {
-        let mut chain = Chain::open(disk, shards, drop)?;
+        let mut chain = Chain::open(disk, shards)?;
         if !(chain.base().id.index + 1..=chain.accepted().id.index).contains(&index) {
             return Err(io::Error::other(format!("the primary's log cannot be cut back to anchor {index}")));
         }

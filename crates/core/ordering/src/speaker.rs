@@ -166,7 +166,7 @@ impl Primary {
                 &tip.cut,
                 now_us.saturating_sub(view.timers.absence_us),
             ),
-            receipts: view.holdings.receipts(&tip.cut),
+            receipts: view.receipts(),
             watermarks: view.holdings.watermarks(&tip.cut),
             anchor: None,
         }

@@ -30,7 +30,7 @@ pub fn first(now_us: Micros, view: &View) -> Option<u64> {
     view.chain.uncommitted_votes().find_map(|(before, anchor, on_trust)| {
         let mut lost = view
             .holdings
-            .lacking(before, anchor)
+            .lacking(view.chain.custody(), before, anchor)
             .filter(|(lane, _)| running.contains(&lane.shard) && !on_trust.contains(lane));
         lost.any(|(lane, tip)| !held_elsewhere(lane, tip)).then_some(anchor.id.index)
     })

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
-use tidewater_types::dag::{Anchor, Standing, Start};
+use tidewater_types::dag::{Anchor, Cut, Standing, Start};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
@@ -110,6 +110,16 @@ impl View {
     /// Whose promises count, going by this replica's newest vote.
     pub fn roll(&self) -> Roll<'_> {
         self.chain.roll(self.chain.accepted())
+    }
+
+    /// This replica's receipts for the lanes of the newest anchor. Until it has caught up, its workers may lack what comes
+    /// before the batches in custody, and a forced start must know that.
+    pub fn receipts(&self) -> Cut {
+        let mut receipts = self.holdings.receipts(&self.chain.tip().cut);
+        if self.standing == Standing::Active {
+            self.chain.custody().add_receipts(&mut receipts);
+        }
+        receipts
     }
 
     /// How many replicas in reach are caught up and not struck, with this one.

@@ -97,6 +97,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::StoreSnapshot { .. }
         | E::Repair(_)
         | E::Batches(_)
+        | E::Borrow { .. }
         | E::PackedBatches(_)
         | E::Fetched { .. }
         | E::StreamReplays(_)

@@ -1,6 +1,6 @@
 //! Which batches have really been on each replica's disks, whatever its workers and its primary say.
 //!
-//! It reads the bytes that a worker writes, and counts a batch once the write has completed.
+//! It reads the bytes that a worker or a primary writes, and counts a batch once the write has completed.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
@@ -8,28 +8,32 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use borsh::BorshDeserialize;
 use tidewater_dag::moved;
-use tidewater_types::batch::{LaneId, Tip};
+use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
-use tidewater_types::{QUORUM, ReplicaId};
+use tidewater_types::{NodeId, QUORUM, ReplicaId};
 
 use crate::world::Failure;
 
 /// The first byte of a worker's record of a batch: as a release wrote it, and packed.
 const BATCH_RECORD: u8 = 0;
 const PACKED_RECORD: u8 = 2;
+/// That of a primary's record of batches.
+const CUSTODY_RECORD: u8 = 1;
 
 /// Clones share one record.
 #[derive(Clone, Default)]
 pub struct Disks(Arc<Mutex<BTreeSet<(LaneId, u64, ReplicaId)>>>);
 
 impl Disks {
-    /// Wraps the disk of one of `replica`'s workers. A write that was in flight at a crash may have survived.
-    pub fn watch(&self, replica: ReplicaId, disk: Box<dyn Disk>) -> io::Result<Box<dyn Disk>> {
+    /// Wraps the disk of a worker or a primary. A write that was in flight at a crash may have survived.
+    pub fn watch(&self, node: NodeId, disk: Box<dyn Disk>) -> io::Result<Box<dyn Disk>> {
+        let replica = node.replica().expect("only a replica has logs");
+        let read: Reader = if matches!(node, NodeId::Primary(_)) { in_a_primarys } else { in_a_workers };
         for (name, _) in disk.list()? {
-            self.note(replica, batches_in(&disk.files().read(&name, 0, usize::MAX)?));
+            self.note(replica, batches_in(&disk.files().read(&name, 0, usize::MAX)?, read));
         }
-        Ok(Box::new(Watched { disk, replica, disks: self.clone(), writing: VecDeque::new() }))
+        Ok(Box::new(Watched { disk, replica, read, disks: self.clone(), writing: VecDeque::new() }))
     }
 
     /// Fails unless four replicas' disks have held each batch that `anchor` adds. Returns how many it adds.
@@ -59,9 +63,24 @@ impl Disks {
     }
 }
 
+/// Finds the batches in a record.
+type Reader = fn(&[u8]) -> Vec<(LaneId, u64)>;
+
+fn in_a_workers(mut record: &[u8]) -> Vec<(LaneId, u64)> {
+    match <(u8, LaneId, Tip)>::deserialize(&mut record) {
+        Ok((BATCH_RECORD | PACKED_RECORD, lane, tip)) => vec![(lane, tip.seq)],
+        _ => Vec::new(),
+    }
+}
+
+fn in_a_primarys(record: &[u8]) -> Vec<(LaneId, u64)> {
+    let batches = record.strip_prefix(&[CUSTODY_RECORD]).and_then(|it| Vec::<Batch>::try_from_slice(it).ok());
+    batches.into_iter().flatten().map(|it| (it.lane, it.tip.seq)).collect()
+}
+
 /// The batches in some sectors of a log. A record is a length, a checksum and its content, and zeros fill the
 /// sector that ends a group of them.
-fn batches_in(bytes: &[u8]) -> Vec<(LaneId, u64)> {
+fn batches_in(bytes: &[u8], read: Reader) -> Vec<(LaneId, u64)> {
     let (mut batches, mut offset) = (Vec::new(), 0);
     while let Some(mut rest) = bytes.get(offset..)
         && let Ok((length, _checksum)) = <(u32, u32)>::deserialize(&mut rest)
@@ -69,13 +88,9 @@ fn batches_in(bytes: &[u8]) -> Vec<(LaneId, u64)> {
         // Padding that is shorter than a length runs into the next group.
         let padding = &bytes[offset..(offset + 1).next_multiple_of(SECTOR_BYTES).min(bytes.len())];
         match rest.get(..length as usize).filter(|_| padding.iter().any(|&byte| byte != 0)) {
-            Some(mut content) => {
+            Some(content) => {
                 offset = bytes.len() - rest.len() + content.len();
-                if let Ok((BATCH_RECORD | PACKED_RECORD, lane, tip)) =
-                    <(u8, LaneId, Tip)>::deserialize(&mut content)
-                {
-                    batches.push((lane, tip.seq));
-                }
+                batches.extend(read(content));
             }
             None => offset += padding.len(),
         }
@@ -86,13 +101,14 @@ fn batches_in(bytes: &[u8]) -> Vec<(LaneId, u64)> {
 struct Watched {
     disk: Box<dyn Disk>,
     replica: ReplicaId,
+    read: Reader,
     disks: Disks,
     writing: VecDeque<(Ticket, Vec<(LaneId, u64)>)>,
 }
 
 impl Disk for Watched {
     fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
-        let batches = batches_in(&bytes);
+        let batches = batches_in(&bytes, self.read);
         let ticket = self.disk.write(name, offset, bytes);
         self.writing.push_back((ticket, batches));
         ticket

@@ -195,7 +195,7 @@ impl Node {
         let relay = |number| NodeId::Relay(RelayId(number));
         self.program = Some(match self.id {
             NodeId::Primary(replica) => {
-                let mut primary = Primary::open(replica, layout, incarnation, disk)?;
+                let mut primary = Primary::open(replica, layout, incarnation, disks.watch(self.id, disk)?)?;
                 if scenario.is_strict {
                     primary.certify_first();
                 }
@@ -211,7 +211,7 @@ impl Node {
                 Program::Primary(primary.into())
             }
             NodeId::Worker(replica, shard) => Program::Worker(
-                Worker::open(replica, shard, layout, incarnation, disks.watch(replica, disk)?)?.into(),
+                Worker::open(replica, shard, layout, incarnation, disks.watch(self.id, disk)?)?.into(),
             ),
             NodeId::Executor(replica) => executor(Role::Replica(replica), layout, disk)?,
             NodeId::Follower(_) => {

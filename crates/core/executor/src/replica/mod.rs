@@ -7,6 +7,7 @@ mod lanes;
 mod reserve;
 mod source;
 
+use std::collections::BTreeSet;
 use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
@@ -49,6 +50,8 @@ pub struct ReplicaFeed {
     active: bool,
     caught_up: bool,
     lanes: Lanes,
+    /// The lanes of which the primary awaits batches, each with the worker that has been asked.
+    borrowing: BTreeSet<(LaneId, NodeId)>,
     /// By shard.
     sources: Vec<Source>,
     /// Since when the next anchor has lacked batches, with none of them arriving.
@@ -80,6 +83,7 @@ impl ReplicaFeed {
                 .map(|shard| Source::new(replica, Shard(shard), &layout))
                 .collect(),
             taken: anchor,
+            borrowing: BTreeSet::new(),
             blocked_us: None,
             impassable: 0,
             reported: None,
@@ -259,7 +263,15 @@ impl Feed for ReplicaFeed {
                 }
                 batches.into_iter().for_each(|batch| self.lanes.offer(batch, now_us));
             }
+            (NodeId::Primary(_), ToExecutor::Borrow { holder, lane, from, to }) => {
+                let worker = NodeId::Worker(holder, lane.shard);
+                self.borrowing.insert((lane, worker));
+                context.out.send(worker, ToWorker::Fetch { lane, from, to });
+            }
             (NodeId::Worker(_, shard), ToExecutor::Fetched { lane, batches }) => {
+                if self.borrowing.remove(&(lane, from)) {
+                    context.out.send(self.primary(), ToPrimary::Borrowed(batches.clone()));
+                }
                 let Some(source) = self.sources.get_mut(usize::from(shard.0)) else { return };
                 let awaited = self.lanes.is_awaited(lane);
                 if self.lanes.fetched(lane, batches, now_us) {
@@ -279,6 +291,7 @@ impl Feed for ReplicaFeed {
             NodeId::Primary(_) if up => self.follow(context.out),
             NodeId::Primary(_) => self.active = false,
             NodeId::Worker(replica, shard) => {
+                self.borrowing.retain(|&(_, worker)| worker != peer);
                 if let Some(source) = self.sources.get_mut(usize::from(shard.0))
                     && source.handle_link(peer, up, context)
                 {

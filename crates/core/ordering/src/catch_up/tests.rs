@@ -5,7 +5,7 @@ use super::*;
 
 /// The base of a chain that begins at `held`, once it has been sent anchors 5 and 6 by a replica that keeps `committed`.
 fn base_after(held: u64, committed: RangeInclusive<u64>, skippable: u64) -> u64 {
-    let mut chain = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
+    let mut chain = Chain::open(FakeDisk::default().handle(), 1).unwrap();
     let term = chain.term();
     let anchor = |index| Arc::new(Anchor { id: AnchorId { term, index }, ..Anchor::genesis(1) });
     if held > 0 {

@@ -10,7 +10,7 @@ use crate::chain::Chain;
 fn candidate() -> View {
     let (me, incarnation, disk) = (ReplicaId(0), Incarnation(1), FakeDisk::default());
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
-    let mut chain = Chain::open(disk.handle(), 1, drop).unwrap();
+    let mut chain = Chain::open(disk.handle(), 1).unwrap();
     chain.promise(Term { number: 1, leader: me, incarnation });
     let members = [1, 2, 2, 2, 2, 2, 2].map(Incarnation);
     let id = AnchorId { index: 1, ..AnchorId::default() };

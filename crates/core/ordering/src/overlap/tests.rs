@@ -38,7 +38,7 @@ impl Rig {
     fn new(batches: u64, certified: u64, pressure: Pressure) -> Self {
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: PACE_US };
-        let mut chain = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
+        let mut chain = Chain::open(FakeDisk::default().handle(), 1).unwrap();
         let mut cut = Cut::empty(1);
         cut.0.iter_mut().for_each(|worker| worker.incarnation = RUN);
         let id = AnchorId { index: 1, ..AnchorId::default() };

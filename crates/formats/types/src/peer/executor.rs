@@ -14,7 +14,7 @@ use crate::query::Query;
 use crate::replay::Replay;
 use crate::seal::Rules;
 use crate::venue::Identity;
-use crate::{Height, Key, Micros, PublicKey, SenderId};
+use crate::{Height, Key, Micros, PublicKey, ReplicaId, SenderId};
 
 /// How long a gateway waits for the answer to a query, a look-up or a login.
 pub const ANSWER_TIMEOUT_US: Micros = 5_000_000;
@@ -117,6 +117,14 @@ pub enum ToExecutor {
     Follow(super::Follow),
     /// From a worker: batches as they arrive, committed or not.
     PackedBatches(Vec<PackedBatch>),
+    /// From its primary, which is in the same process and so of the same release: fetch these batches for it from the worker
+    /// of `holder`.
+    Borrow {
+        holder: ReplicaId,
+        lane: LaneId,
+        from: u64,
+        to: u64,
+    },
 }
 
 impl ToExecutor {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::batch::{LaneId, Tip};
+use crate::batch::{Batch, LaneId, Tip};
 use crate::dag::Anchor;
 use crate::seal::Rules;
 use crate::vertex::Watermark;
@@ -62,6 +62,8 @@ pub enum ToPrimary {
     CanRun(Rules),
     /// From the executor, after each block until an upgrade's rules take effect: the newest that it is ready for.
     Prepared(Rules),
+    /// From the executor: the answer to [`super::ToExecutor::Borrow`].
+    Borrowed(Vec<Batch>),
 }
 
 /// The leader paces batches by their list price, of which each unit counts as the bytes of a plain order. Their real size

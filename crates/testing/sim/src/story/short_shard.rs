@@ -1,12 +1,14 @@
 //! One shard's cancels get no certificate, so its makers' quotes must not be hit. All else goes on.
 
 use rand::SeedableRng;
+use rand::seq::SliceRandom;
 use tidewater_config::Topology;
 use tidewater_types::{
     Action, Effect, Entry, MarketId, Micros, NodeId, Price, QUORUM, ReplicaId, SenderId, Shard,
 };
 
 use super::Story;
+use super::recovery::trade;
 use crate::clients::Traders;
 use crate::scenario::{Profile, Scenario};
 use crate::world::World;
@@ -95,4 +97,58 @@ fn so_does_one_whose_workers_are_cut_from_each_other() {
             }
         }
     });
+}
+
+/// Up to three replicas are lost. Then, with cancels in flight, all but three workers of shard 0 fail at one moment.
+#[test]
+fn cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
+    let faults: [fn(&mut World, usize, Micros); 4] = [
+        |world, worker, back_us| {
+            world.stop(worker, false);
+            world.start_at(back_us, worker);
+        },
+        |world, worker, back_us| world.nodes[worker].paused_until_us = back_us,
+        |world, worker, back_us| world.nodes[worker].slow_disk = (back_us - world.now_us(), back_us - MS),
+        |world, worker, back_us| {
+            for replica in ReplicaId::all() {
+                let peer = world.index(NodeId::Worker(replica, Shard(0)));
+                world.network.path(peer, worker).cut_until_us = back_us;
+            }
+        },
+    ];
+    for seed in 0..16 {
+        let mut random = Random::seed_from_u64(seed);
+        let mut scenario =
+            Scenario { is_strict: false, ..Scenario::draw(seed, Profile::Ambush, &mut random) };
+        scenario.set_topology(Topology::Continental);
+        (scenario.layout.shards, scenario.layout.pace_us, scenario.jitter_us) = (2, 5 * MS, 300);
+        let mut story = Story::new(&scenario, random);
+        story.found().unwrap();
+        let (world, mut order) = (&mut story.world, Vec::from_iter(ReplicaId::all()));
+        order.shuffle(&mut world.random);
+        let (lost, failing) = order[..QUORUM].split_at(seed as usize % QUORUM);
+        let (lost, world) = (story.nodes_of(lost), &mut story.world);
+        lost.iter().for_each(|&index| world.stop(index, false));
+        let traders = &mut Traders::new(0, &scenario, &mut world.random);
+        trade(world, traders, 1, 800);
+
+        let back_us = world.now_us() + 2_000 * MS;
+        for &replica in failing {
+            let worker = world.index(NodeId::Worker(replica, Shard(0)));
+            faults[seed as usize / QUORUM % faults.len()](world, worker, back_us);
+        }
+        let mut last = (world.witness.newest.height, world.now_us());
+        while world.now_us() < back_us {
+            trade(world, traders, 1, 2);
+            if world.witness.newest.height != last.0 {
+                last = (world.witness.newest.height, world.now_us());
+            }
+            assert!(world.now_us() < last.1 + 2 * STALLED_US, "seed {seed}: no block after {}", last.0);
+        }
+        story.start(&lost);
+        let healed = story.demand_progress().and_then(|()| story.settle_old_keys());
+        let failure = healed.and_then(|()| story.close_books()).err();
+        let outcome = story.judge(failure);
+        assert!(outcome.failure.is_none(), "{outcome}");
+    }
 }

@@ -55,12 +55,12 @@ fn load(world: &mut World, old: &Stopped) -> Result<(), Failure> {
         }
         node.disk.settle();
         node.lineage.begun = true;
-        if let NodeId::Worker(replica, _) = *id {
+        if let NodeId::Worker(..) = *id {
             world
                 .witness
                 .proofs
                 .disks
-                .watch(replica, node.disk.handle())
+                .watch(node.id, node.disk.handle())
                 .map_err(|error| error.to_string())?;
         }
         if id.replica() == Some(wiped) {

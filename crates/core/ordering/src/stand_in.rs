@@ -1,0 +1,79 @@
+//! A primary stands in for a worker that has failed, when the venue is waiting for its vote.
+//!
+//! The leader proposes cancels before four workers hold them. If their shard is then left with fewer than four, the anchor
+//! can get no more votes. Nor can it be dropped, unless four replicas in reach have not voted for it, since it may have
+//! committed with those that are out of reach. Every shard would wait behind it.
+//!
+//! So the primary has its executor fetch those batches from another replica's worker, takes them into
+//! [custody](crate::custody), and votes. Four votes still imply four replicas' disks. The leader proposes no more of a lane that
+//! fewer than four workers take in, so this is only what was in flight.
+
+use tidewater_types::batch::{Batch, LaneId, LaneKind};
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::{ToExecutor, ToWorker};
+use tidewater_types::{Micros, NodeId};
+
+use crate::peers::Heard;
+use crate::view::View;
+
+#[derive(Default)]
+pub struct StandIn {
+    /// The newest commit, and since when a vote has been due after it. A new term does not end that wait.
+    blocked: Option<(u64, Micros)>,
+    ask_at_us: Micros,
+    attempts: usize,
+}
+
+impl StandIn {
+    /// Call it after voting.
+    pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
+        let View { chain, holdings, timers, .. } = view;
+        let committed = chain.committed();
+        self.blocked.take_if(|(index, _)| *index != committed.id.index);
+        let Some(before) = chain.before_the_offered() else { return };
+        let since_us = self.blocked.get_or_insert((committed.id.index, now_us)).1;
+        // Usually four others commit the anchor within a round trip.
+        let waited_us = now_us.saturating_sub(since_us.max(view.stalls.woke_us()));
+        if waited_us < timers.round_trip_us + timers.heartbeat_us || now_us < self.ask_at_us {
+            return;
+        }
+        // A worker whose disk hangs shows nothing else.
+        let has_failed = |lane: LaneId| {
+            holdings.has_failed(lane.shard, now_us.saturating_sub(timers.absence_us))
+                || waited_us > timers.silence_us
+        };
+        for (lane, tip) in
+            holdings.lacking(chain.custody(), before, chain.tip()).filter(|&(lane, _)| has_failed(lane))
+        {
+            let from = chain.custody().first_lacking(lane, committed);
+            let holds = |it: &&Heard| {
+                it.workers.get(usize::from(lane.shard.0)).is_some_and(|run| run.0 != 0)
+                    && it.receipts.tip(lane).is_some_and(|held| held.seq >= from)
+            };
+            let holders = Vec::from_iter(view.peers.heard(now_us).filter(holds).map(|it| it.author));
+            if !holders.is_empty() && lane.kind != LaneKind::Orders {
+                let holder = holders[self.attempts % holders.len()];
+                out.send(NodeId::Executor(view.me), ToExecutor::Borrow { holder, lane, from, to: tip.seq });
+                self.ask_at_us = now_us + timers.round_trip_us + timers.report_us;
+            }
+        }
+        self.attempts += usize::from(self.ask_at_us > now_us);
+    }
+}
+
+/// Takes what the executor has fetched.
+pub fn keep(mut batches: Vec<Batch>, view: &mut View, out: &mut Outbox) {
+    let chain = &mut view.chain;
+    let Some(lane) = batches.first().map(|it| it.lane) else { return };
+    // A receipt speaks for all the batches before it, so there must be no gap.
+    let mut wanted = (chain.custody().first_lacking(lane, chain.committed())..).peekable();
+    batches.retain(|it| it.is_intact() && wanted.next_if_eq(&it.tip.seq).is_some());
+    // The worker may only be cut off from its peers.
+    batches
+        .iter()
+        .for_each(|it| out.send(NodeId::Worker(view.me, it.lane.shard), ToWorker::Returned(it.clone())));
+    if !batches.is_empty() {
+        tracing::warn!(?lane, batches = batches.len(), "storing batches for a worker that has failed");
+        chain.take_into_custody(batches);
+    }
+}
