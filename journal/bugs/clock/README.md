@@ -9,6 +9,7 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 | After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](cancel-many-after-set-back.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](deadlines-followed-the-local-clock.md) |
 | After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](dropped-anchors-set-the-clock-back.md) |
+| An outage had no reopening if a takeover dropped the seal that said it | [dropped-seal-hid-an-outage](dropped-seal-hid-an-outage.md) |
 | A key that ran before its time ran again after `set-clock` | [early-key-ran-twice](early-key-ran-twice.md) |
 | After the clock was set back, paging `userFillsByTime` skipped every later fill | [fills-by-time-after-set-back](fills-by-time-after-set-back.md) |
 | After `set-clock` put the clock back, one old reading kept a gateway hours ahead | [gateway-believed-one-reading](gateway-believed-one-reading.md) |

@@ -12,9 +12,10 @@
 use tidewater_dag::quorum_reaches;
 use tidewater_policy::timers::Timers;
 use tidewater_types::batch::{LaneId, LaneKind};
-use tidewater_types::dag::Standing;
+use tidewater_types::dag::{Standing, Term};
 use tidewater_types::{Height, Micros, QUORUM, REPLICAS, Shard, UnixMillis};
 
+use crate::chain::Chain;
 use crate::peers::Peers;
 use crate::primary::Primary;
 use crate::view::View;
@@ -30,14 +31,23 @@ pub struct Outage {
     has_executor: bool,
     /// The newest committed block that any executor is known to have made, and since when.
     newest: Option<(Height, Micros)>,
-    /// The newest seal that says an outage, and when it came. It has spoken for the time before that.
-    said: (Height, Micros),
+    /// The newest seal that says an outage, and the newest that has committed too.
+    said: Said,
+    said_for_good: Said,
     /// The length of the last outage, and when it was last under way. Its end may bring a new leader, who must still say it.
     last: (Micros, Micros),
     shards: Vec<Cancels>,
     /// When every shard last had four workers, and some executor had caught up. Or else when this primary started.
     whole_us: Option<Micros>,
     has_been_whole: bool,
+}
+
+/// A seal that says an outage, and when it came. It has spoken for the time before that, unless a new term drops it.
+#[derive(Clone, Copy, Default)]
+struct Said {
+    term: Term,
+    height: Height,
+    at_us: Micros,
 }
 
 /// The cancels of one shard, by the replica of each worker.
@@ -80,13 +90,30 @@ impl Outage {
     /// For how long this replica has seen that makers cannot cancel, or could not just now if no seal has said so.
     fn seen_us(&self, now_us: Micros, timers: &Timers) -> Micros {
         let (length_us, at_us) = self.last;
-        let is_unsaid = self.said.1 < at_us && now_us < at_us + timers.silence_us + timers.longest_block_us;
+        let is_unsaid =
+            self.said.at_us < at_us && now_us < at_us + timers.silence_us + timers.longest_block_us;
         self.running_us(now_us).max(if is_unsaid { length_us } else { 0 })
     }
 
+    fn follow_seals(&mut self, now_us: Micros, chain: &Chain) {
+        let term = chain.term();
+        if self.said.term != term {
+            self.said = self.said_for_good;
+        }
+        let newest = if chain.tip().id.term == term { chain.tip() } else { chain.committed() };
+        if newest.seal.blocked_ms > 0 && newest.height != self.said.height {
+            self.said = Said { term, height: newest.height, at_us: now_us };
+        }
+        if self.said.height <= chain.committed().height {
+            self.said_for_good = self.said;
+        }
+    }
+
     fn running_us(&self, now_us: Micros) -> Micros {
-        let made_us =
-            self.newest.filter(|&(height, _)| height > Height(0)).map(|(_, at_us)| at_us.max(self.said.1));
+        let made_us = self
+            .newest
+            .filter(|&(height, _)| height > Height(0))
+            .map(|(_, at_us)| at_us.max(self.said.at_us));
         let stuck_us = self.shards.iter().filter_map(Cancels::stuck_since_us);
         now_us - stuck_us.chain(made_us).chain(self.whole_us).min().unwrap_or(now_us)
     }
@@ -107,7 +134,7 @@ impl Primary {
         let (own, limit_us) = (self.executed(), limit_us(&self.view));
         let View { outage, peers, chain, .. } = &mut self.view;
         // The one witness that knew better may be gone by the time that a new leader asks.
-        let running_us = told_us(now_us, peers).fold(outage.running_us(now_us), Micros::min);
+        let running_us = told_us(now_us, peers, chain.term()).fold(outage.running_us(now_us), Micros::min);
         if running_us > limit_us && outage.has_been_whole {
             outage.last = (running_us, now_us);
         }
@@ -116,9 +143,7 @@ impl Primary {
         let known = outage.newest.map_or(executed, |(newest, _)| newest.max(executed));
         let height = known.min(chain.committed().height);
         outage.newest = outage.newest.filter(|&(newest, _)| newest == height).or(Some((height, now_us)));
-        if chain.tip().seal.blocked_ms > 0 && chain.tip().height != outage.said.0 {
-            outage.said = (chain.tip().height, now_us);
-        }
+        outage.follow_seals(now_us, chain);
     }
 
     pub(crate) fn watch_shards(&mut self, now_us: Micros) {
@@ -161,9 +186,9 @@ pub fn seen_ms(now_us: Micros, view: &View) -> Option<u32> {
     is_witness.then(|| u32::try_from(view.outage.seen_us(now_us, &view.timers) / 1_000).unwrap_or(u32::MAX))
 }
 
-/// What each witness in reach sees.
-fn told_us(now_us: Micros, peers: &Peers) -> impl Iterator<Item = Micros> {
-    let heard = peers.heard(now_us);
+/// What each witness in reach sees. One that has yet to enter `term` may be going by a seal that this has dropped.
+fn told_us(now_us: Micros, peers: &Peers, term: Term) -> impl Iterator<Item = Micros> {
+    let heard = peers.heard(now_us).filter(move |it| it.term >= term);
     heard.filter_map(move |it| {
         Some(1_000 * Micros::from(it.gossip.blocked_ms?) + now_us - peers.received_us(it.author))
     })
@@ -172,7 +197,10 @@ fn told_us(now_us: Micros, peers: &Peers) -> impl Iterator<Item = Micros> {
 /// For how long makers have been unable to cancel, if that is an outage.
 pub fn length_us(now_us: Micros, view: &View) -> Option<Micros> {
     let own_us = view.outage.seen_us(now_us, &view.timers);
-    match told_us(now_us, &view.peers).chain(view.outage.has_been_whole.then_some(own_us)).min() {
+    match told_us(now_us, &view.peers, view.chain.term())
+        .chain(view.outage.has_been_whole.then_some(own_us))
+        .min()
+    {
         Some(seen_us) => (seen_us > limit_us(view)).then_some(seen_us),
         None => Some(own_us),
     }
