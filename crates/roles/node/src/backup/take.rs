@@ -74,6 +74,8 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
         names = data::names(to)?;
     } else {
         for node in keepers.into_iter().chain([node]) {
+            // One that was stopped as it started has no file yet.
+            fs::create_dir_all(to.join(source::part(node)))?;
             for (name, path) in source::list(node, &cluster.folder.data(node))? {
                 check_copy(copy(&path, &to.join(&name)), &name, &path, to)?;
                 names.push(name);
