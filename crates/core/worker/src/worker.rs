@@ -628,7 +628,7 @@ impl Machine for Worker {
         let condition = self.condition(now.mono_us);
         if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
             status.waiting_for = Some(format!("{cause}; {missing} committed batches to fetch"));
-        } else if !(self.owed.is_empty() && self.batch_store.is_trusted())
+        } else if (!self.owed.is_empty() || !self.batch_store.is_trusted())
             && !Bug::RejoinWithoutBatches.is_planted()
         {
             status.waiting_for = Some(format!("{missing} committed batches to fetch"));
