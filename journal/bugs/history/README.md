@@ -2,7 +2,9 @@
 
 | what went wrong | entry |
 |---|---|
+| `status` exited 0 while an archive follower lacked blocks | [archive-went-by-a-stale-listing](archive-went-by-a-stale-listing.md) |
 | `backup` exited 0 on a copy that lacked fates, which `verify` then failed | [backup-missed-gaps-in-fates](backup-missed-gaps-in-fates.md) |
+| The backup of a follower that was cut off exited 0, however old it was | [backup-of-a-cut-off-follower](backup-of-a-cut-off-follower.md) |
 | `backup` copied what a replaced replica had left on the host | [backup-of-a-replica-that-had-left](backup-of-a-replica-that-had-left.md) |
 | The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](backup-of-lagging-replica.md) |
 | `backup` exited 0 on a backup that held no block | [backup-of-no-block](backup-of-no-block.md) |
@@ -12,8 +14,12 @@
 | Damage to both a piece's version and its table stopped its node for good | [damaged-version-and-table](damaged-version-and-table.md) |
 | One flipped bit in a piece's version stopped its replica for good | [damaged-version-stops-a-replica](damaged-version-stops-a-replica.md) |
 | A node discarded a piece whose copy in the store was damaged or gone | [discarded-on-a-listing](discarded-on-a-listing.md) |
+| A drill overwrote the venue's fates, and took away its only copy of blocks | [drill-overwrote-the-venues-pieces](drill-overwrote-the-venues-pieces.md) |
+| A drill and a restore shared a folder of the store, and readers took one for the other | [drill-shared-the-venues-folder](drill-shared-the-venues-folder.md) |
 | Two histories could have one epoch, and were mixed in the store | [epoch-chosen-twice](epoch-chosen-twice.md) |
 | Any new epoch made an archive follower drop its history | [epoch-dropped-history](epoch-dropped-history.md) |
+| `export` left out the last blocks of a node that had crashed | [export-left-out-blocks](export-left-out-blocks.md) |
+| One failed read of each newest snapshot stopped a cold start for good | [failed-read-was-never-repeated](failed-read-was-never-repeated.md) |
 | The `fills` query and `export` went on across a restore, and skipped fills | [fills-across-a-restore](fills-across-a-restore.md) |
 | Fills beyond 2,000 in one block could not be read through Hyperliquid's API | [fills-of-a-large-block](fills-of-a-large-block.md) |
 | A gateway stayed with a follower that was seconds behind | [follower-fell-behind-by-degrees](follower-fell-behind-by-degrees.md) |
@@ -21,23 +27,34 @@
 | After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](history-only-on-follower.md) |
 | An archive with a hole just after a restore under rules 2 stops serving its older history | [hole-at-a-fork-hides-history](hole-at-a-fork-hides-history.md) |
 | An interrupted `backup` verified, and `restore` dropped its logs in silence | [interrupted-backup](interrupted-backup.md) |
+| Blocks that turned up after their span were never listed | [late-blocks-stayed-gone](late-blocks-stayed-gone.md) |
+| Nothing could be stored in a bucket with Object Lock | [locked-bucket-took-nothing](locked-bucket-took-nothing.md) |
 | 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](many-gaps-hid-older-history.md) |
 | A new archive follower lacked old history while `status` exited 0 | [new-archive-lacked-history](new-archive-lacked-history.md) |
 | No fill or withdrawal could be read above 300,000 messages a second | [no-past-under-load](no-past-under-load.md) |
+| Nearly full disks had no room to make the span that would free them | [no-room-to-make-a-span](no-room-to-make-a-span.md) |
 | Restoring a backup of 0.1.0 without logs kept undone blocks, and never archived the real ones | [old-backup-kept-undone-blocks](old-backup-kept-undone-blocks.md) |
 | One damaged file in the store kept a lost venue from being restored | [one-damaged-file-blocked-a-restore](one-damaged-file-blocked-a-restore.md) |
 | One block whose input nobody had stopped the index for good | [one-lost-input-stopped-index](one-lost-input-stopped-index.md) |
 | With `discard_beyond_mb`, one old order made the whole order history fail | [orders-after-discard](orders-after-discard.md) |
 | A damaged piece that its neighbours overlapped was never removed | [overlapped-piece-never-removed](overlapped-piece-never-removed.md) |
+| Three seconds of EIO made nodes exit with 78 | [passing-error-asked-for-a-person](passing-error-asked-for-a-person.md) |
+| Giving up a lost store stopped trading, if a follower had the past | [past-larger-than-a-disk](past-larger-than-a-disk.md) |
 | Withdrawals from a number were `too_old` at one gateway, though other replicas had them | [past-was-too-old-at-one-gateway](past-was-too-old-at-one-gateway.md) |
+| Blocks went under another prefix than the operator gave | [prefix-was-escaped](prefix-was-escaped.md) |
 | A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](read-only-backup.md) |
+| `backup --recent` left out the only snapshot that led to missing records | [recent-backup-lacked-a-snapshot](recent-backup-lacked-a-snapshot.md) |
 | A node that had jumped fetched records before their fates, and could report a whole archive without them | [records-fetched-before-fates](records-fetched-before-fates.md) |
 | A store that refused a delete kept a damaged snapshot, and could get no more uploads | [refused-delete-in-the-store](refused-delete-in-the-store.md) |
+| Rejected orders used up the reserve, and primaries then exited in a loop | [rejected-orders-used-the-reserve](rejected-orders-used-the-reserve.md) |
+| A primary's restart forgot that its stopped worker's disk was full | [restart-forgot-a-full-disk](restart-forgot-a-full-disk.md) |
 | After a restart, nodes uploaded to an abandoned attempt's files | [restart-joined-an-abandoned-attempt](restart-joined-an-abandoned-attempt.md) |
 | With a small `discard_beyond_mb`, a restart lost listed fills and ledger lines | [restart-lost-discarded-rows](restart-lost-discarded-rows.md) |
 | `restore` set the live data aside before it had tried the backup | [restore-before-trying](restore-before-trying.md) |
+| A restore brought back a shard that had no workers | [restore-kept-a-removed-shard](restore-kept-a-removed-shard.md) |
 | On a host with a `secrets/` folder, `restore` chose an epoch of its own | [restore-planned-on-a-host](restore-planned-on-a-host.md) |
 | With two drills in the live prefix, readers of the store took the second for the venue | [second-drill-taken-for-the-venue](second-drill-taken-for-the-venue.md) |
+| A file that the store had cut short was never mended | [short-file-was-never-mended](short-file-was-never-mended.md) |
 | After new disks, some reads of a discarded past passed for whole, and `status` said nothing | [short-past-passed-for-whole](short-past-passed-for-whole.md) |
 | A node that got SIGTERM as an epoch began never exited | [sigterm-forgotten-in-a-new-epoch](sigterm-forgotten-in-a-new-epoch.md) |
 | A snapshot that took two intervals to download was begun again for ever | [slow-download-never-ended](slow-download-never-ended.md) |
@@ -46,14 +63,18 @@
 | While the store was down, a new archive counted as whole | [store-down-looked-whole](store-down-looked-whole.md) |
 | After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](store-forgot-older-epochs.md) |
 | After an epoch, a new archive never got the older history that the store held | [store-older-epochs-not-fetched](store-older-epochs-not-fetched.md) |
+| A store that lost its newest spans hid all older pages | [store-that-went-back](store-that-went-back.md) |
+| Damaged records in the store were not made again | [stored-records-were-not-replayed](stored-records-were-not-replayed.md) |
 | A follower that outlived the replicas lost up to 20 s of blocks, even on SIGTERM | [survivor-dropped-its-last-blocks](survivor-dropped-its-last-blocks.md) |
 | A fate was `too_old` while the follower that kept it was out of reach | [too-old-while-the-archive-was-away](too-old-while-the-archive-was-away.md) |
 | `backup --from` of a live store mixed pages of different moments | [torn-listing](torn-listing.md) |
 | Replacing an archive after a restore served undone blocks | [two-histories-in-one-folder](two-histories-in-one-folder.md) |
 | With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](unreached-limit-lost-history.md) |
 | A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](unreadable-snapshots-deleted.md) |
+| An unrelated gap in the records made `backup` pass missing fates | [unrelated-gap-excused-missing-fates](unrelated-gap-excused-missing-fates.md) |
+| With a store, `verify` failed a sound new disk | [verify-failed-a-new-disk](verify-failed-a-new-disk.md) |
 | `verify` passed for a height that a restore had undone | [verify-ignored-epochs](verify-ignored-epochs.md) |
-| `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](verify-passed-on-damage.md) |
 | `verify` and `backup --from` passed a store that had lost its oldest blocks | [verify-passed-a-store-without-its-start](verify-passed-a-store-without-its-start.md) |
+| `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](verify-passed-on-damage.md) |
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](verify-while-discarding.md) |
 | The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](withdrawals-loop.md) |

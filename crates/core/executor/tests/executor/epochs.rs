@@ -493,6 +493,14 @@ fn an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_ser
     assert!(world.metric(ARCHIVE, "archive_whole_from_block") > fork as f64);
 }
 
+/// Had the restore gone back further, with more of the new epoch lost, the same files would hold undone blocks.
+#[test]
+#[should_panic(expected = "a true block is hidden")]
+fn known_issue_a_hole_at_a_fork_under_rules_2_hides_the_blocks_before_it() {
+    let Forked { mut world, .. } = restart_with_a_hole_at_the_fork(false);
+    assert_eq!(served_epochs(&mut world, [5].into_iter()), [Epoch(0)], "a true block is hidden");
+}
+
 #[test]
 fn an_archive_that_was_away_for_too_long_says_where_its_hole_ends() {
     let (mut world, _) = venue_with_an_archive();

@@ -67,3 +67,13 @@ fn damage_to_the_hashes_stops_nothing() {
     world.start_replica(0, frequent(), disk);
     world.assert_agreed();
 }
+
+#[test]
+#[should_panic(expected = "it has stopped")]
+fn known_issue_a_block_that_was_served_just_before_a_crash_may_come_out_otherwise() {
+    let mut world = traded();
+    world.run_ms(20);
+    let (newest, disk) = (world.next.id.index, world.kill(executor(0)));
+    let height = change_block(&mut world, newest);
+    assert_stops(world, disk, height, "served");
+}

@@ -11,7 +11,8 @@ use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 use tidewater_verify::verify;
 
@@ -233,4 +234,20 @@ fn fates_that_a_drill_of_the_last_release_wrote_over_are_not_believed_nor_writte
     let now = of_the_epoch(&store);
     assert!(written.iter().all(|(name, file)| now.get(name) == Some(file)));
     assert!(now.keys().any(|name| name.starts_with("attempt-2-input-")));
+}
+
+#[test]
+#[should_panic(expected = "a rival's cursor is taken")]
+fn known_issue_a_fills_cursor_does_not_say_whose_history_it_is_of() {
+    let (_, [mut first, mut second]) = Restored::twice([4, 3]);
+    (0..2).for_each(|_| first.trade());
+    (0..8).for_each(|_| second.trade());
+    let fills = |world: &mut World, span| {
+        world.query(NODE, ALICE, Query::Past(PastQuery::Fills { account: AccountId(0), span }))
+    };
+    let newest = fills(&mut first.world, Span { newest_first: true, ..Span::default() });
+    let Answer::Past(PastAnswer::Fills(page)) = newest else { panic!("{newest:?}") };
+    assert_eq!(page.rows[0].cursor.height.epoch(), EPOCH);
+    let answer = fills(&mut second.world, Span { after: Some(page.rows[0].cursor), ..Span::default() });
+    assert!(answer == Answer::Error(QueryError::EpochEnded), "a rival's cursor is taken");
 }
