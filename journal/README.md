@@ -104,6 +104,8 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
 | Telling two histories of one epoch apart | [rival-histories](rival-histories.md) |
+| Giving each history its own place in the store | [claims-in-the-store](claims-in-the-store.md) |
+| Making the reserve of nearly full disks last | [the-reserve](the-reserve.md) |
 | Changing the number of workers | [changing-shards](changing-shards.md) |
 | Stopping a node, and replacing the authority, while trading | [planned-changes](planned-changes.md) |
 | Crediting a file only by its control total | [control-totals](control-totals.md) |

@@ -21,6 +21,9 @@ quiet trader is always told `DisksFull`, and the state ends 0.75 s after the las
 That bounds nothing against cancels, mass quotes or many holders. So each executor allows enough bytes to cancel every order that
 rested, and 50,000 messages more. Then it gives its workers a capacity of 1,000 a second, which they share out as always.
 
+With orders refused, snapshots lose their keys and shrink. That freed enough to reopen the venue every ten seconds, and the
+archive still grew by 0.30 MB a second. So that room does not count.
+
 Empty blocks still take room, about 0.05 MB a second in the same test. So the reserve lasts for hours, and not for ever.
 
 ## The node's own writers

@@ -60,6 +60,8 @@ pub struct SpaceWatch {
     has_only_logs: bool,
     space: Option<Space>,
     look_us: Micros,
+    /// The largest since the disk last had room.
+    snapshot_bytes: u64,
     pub is_low: bool,
     /// A quarter of the reserve is gone.
     pub is_scarce: bool,
@@ -87,7 +89,11 @@ impl SpaceWatch {
 
     /// The disk is low below the reserve, and stays so until a quarter more than that is free.
     pub fn note(&mut self, space @ Space { free_bytes, total_bytes }: Space, snapshot_bytes: u64) {
-        let default_bytes = RESERVE_BYTES.min(total_bytes / 8) + 2 * snapshot_bytes;
+        // The two that are stored shrink while no order runs, and would soon take that room back.
+        self.snapshot_bytes =
+            if self.is_low { self.snapshot_bytes.max(snapshot_bytes) } else { snapshot_bytes };
+        let shrunk_bytes = self.snapshot_bytes - snapshot_bytes;
+        let default_bytes = RESERVE_BYTES.min(total_bytes / 8) + 2 * (self.snapshot_bytes + shrunk_bytes);
         let given_bytes = self.reserve_bytes.filter(|&given| !self.has_only_logs || given < default_bytes);
         let reserve_bytes = given_bytes.unwrap_or(default_bytes);
         let is_low =
@@ -119,6 +125,20 @@ impl SpaceWatch {
         status.add("disk_low", &[], f64::from(u8::from(self.is_low)));
         if let Some(space) = self.space {
             status.add("disk_free_bytes", &[], space.free_bytes as f64);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn snapshots_that_shrink_while_orders_are_refused_make_no_room() {
+        let mut watch = SpaceWatch::new(None);
+        for (free_bytes, snapshot_bytes, is_low) in [(299, 100, true), (479, 10, true), (700, 10, false)] {
+            watch.note(Space { free_bytes, total_bytes: 800 }, snapshot_bytes);
+            assert_eq!(watch.is_low, is_low, "{free_bytes} free");
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tidewater_archive::spans::Mark;
 use tidewater_archive::{Kind, Piece, SPANS, Store};
 use tidewater_archivist::{Named, Which, join_recent, stored_folders};
 use tidewater_executor::{Retention, Role};
@@ -9,7 +10,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, Repair, ToExecutor};
 use tidewater_types::query::Answer;
 use tidewater_types::query::past::{PastAnswer, Span};
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::{Epoch, Height, NodeId};
 
 use super::{NODE, Venue, WHOLE, fills, in_spans};
 use crate::history::remove;
@@ -124,12 +125,18 @@ fn a_recent_copy_has_a_snapshot_that_leads_to_the_records_which_the_store_lacks(
     let mut venue = Venue::new(1);
     venue.trade(12);
     let is_late = |piece: Piece| piece.kind == Kind::Records && piece.start > 1_300;
-    venue.store.files().retain(|(_, name), _| !Piece::parse(name).is_some_and(is_late));
+    venue.store.files().retain(|(_, name), _| {
+        !Piece::parse(name).is_some_and(is_late) && Mark::height_of_span(name) < Some(Height(1_300))
+    });
     let store: Arc<dyn Store> = venue.store.clone();
     let folders = |from| stored_folders(&store, [Epoch(0)], Which::Only, from);
     let copy = join_recent(folders, Named::ByPath, |name| store.get(SPANS, name), in_spans().span_blocks());
     let verified = tidewater_verify::verify(copy.unwrap(), None, None, |_| {}).unwrap();
-    assert!(verified.first.0 > 500 && verified.last.height.0 > 2_900, "{:?}", verified.heights());
+    assert!(
+        (500..1_300).contains(&verified.first.0) && verified.last.height.0 > 2_900,
+        "{:?}",
+        verified.heights()
+    );
 }
 
 #[test]

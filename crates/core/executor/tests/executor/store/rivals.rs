@@ -240,8 +240,8 @@ fn fates_that_a_drill_of_the_last_release_wrote_over_are_not_believed_nor_writte
 #[should_panic(expected = "a rival's cursor is taken")]
 fn known_issue_a_fills_cursor_does_not_say_whose_history_it_is_of() {
     let (_, [mut first, mut second]) = Restored::twice([4, 3]);
-    (0..2).for_each(|_| first.trade());
-    (0..8).for_each(|_| second.trade());
+    (0..40).for_each(|_| first.trade());
+    (0..50).for_each(|_| second.trade());
     let fills = |world: &mut World, span| {
         world.query(NODE, ALICE, Query::Past(PastQuery::Fills { account: AccountId(0), span }))
     };
