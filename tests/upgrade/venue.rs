@@ -78,6 +78,12 @@ impl Venue {
         // Its ports are fixed, so it gets a loopback address of its own.
         let host = crate::weed::subnet::own_address(1).to_string();
         fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();
+        // The changelog's step for a file that marks no gateway.
+        let marked = fs::read_to_string(&path)
+            .unwrap()
+            .replace("private = true\n", "")
+            .replace("[[gateway]]\n", "[[gateway]]\nprivate = true\n");
+        fs::write(&path, marked).unwrap();
         let file = ClusterFile::load(&path).unwrap();
         let spawn = |node: NodeId| {
             let mut command = Command::new(BINARY);

@@ -49,3 +49,10 @@
 | A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](volume-mounted-under-a-node.md) |
 | A region with only a follower set the whole venue's timers | [far-follower-set-the-timers](far-follower-set-the-timers.md) |
 | The operator's log stopped at the first block of an epoch | [log-stopped-at-an-epoch](log-stopped-at-an-epoch.md) |
+| Two approvals at once paid one proposal twice, and a dropped one paid | [one-proposal-paid-twice](one-proposal-paid-twice.md) |
+| The role `markets` moved 98% of a customer's money with no second key | [markets-role-moves-money](markets-role-moves-money.md) |
+| A deposit that was never credited was answered as a repeat | [unpaid-deposit-called-paid](unpaid-deposit-called-paid.md) |
+| A removed oracle's key still logged in and minted keys | [removed-oracles-key-lives-on](removed-oracles-key-lives-on.md) |
+| An expired proposal was paid while the clock was unconfirmed | [payments-on-an-unconfirmed-clock](payments-on-an-unconfirmed-clock.md) |
+| A gateway that nobody marked private took the operator's key | [unmarked-gateway-is-private](unmarked-gateway-is-private.md) |
+| `status --ok-to-stop` cleared three kinds of stop that ended trading | [ok-to-stop-ends-trading](ok-to-stop-ends-trading.md) |

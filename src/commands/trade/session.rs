@@ -120,7 +120,8 @@ impl Venue {
             options.gateways = options.gateways.iter().filter_map(as_private).collect();
             ensure!(
                 !private.is_empty(),
-                "the {signer} needs a private gateway, and {} has none: run `tidewater init` again to add them",
+                "the {signer} needs a private gateway, and {} has none: run `tidewater init` again to add them, or write \
+                 `private = true` under a gateway that has no proxy in front of it",
                 path.display()
             );
         }

@@ -12,13 +12,11 @@ use tidewater_types::{
 };
 
 use crate::toml_file::parse_toml;
-use crate::{Address, Error, Folder, check, durable, keys, read_text, released};
+use crate::{Address, Error, Folder, check, durable, keys, read_text};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
-/// Marks a file in which a gateway that does not say `private = true` is public. It is a comment, since clients read this
-/// file too, and those of 0.3.0 refuse another `version` and any new key. A file that loses it still means the same, as
-/// long as every gateway says which it is.
+/// Tells release 0.4.0, which a venue may go back to, that a gateway is public unless it says `private = true`.
 const MINOR_VERSION: &str = "#:minor-version 1";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -176,9 +174,6 @@ impl ClusterFile {
             (file.gateway_ids().collect(), file.follower_ids().collect());
         file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
         file.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(id));
-        if !text.contains(MINOR_VERSION) {
-            released::migrate(&mut file, text, path)?;
-        }
         Ok(file)
     }
 
@@ -193,6 +188,11 @@ impl ClusterFile {
     /// How many shards are to have holders.
     pub fn wanted_shards(&self) -> u8 {
         self.keep_shards.unwrap_or(self.shards)
+    }
+
+    /// A public gateway, or any if all are private.
+    pub fn is_for_traders(&self, id: GatewayId) -> bool {
+        !self.is_private(id) || self.gateways.iter().all(|it| it.private)
     }
 
     pub fn layout(&self) -> Layout {

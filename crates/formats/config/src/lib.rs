@@ -13,7 +13,6 @@ mod members;
 mod numbering;
 mod provision;
 mod relays;
-mod released;
 mod reshard;
 mod revise;
 mod store;

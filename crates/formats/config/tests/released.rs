@@ -51,14 +51,14 @@ fn release_0_3_0_can_read_todays_cluster_file() {
 }
 
 #[test]
-fn a_released_file_keeps_its_private_gateways_and_then_says_which_they_are() {
+fn a_gateway_of_a_released_file_is_private_only_if_it_says_so() {
     let text = fs::read_to_string(released("cluster.toml")).unwrap();
     let on_loopback = text.replace("\"10.", "\"127.");
     for (text, private) in [
         (text.replace("10.0.1.30", "127.0.1.30"), [false; 3]),
-        (on_loopback.replace("home = 3", "home = 3\nprivate = false"), [true, false, true]),
-        (on_loopback.replace("home = 5", "home = 5\nnames = ['a.example.com']"), [true, true, false]),
-        (on_loopback.replace("region = 2", "region = 2\nlisted = 0"), [true; 3]),
+        (on_loopback.replace("home = 3", "home = 3\nprivate = true"), [false, true, false]),
+        (on_loopback.replace("home = 5", "home = 5\nnames = ['a.example.com']"), [false; 3]),
+        (on_loopback.replace("region = 2", "region = 2\nlisted = 0"), [false; 3]),
     ] {
         let dir = tempfile::tempdir().unwrap();
         let path = dir.path().join("cluster.toml");

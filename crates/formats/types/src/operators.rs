@@ -1,7 +1,7 @@
 //! Named operator keys. Each reads all that the operator may, and does only what its roles allow.
 //!
 //! A payment over a key's daily limit is rejected as [`AwaitsApproval`](crate::Rejection::AwaitsApproval), and kept as a
-//! [`Proposal`]. A second key approves it by sending the same operation, which then runs like any other.
+//! [`Proposal`]. A second key approves it by sending the same operation, under a key that is older than the proposal's end.
 
 use std::ops::Range;
 

@@ -164,6 +164,10 @@ pub enum Rejection {
     AwaitsApproval,
     #[error("no proposal has that id: it was made, was dropped or has expired")]
     UnknownProposal,
+    #[error(
+        "this payment has not been made: its reference belongs to another, or was reversed. Give it a new one"
+    )]
+    ReferenceTaken,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

@@ -121,6 +121,10 @@ impl Net {
         self.links.len() + usize::from(self.sibling.as_ref().is_some_and(Sibling::is_up))
     }
 
+    pub fn is_linked(&self, peer: NodeId) -> bool {
+        self.slots.contains_key(&peer)
+    }
+
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes
     }

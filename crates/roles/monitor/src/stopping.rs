@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 use tidewater_config::ClusterFile;
-use tidewater_types::{NodeId, QUORUM, ReplicaId, Shard};
+use tidewater_types::{GatewayId, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::Sample;
 use crate::hashes::Hashes;
@@ -25,7 +25,9 @@ impl Clearance {
         this.judge_gateways(nodes, cluster, now);
         let relays = Vec::from_iter(nodes.iter().copied().filter(|it| matches!(it, NodeId::Relay(_))));
         let starves = |&it: &NodeId| {
-            !nodes.contains(&it) && is_fed(it, &[], cluster, now) && !is_fed(it, &relays, cluster, now)
+            !nodes.contains(&it)
+                && may_be_fed_through(it, &relays, cluster, now)
+                && !is_fed(it, &relays, cluster, now)
         };
         if let Some(gateway) = cluster.gateway_ids().map(NodeId::Gateway).find(starves) {
             this.causes.push(format!("No other relay could feed {gateway}."));
@@ -46,14 +48,18 @@ impl Clearance {
         let others = Vec::from_iter(
             ReplicaId::all().filter(|&it| nodes.iter().all(|node| node.replica() != Some(it))),
         );
-        let flaws =
-            Vec::from_iter(others.iter().filter_map(|&replica| flaw(replica, cluster.shards, now, &hashes)));
-        let sound = others.len() - flaws.len();
+        let flaw = |replica| flaw(replica, cluster.shards, now, &hashes);
+        let mut flaws = Vec::from_iter(others.iter().copied().filter_map(flaw));
+        let flawless = Vec::from_iter(others.into_iter().filter(|&it| flaw(it).is_none()));
+        let cuts = cuts_among(&flawless, cluster.shards, now);
+        flaws.extend(cuts.iter().map(|(node, peer)| format!("{node} has no link to replica {peer}")));
+        let sound = most_in_touch(&flawless, &cuts);
         if sound < QUORUM {
             self.causes.push(format!(
-                "{sound} replicas that are caught up would be left, and trading takes {QUORUM}."
+                "{sound} sound replicas that reach each other would be left, and trading takes {QUORUM}."
             ));
             if sound == QUORUM - 1
+                && cuts.is_empty()
                 && now.metrics("readmits_with_three", &[]).filter(|(_, it)| it.value > 0.0).count() >= QUORUM
             {
                 self.notes.push(
@@ -72,19 +78,21 @@ impl Clearance {
     }
 
     fn judge_gateways(&mut self, nodes: &[NodeId], cluster: &ClusterFile, now: &Sample) {
-        let takes_the_last =
-            |ready: Vec<NodeId>| !ready.is_empty() && ready.iter().all(|it| nodes.contains(it));
-        if takes_the_last(
-            now.metrics("taking_traders", &[]).filter(|(_, it)| it.value > 0.0).map(|it| it.0).collect(),
-        ) {
+        let gateways = |is_one: fn(&ClusterFile, GatewayId) -> bool| {
+            Vec::from_iter(cluster.gateway_ids().filter(|&id| is_one(cluster, id)).map(NodeId::Gateway))
+        };
+        let takes_the_last = |all: &[NodeId]| {
+            all.iter().any(|&it| nodes.contains(&it) && may_be_ready(it, now))
+                && all.iter().all(|&it| nodes.contains(&it) || not_ready(it, now).is_some())
+        };
+        if takes_the_last(&gateways(ClusterFile::is_for_traders)) {
             self.causes.push("No other gateway for traders is ready.".into());
         }
-        let private = Vec::from_iter(
-            cluster.gateway_ids().filter(|&id| cluster.gateway(id).private).map(NodeId::Gateway),
-        );
-        if takes_the_last(private.iter().copied().filter(|&node| not_ready(node, now).is_none()).collect()) {
+        let private = gateways(ClusterFile::is_private);
+        if takes_the_last(&private) {
             // Where there is no other to wait for, a refusal would stand for ever.
-            let list = if takes_the_last(private) { &mut self.notes } else { &mut self.causes };
+            let list =
+                if private.iter().all(|it| nodes.contains(it)) { &mut self.notes } else { &mut self.causes };
             list.push("No other private gateway is ready, so the oracle's prices go stale meanwhile.".into());
         }
     }
@@ -95,6 +103,35 @@ fn is_fed(node: NodeId, stopped: &[NodeId], cluster: &ClusterFile, now: &Sample)
     let passes_on =
         |it| !stopped.contains(&it) && not_ready(it, now).is_none() && is_fed(it, stopped, cluster, now);
     cluster.feed_sources(node).into_iter().any(|source| source.replica().is_some() || passes_on(source))
+}
+
+/// Whether one of the `stopped` relays may be on the way to `node`.
+fn may_be_fed_through(node: NodeId, stopped: &[NodeId], cluster: &ClusterFile, now: &Sample) -> bool {
+    let mut relays = cluster.feed_sources(node).into_iter().filter(|it| it.replica().is_none());
+    relays.any(|it| {
+        may_be_ready(it, now) && (stopped.contains(&it) || may_be_fed_through(it, stopped, cluster, now))
+    })
+}
+
+/// Each node of these replicas that says it has no link to its like in another of them.
+fn cuts_among(replicas: &[ReplicaId], shards: u8, now: &Sample) -> Vec<(NodeId, ReplicaId)> {
+    let nodes = Vec::from_iter(replicas.iter().flat_map(|&it| nodes_of(it, shards, now)));
+    let mut cuts = Vec::new();
+    for &peer in replicas {
+        let label = [("replica", &*peer.to_string())];
+        let unlinked =
+            now.metrics("linked", &label).filter(|(node, it)| it.value == 0.0 && nodes.contains(node));
+        cuts.extend(unlinked.map(|(node, _)| (node, peer)));
+    }
+    cuts
+}
+
+/// The size of the largest group of `replicas` that has no cut in it.
+fn most_in_touch(replicas: &[ReplicaId], cuts: &[(NodeId, ReplicaId)]) -> usize {
+    let Some((&first, rest)) = replicas.split_first() else { return 0 };
+    let is_cut = |from, to| cuts.iter().any(|&(node, peer)| (node.replica(), peer) == (Some(from), to));
+    let linked = Vec::from_iter(rest.iter().copied().filter(|&it| !is_cut(first, it) && !is_cut(it, first)));
+    most_in_touch(rest, cuts).max(1 + most_in_touch(&linked, cuts))
 }
 
 /// Why a replica cannot be counted on.
@@ -112,10 +149,22 @@ fn flaw(replica: ReplicaId, shards: u8, now: &Sample, hashes: &Hashes) -> Option
     {
         return Some(format!("{} is struck out, and has yet to rejoin", NodeId::Primary(replica)));
     }
+    let is_full = |node| now.gauge(node, "disk_low").is_some_and(|it| it > 0.0);
+    nodes_of(replica, shards, now).find_map(|node| {
+        not_ready(node, now).or(is_full(node).then(|| format!("{node}'s disk is nearly full")))
+    })
+}
+
+fn nodes_of(replica: ReplicaId, shards: u8, now: &Sample) -> impl Iterator<Item = NodeId> {
     // While their number changes, the workers that have no holders may not be ready.
     let shards = now.gauge(NodeId::Primary(replica), "shards_dealt").map_or(shards, |dealt| dealt as u8);
-    let workers = (0..shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
-    [NodeId::Primary(replica), executor].into_iter().chain(workers).find_map(|node| not_ready(node, now))
+    let workers = (0..shards).map(move |shard| NodeId::Worker(replica, Shard(shard)));
+    [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().chain(workers)
+}
+
+/// One that does not answer may be serving all the same.
+fn may_be_ready(node: NodeId, now: &Sample) -> bool {
+    now.reports.get(&node).is_none_or(|report| !report.responsive || report.status.waiting_for.is_none())
 }
 
 fn not_ready(node: NodeId, now: &Sample) -> Option<String> {

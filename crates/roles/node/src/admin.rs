@@ -71,7 +71,7 @@ pub(crate) fn open(
         venue: cluster.venue_id().to_string(),
         remotes,
         authority: tls::DecreeVerifier::load(&cluster.folder)?,
-        for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(|it| it.private)),
+        for_traders: matches!(node, NodeId::Gateway(id) if cluster.is_for_traders(id)),
         throttles: Arc::new(Mutex::new(ThrottleLog::new(started_ms))),
     });
     if let NodeId::Worker(..) = node {

@@ -10,7 +10,7 @@ use tidewater_net::{Event, Faults, Net, News, Versions, Wake, mono_us, now};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::Message;
-use tidewater_types::{Micros, NodeId, release};
+use tidewater_types::{Micros, NodeId, ReplicaId, release};
 use tokio::sync::{Mutex, oneshot, watch};
 
 use crate::epochs::Epochs;
@@ -71,6 +71,7 @@ impl Remote {
 }
 
 pub(crate) struct Driver {
+    node: NodeId,
     pub net: Net,
     pub out: Outbox,
     pub epochs: Epochs,
@@ -127,6 +128,7 @@ impl Driver {
         let guard = Guard::new(cluster);
         Ok((
             Self {
+                node,
                 net,
                 out: Outbox::default(),
                 greeting: epochs.lineage,
@@ -258,6 +260,14 @@ impl Driver {
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
         status.add("members_digest", &[], self.members_digest.into());
         status.add("links", &[], self.net.link_count() as f64);
+        for other in ReplicaId::all().filter(|&it| Some(it) != self.node.replica()) {
+            let like = match self.node {
+                NodeId::Primary(_) => NodeId::Primary(other),
+                NodeId::Worker(_, shard) => NodeId::Worker(other, shard),
+                _ => break,
+            };
+            status.add("linked", &[("replica", &other.to_string())], f64::from(self.net.is_linked(like)));
+        }
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
         status.add("authority_violations_total", &[], self.guard.violations as f64);
         status.add("loop_turns_total", &[], self.turns.count.load(Relaxed) as f64);

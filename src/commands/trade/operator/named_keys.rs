@@ -11,6 +11,7 @@ use tidewater_types::{Fate, Key, Rejection, SenderId};
 
 use crate::commands::table::{print, remark, table};
 use crate::commands::trade::history::utc;
+use crate::commands::trade::message::Keyed;
 use crate::commands::trade::session::Session;
 
 #[derive(clap::Subcommand)]
@@ -80,6 +81,8 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> Resul
         Command::Keys => return list_keys(session).await.map(|()| ExitCode::SUCCESS),
         Command::Proposals => return list_proposals(session).await.map(|()| ExitCode::SUCCESS),
         Command::Approve { id } => {
+            // The venue tells an approval from a new payment by its key, which must be older than the proposal's end.
+            let before = session.sender.header(None).await?.time.saturating_sub(1);
             let proposal = proposals(session).await?.into_iter().find(|it| it.id == id);
             // An earlier try of this same line may be what ended it.
             if let (None, Some(key)) = (&proposal, key)
@@ -90,7 +93,8 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> Resul
             }
             let action = proposal.ok_or(Rejection::UnknownProposal)?.action;
             remark(format_args!("approving {}", json!(action)));
-            action
+            let key = key.map_or_else(|| Keyed::Fresh(Key::new(before, rand::random())), Keyed::Again);
+            return session.send_under(action, key).await;
         }
         Command::DropProposal { id } => Action::Admin(Admin::DropProposal { id }),
     };

@@ -171,6 +171,13 @@ impl Access {
         Ok(())
     }
 
+    pub fn end_oracles_key(&mut self, sender: SenderId) -> Result<(), Rejection> {
+        let is_live = self.senders.holder(sender) == Some(HolderId(SenderId::ORACLE.0))
+            && !self.registry.is_retired(sender);
+        self.end_key(sender, self.public_key(sender).filter(|_| is_live).ok_or(Rejection::UnknownSender)?);
+        Ok(())
+    }
+
     pub(super) fn end_key(&mut self, sender: SenderId, public_key: PublicKey) {
         if !self.registry.is_retired(sender) {
             let credential = Credential { public_key, retired: true, next_from: Key::default() };

@@ -11,7 +11,7 @@ mod registry;
 mod senders;
 mod versions;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
 
 use tidewater_types::admin::{Activity, Payment};
@@ -47,6 +47,8 @@ pub struct Access {
     // State, of the whole venue.
     registry: Registry,
     turns: TimerTurns,
+    /// When each recent proposal ended.
+    ended_proposals: BTreeMap<Digest, UnixMillis>,
 
     // Derived.
     /// The time of the last seal, if that left timers due. Otherwise 0.
@@ -63,6 +65,7 @@ impl Access {
         visit("former_agents", self.grants.former.section());
         visit("holder_fees", &mut self.fees);
         visit("registry", &mut self.registry.table);
+        visit("ended_proposals", &mut Whole(&mut self.ended_proposals));
         visit("timer_turns", &mut Whole(&mut self.turns));
     }
 
@@ -171,6 +174,10 @@ impl Access {
 
     pub fn record_payment(&mut self, reference: Digest, payment: Payment) {
         self.registry.put(Fact::Payment(reference, payment));
+    }
+
+    pub fn record_purpose(&mut self, reference: Digest, operation: Digest) {
+        self.registry.put(Fact::Purpose { reference, operation });
     }
 
     /// Call before each message of the operator's runs.

@@ -2,8 +2,11 @@
 //!
 //! Like the reader, they are not in the table of senders, so they can own and trade nothing. The registry has their keys.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Operation;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::label::Label;
 use tidewater_types::operators::{NUMBERS, OperatorKey, OperatorKeyView, Proposal, Role};
 use tidewater_types::{Digest, Key, Money, Rejection, SenderId, UnixMillis};
@@ -153,6 +156,36 @@ impl Access {
         if self.is_named_operator(sender) {
             self.operators.update(row(sender), |it| it.proposals.clear());
         }
+    }
+
+    /// When each proposal that is kept would have ended, if it were gone `now`.
+    pub fn proposals_ends(&self, now: UnixMillis) -> BTreeMap<(Digest, UnixMillis), UnixMillis> {
+        let kept = self.operators.iter().flat_map(|it| &it.proposals);
+        kept.map(|it| ((it.id, it.expires), now.min(it.expires.saturating_add(1)))).collect()
+    }
+
+    /// Remembers those of `before` that are gone, until a block is `sealed` after the deadline of every earlier key.
+    pub fn note_ended_proposals(
+        &mut self,
+        mut before: BTreeMap<(Digest, UnixMillis), UnixMillis>,
+        sealed: UnixMillis,
+    ) {
+        self.operators
+            .iter()
+            .flat_map(|it| &it.proposals)
+            .for_each(|it| _ = before.remove(&(it.id, it.expires)));
+        for ((id, _), end) in before {
+            let known = self.ended_proposals.entry(id).or_default();
+            *known = end.max(*known);
+        }
+        self.ended_proposals.retain(|_, end| sealed <= end.saturating_add(KEY_LIFETIME_MS));
+    }
+
+    /// Whether a proposal with this id was paid, was dropped or expired after `key` was made.
+    pub fn has_proposal_ended_since(&self, id: Digest, key: Key, now: UnixMillis) -> bool {
+        let mut kept = self.operators.iter().flat_map(|it| &it.proposals);
+        self.ended_proposals.get(&id).is_some_and(|&end| key.created() < end)
+            || kept.any(|it| it.id == id && (key.created()..now).contains(&it.expires))
     }
 
     fn proposer(&self, id: Digest, now: UnixMillis) -> Option<SenderId> {

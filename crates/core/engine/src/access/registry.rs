@@ -41,6 +41,11 @@ pub enum Fact {
     /// The last block of release 0.2.0, if the operator's key had been replaced by then. Only an import writes it.
     OldKeysUntil(Height),
     Logout(Logout),
+    /// From rules 5 on, the hash of the action behind a payment that names no account.
+    Purpose {
+        reference: Digest,
+        operation: Digest,
+    },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -62,6 +67,7 @@ pub enum Subject {
     Disconnects(HolderId),
     OldKeysUntil,
     Logout(u32),
+    Purpose(Digest),
 }
 
 impl Keyed for Fact {
@@ -78,6 +84,7 @@ impl Keyed for Fact {
             Self::Disconnects(holder, _) => Subject::Disconnects(holder),
             Self::OldKeysUntil(_) => Subject::OldKeysUntil,
             Self::Logout(logout) => Subject::Logout(logout.number),
+            Self::Purpose { reference, .. } => Subject::Purpose(reference),
         }
     }
 }
@@ -128,7 +135,11 @@ impl Registry {
             Fact::Credential(sender, Credential { retired: true, .. }) => _ = self.retired.insert(sender),
             Fact::Activity(it) => _ = self.activity.insert((it.time, it.height), it.public_key),
             Fact::Logout(logout) => self.logouts.push(logout),
-            Fact::Credential(..) | Fact::Payment(..) | Fact::Disconnects(..) | Fact::OldKeysUntil(_) => {}
+            Fact::Credential(..)
+            | Fact::Payment(..)
+            | Fact::Disconnects(..)
+            | Fact::OldKeysUntil(_)
+            | Fact::Purpose { .. } => {}
         }
         self.table.take(fact.id());
         self.table.insert(fact);
@@ -187,6 +198,13 @@ impl Registry {
     pub fn payment(&self, reference: Digest) -> Option<Payment> {
         let &Fact::Payment(_, payment) = self.table.by_id(Subject::Payment(reference))? else { return None };
         Some(payment)
+    }
+
+    pub fn purpose(&self, reference: Digest) -> Option<Digest> {
+        let &Fact::Purpose { operation, .. } = self.table.by_id(Subject::Purpose(reference))? else {
+            return None;
+        };
+        Some(operation)
     }
 
     pub fn activity(&self, since: UnixMillis) -> impl Iterator<Item = Activity> {

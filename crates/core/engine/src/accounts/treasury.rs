@@ -134,6 +134,11 @@ impl Treasury {
         self.cover[market].min(self.insurance / FUND_PARTS).max(0)
     }
 
+    /// What it would be if the fund were large enough.
+    pub fn whole_cover(&self, market: MarketId) -> i128 {
+        self.cover[market] + self.cut_covers.get(&market).unwrap_or(&0)
+    }
+
     pub fn set_cover(&mut self, market: MarketId, cover: Money) {
         self.cover[market] = cover.0;
         self.cut_covers.remove(&market);

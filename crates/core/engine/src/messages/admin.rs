@@ -3,8 +3,11 @@
 use tidewater_types::admin::{Admin, MAX_REFERENCE_BYTES, Payment};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Removal;
+use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::later::Delimited;
-use tidewater_types::{AccountId, Digest, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
+use tidewater_types::{
+    AccountId, Digest, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId, codec,
+};
 
 use super::claim::Phase;
 use crate::Engine;
@@ -14,6 +17,10 @@ use crate::scope::Scope;
 /// By which a payment is kept.
 pub fn hash_of(reference: &str) -> Digest {
     Digest::of(reference.as_bytes())
+}
+
+fn purpose_of(admin: &Admin) -> Digest {
+    Digest::of(&codec::encode(admin))
 }
 
 /// Money moves only at a seal. All else runs at its commit.
@@ -53,7 +60,7 @@ impl Engine {
             Admin::Enrol { public_key, weight, deposit, ref reference } => {
                 // All that can fail comes before the first change, so that a second try does all or nothing.
                 self.access.check_unused(&public_key)?;
-                self.check_unpaid(reference)?;
+                self.check_unpaid(reference, admin)?;
                 self.check_opening(deposit)?;
                 let owner = self.onboard(public_key, weight)?;
                 let account = self.open_account(owner, deposit)?;
@@ -61,26 +68,28 @@ impl Engine {
                 return Ok(Effect::Opened { account });
             }
             Admin::OpenAccount { owner, deposit, ref reference } => {
-                self.check_unpaid(reference)?;
+                self.check_unpaid(reference, admin)?;
                 let account = self.open_account(owner, deposit)?;
                 self.record_payment(reference, Some(account), deposit);
                 return Ok(Effect::Opened { account });
             }
             Admin::Credit { account, amount, ref reference } => {
-                self.check_unpaid(reference)?;
+                self.check_unpaid(reference, admin)?;
                 self.ledger().deposit(account, amount)?;
                 self.record_payment(reference, Some(account), amount);
             }
             Admin::Reverse { ref reference } => self.reverse(hash_of(reference))?,
             Admin::PayFees { amount, to_insurance, ref reference } => {
-                self.check_unpaid(reference)?;
+                self.check_unpaid(reference, admin)?;
                 self.accounts.treasury_mut().pay_fees(amount, to_insurance)?;
                 self.record_payment(reference, None, amount);
+                self.access.record_purpose(hash_of(reference), purpose_of(admin));
             }
             Admin::FundInsurance { amount, ref reference } => {
-                self.check_unpaid(reference)?;
+                self.check_unpaid(reference, admin)?;
                 self.accounts.treasury_mut().fund_insurance(amount)?;
                 self.record_payment(reference, None, amount);
+                self.access.record_purpose(hash_of(reference), purpose_of(admin));
             }
             Admin::Restrict { holder, per_second } => {
                 self.check_customer(holder)?;
@@ -92,7 +101,7 @@ impl Engine {
                 self.books.fit(&self.access, &self.accounts);
                 return Ok(Effect::Registered { sender });
             }
-            Admin::RemoveOracle(Delimited(oracle)) => self.markets.remove_oracle(oracle)?,
+            Admin::RemoveOracle(Delimited(oracle)) => self.remove_oracle(oracle)?,
             Admin::SetOperatorKey(Delimited(ref terms)) => {
                 return self.access.set_operator_key(key, terms).map(|sender| Effect::Registered { sender });
             }
@@ -134,13 +143,37 @@ impl Engine {
         if is_customer { Ok(()) } else { Err(Rejection::UnknownSender) }
     }
 
-    pub(super) fn check_unpaid(&self, reference: &str) -> Result<(), Rejection> {
-        in_range((1..=MAX_REFERENCE_BYTES).contains(&reference.len()))?;
-        if self.access.registry().payment(hash_of(reference)).is_some() {
-            Err(Rejection::ReferenceUsed)
-        } else {
-            Ok(())
+    /// It also ends a key of the oracles' holder that is no oracle, such as one that was removed under rules 4.
+    fn remove_oracle(&mut self, oracle: SenderId) -> Result<(), Rejection> {
+        if !self.block.has(AuthorityFix::RemovalEndsOraclesKey) {
+            return self.markets.remove_oracle(oracle);
         }
+        if self.markets.is_oracle(oracle) {
+            self.markets.remove_oracle(oracle)?;
+        }
+        self.access.end_oracles_key(oracle)
+    }
+
+    /// `ReferenceUsed` says that this very payment stands.
+    pub(super) fn check_unpaid(&self, reference: &str, admin: &Admin) -> Result<(), Rejection> {
+        in_range((1..=MAX_REFERENCE_BYTES).contains(&reference.len()))?;
+        let (registry, reference) = (self.access.registry(), hash_of(reference));
+        let Some(paid) = registry.payment(reference) else { return Ok(()) };
+        let is_the_same = match *admin {
+            Admin::Credit { account, amount, .. } => (paid.account, paid.amount) == (Some(account), amount),
+            Admin::OpenAccount { owner, deposit, .. } => {
+                paid.amount == deposit && paid.account.is_some_and(|it| self.accounts.owner(it) == Ok(owner))
+            }
+            Admin::PayFees { amount, .. } | Admin::FundInsurance { amount, .. } => {
+                (paid.account, paid.amount) == (None, amount)
+                    && registry.purpose(reference).is_none_or(|it| it == purpose_of(admin))
+            }
+            // An enrolment that stands has been rejected for its public key by now.
+            _ => false,
+        };
+        let stands = is_the_same && paid.reversed.is_none();
+        let is_told_apart = self.block.has(AuthorityFix::ReferenceNamesItsPayment);
+        Err(if stands || !is_told_apart { Rejection::ReferenceUsed } else { Rejection::ReferenceTaken })
     }
 
     fn record_payment(&mut self, reference: &str, account: Option<AccountId>, amount: Money) {

@@ -2,8 +2,9 @@
 
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
+use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::operators::{Proposal, Role};
-use tidewater_types::risk::Control;
+use tidewater_types::risk::{Control, Terms};
 use tidewater_types::{Action, Entry, Key, Money, Rejection, SenderId};
 
 use super::admin::hash_of;
@@ -51,8 +52,17 @@ impl Engine {
 
     #[inline(never)]
     pub(super) fn operate_as(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Verdict {
+        let proposals = self.access.proposals_ends(self.clock.now());
+        let verdict = self.operate_if_cleared(sender, key, operation);
+        if self.block.has(AuthorityFix::LateApprovalPaysNothing) {
+            self.access.note_ended_proposals(proposals, self.block.parent().time);
+        }
+        verdict
+    }
+
+    fn operate_if_cleared(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Verdict {
         let now = self.clock.now();
-        let used = match self.clear(sender, operation) {
+        let used = match self.clear(sender, key, operation) {
             Ok(used) => used,
             Err(rejection) => return (None, Err(rejection)),
         };
@@ -68,17 +78,30 @@ impl Engine {
     }
 
     /// Returns how much of its daily limit the sender uses, if the operation succeeds.
-    fn clear(&mut self, sender: SenderId, operation: &Operation) -> Result<Option<Money>, Rejection> {
-        if sender == SenderId::OPERATOR {
-            return Ok(None);
-        }
-        if !roles_for(operation).is_some_and(|roles| self.access.has_roles(sender, roles)) {
+    fn clear(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        operation: &Operation,
+    ) -> Result<Option<Money>, Rejection> {
+        let (now, has_no_limit) = (self.clock.now(), sender == SenderId::OPERATOR);
+        if !has_no_limit && !roles_for(operation).is_some_and(|roles| self.access.has_roles(sender, roles)) {
             return Err(Rejection::NotAuthorised);
         }
-        let amount = self.amount_moved_by(operation)?;
-        (amount.0 > 0)
-            .then(|| self.access.clear_payment(sender, (operation, amount), self.clock.now()))
-            .transpose()
+        let amount = match self.amount_moved_by(operation) {
+            Ok(amount @ Money(1..)) => amount,
+            Err(rejection) if !has_no_limit => return Err(rejection),
+            _ => return Ok(None),
+        };
+        if self.block.has(AuthorityFix::PaymentsAwaitTheClock) && self.controls.awaits_clock() {
+            return Err(Rejection::Stopped);
+        }
+        if self.block.has(AuthorityFix::LateApprovalPaysNothing)
+            && self.access.has_proposal_ended_since(Proposal::id_of(operation), key, now)
+        {
+            return Err(Rejection::UnknownProposal);
+        }
+        (!has_no_limit).then(|| self.access.clear_payment(sender, (operation, amount), now)).transpose()
     }
 
     /// It fails for a payment that has been made or names nothing, so that nobody is asked to approve one.
@@ -88,22 +111,46 @@ impl Engine {
             O::OpenAccount { owner, deposit } => self.access.senders().check(owner).map(|()| deposit),
             O::Deposit { account, amount } => self.accounts.owner(account).map(|_| amount),
             O::FundInsurance { amount } => Ok(amount),
-            O::Admin(A::Enrol { ref public_key, deposit, ref reference, .. }) => {
-                self.access.check_unused(public_key).and(self.check_unpaid(reference)).map(|()| deposit)
+            O::Admin(ref admin @ A::Enrol { ref public_key, deposit, ref reference, .. }) => self
+                .access
+                .check_unused(public_key)
+                .and(self.check_unpaid(reference, admin))
+                .map(|()| deposit),
+            O::Admin(ref admin @ A::OpenAccount { owner, deposit, ref reference }) => {
+                self.check_unpaid(reference, admin).and(self.access.senders().check(owner)).map(|()| deposit)
             }
-            O::Admin(A::OpenAccount { owner, deposit, ref reference }) => {
-                self.check_unpaid(reference).and(self.access.senders().check(owner)).map(|()| deposit)
-            }
-            O::Admin(A::Credit { account, amount, ref reference }) => {
-                self.check_unpaid(reference).and(self.accounts.owner(account)).map(|_| amount)
+            O::Admin(ref admin @ A::Credit { account, amount, ref reference }) => {
+                self.check_unpaid(reference, admin).and(self.accounts.owner(account)).map(|_| amount)
             }
             O::Admin(
-                A::PayFees { amount, ref reference, .. } | A::FundInsurance { amount, ref reference },
-            ) => self.check_unpaid(reference).map(|()| amount),
+                ref admin @ (A::PayFees { amount, ref reference, .. }
+                | A::FundInsurance { amount, ref reference }),
+            ) => self.check_unpaid(reference, admin).map(|()| amount),
+            O::Control(control) if self.block.has(AuthorityFix::MarketsMoveMoneyByLimit) => {
+                self.amount_at_stake(control)
+            }
             O::Admin(A::Reverse { ref reference }) => {
                 self.reversible(hash_of(reference)).map(|it| it.1.amount)
             }
             _ => Ok(Money(0)),
         }
+    }
+
+    /// A delisting away from the mark moves money between longs and shorts. A change of cover moves the next deficit between
+    /// the fund and the winners.
+    fn amount_at_stake(&self, control: Control) -> Result<Money, Rejection> {
+        Ok(Money(match control {
+            Control::Delist { market: id, price: Some(price) } => {
+                let market = self.markets.listed(id)?;
+                (market.lot_value(price) - market.worth())
+                    .abs()
+                    .saturating_mul(self.accounts.open_interest(id).into())
+            }
+            Control::SetTerms { market, terms: Terms { cover: Some(cover), .. } } => {
+                self.markets.listed(market)?;
+                cover.0.saturating_sub(self.accounts.treasury().whole_cover(market)).saturating_abs()
+            }
+            _ => 0,
+        }))
     }
 }

@@ -173,7 +173,7 @@ fn a_reference_is_credited_once_and_reversed_once() {
     );
     assert_eq!(run(&mut venue, OPERATOR, credit(account, 5_000, "wire 1")), Effect::Done);
     venue.wait(365 * 86_400_000);
-    assert_eq!(run(&mut venue, OPERATOR, credit(account, 5, "wire 1")), Effect::Rejected(ReferenceUsed));
+    assert_eq!(run(&mut venue, OPERATOR, credit(account, 5, "wire 1")), Effect::Rejected(ReferenceTaken));
     assert_eq!(run(&mut venue, OPERATOR, reverse("wire 2")), Effect::Rejected(UnknownReference));
 
     run(&mut venue, owner, Action::Withdraw { account, amount: Money(1_001 * DOLLAR) });
@@ -181,8 +181,9 @@ fn a_reference_is_credited_once_and_reversed_once() {
     run(&mut venue, OPERATOR, credit(account, 3, "wire 2"));
     run(&mut venue, OPERATOR, admin(Admin::Freeze { account, frozen: true }));
     assert_eq!(run(&mut venue, OPERATOR, reverse("wire 1")), Effect::Done);
-    for again in [reverse("wire 1"), credit(account, 5, "wire 1")] {
-        assert_eq!(run(&mut venue, OPERATOR, again), Effect::Rejected(ReferenceUsed));
+    for (again, cause) in [(reverse("wire 1"), ReferenceUsed), (credit(account, 5, "wire 1"), ReferenceTaken)]
+    {
+        assert_eq!(run(&mut venue, OPERATOR, again), Effect::Rejected(cause));
     }
     assert_conserved(&venue.engine, 2 * DOLLAR);
 }
@@ -197,7 +198,7 @@ fn an_enrolment_does_all_or_nothing() {
     assert_eq!(run(&mut venue, OPERATOR, enrol(7, -1, "a")), Effect::Rejected(OutOfRange));
     assert_eq!(run(&mut venue, OPERATOR, enrol(7, 5, "a")), Effect::Opened { account: AccountId(0) });
     assert_eq!(run(&mut venue, OPERATOR, enrol(7, 5, "b")), Effect::Rejected(AlreadyExists));
-    assert_eq!(run(&mut venue, OPERATOR, enrol(8, 5, "a")), Effect::Rejected(ReferenceUsed));
+    assert_eq!(run(&mut venue, OPERATOR, enrol(8, 5, "a")), Effect::Rejected(ReferenceTaken));
     assert_eq!(venue.engine.identify(&public_key(8)), None);
     assert_conserved(&venue.engine, 5);
 }

@@ -112,7 +112,7 @@ fn every_kind_of_payment_over_the_limit_needs_a_second_key() {
         assert!(approved.is_ok() == can_run && approved != Err(AwaitsApproval), "{approved:?}");
     }
     assert_conserved(&venue.engine, 6 * 101);
-    assert_eq!(run(&mut venue, ann, credit(101, "a")), Err(ReferenceUsed));
+    assert_eq!(run(&mut venue, ann, credit(101, "a")), Err(ReferenceTaken));
 }
 
 #[test]

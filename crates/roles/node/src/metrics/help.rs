@@ -91,6 +91,7 @@ late_gateways                Gateways whose watermarks this worker no longer wai
 late_lanes                   Workers whose watermarks the seal no longer waits for
 leading                      1 while this replica leads
 link_sent_bytes              Bytes sent to other nodes
+linked                       1 while a primary or a worker has a link to its like in that replica
 links                        Peers with a link up
 liquidations                 Turns in which an account was liquidated, since this node loaded its state
 live_replicas                Replicas heard lately, this one included

@@ -294,7 +294,7 @@ impl Exchange {
                 return Ok(effect);
             }
             Operation::OpenAccount { owner, deposit } => {
-                self.check_sender(owner)?;
+                self.check_sender(owner).and(self.check_not_removed(owner)).or(Err(UnknownSender))?;
                 let (account, balance) = (AccountId(self.accounts.len() as u32), self.take_in(deposit)?);
                 self.accounts.push(Account { owner, balance: 0, positions: Default::default() });
                 self.credit(account, balance, Cause::Deposit);
@@ -337,11 +337,6 @@ impl Exchange {
                 let effect = self.register(public_key, 1)?;
                 self.oracles.insert(SenderId(self.senders.len() as u32 - 1), false);
                 return Ok(effect);
-            }
-            Operation::Admin(admin::Admin::RemoveOracle(later::Delimited(oracle))) => {
-                ensure(self.oracles.contains_key(&oracle), UnknownSender)?;
-                ensure(self.oracles.len() > 1, OutOfRange)?;
-                self.oracles.remove(&oracle);
             }
             Operation::Admin(_) => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Operation::Control(control) => self.control(control, key)?,

@@ -18,11 +18,18 @@ pub struct Operators {
     /// With the message that set each.
     keys: Vec<(OperatorKey, Key)>,
     removed: Vec<SenderId>,
+    removed_oracles: Vec<SenderId>,
     paid_alone: Vec<(SenderId, u64, i128)>,
     proposals: Vec<Proposal>,
+    /// With the time at which each was paid or dropped.
+    ended: Vec<(Proposal, u64)>,
 }
 
 impl Operators {
+    fn end(&mut self, now: u64, which: impl Fn(&Proposal) -> bool) {
+        self.ended.extend(self.proposals.extract_if(.., |it| which(it)).map(|it| (it, now)));
+    }
+
     pub fn key(&self, sender: SenderId) -> Option<&OperatorKey> {
         Some(&self.keys.get(sender.0.checked_sub(FIRST)? as usize)?.0)
     }
@@ -50,6 +57,10 @@ impl Exchange {
         open
     }
 
+    pub fn check_not_removed(&self, sender: SenderId) -> Result<(), Rejection> {
+        ensure(!self.operators.removed_oracles.contains(&sender), NotAuthorised)
+    }
+
     fn used_today(&self, sender: SenderId) -> i128 {
         let todays =
             self.operators.paid_alone.iter().filter(|it| it.0 == sender && it.1 / DAY == self.now / DAY);
@@ -62,31 +73,41 @@ impl Exchange {
         operation: Operation,
         concerned: &mut Option<AccountId>,
     ) -> Result<Effect, Rejection> {
-        let alone = if sender.0 == 0 { 0 } else { self.paid_alone(sender, &operation)? };
+        let alone = self.paid_alone(sender, key, &operation)?;
         let effect = match operation.clone() {
             Operation::Admin(Admin::SetOperatorKey(Delimited(terms))) => self.set_operator_key(terms, key)?,
             Operation::Admin(Admin::RemoveOperatorKey(Delimited(sender))) => {
                 self.operators.key(sender).ok_or(UnknownSender)?;
                 self.operators.removed.push(sender);
-                self.operators.proposals.retain(|it| it.by != sender);
+                self.operators.end(self.now, |it| it.by == sender);
                 Effect::Done
             }
             Operation::Admin(Admin::DropProposal(Delimited(id))) => {
                 ensure(self.proposals().iter().any(|it| it.id == id), UnknownProposal)?;
-                self.operators.proposals.retain(|it| it.id != id);
+                self.operators.end(self.now, |it| it.id == id);
+                Effect::Done
+            }
+            Operation::Admin(Admin::RemoveOracle(Delimited(oracle))) => {
+                let is_of_their_holder = self.senders.get(oracle.0 as usize).is_some_and(|it| it.1.0 == 1);
+                ensure(is_of_their_holder && self.check_not_removed(oracle).is_ok(), UnknownSender)?;
+                ensure(self.oracles.keys().any(|&other| other != oracle), OutOfRange)?;
+                self.oracles.remove(&oracle);
+                self.operators.removed_oracles.push(oracle);
                 Effect::Done
             }
             other => self.operate(other, key, concerned)?,
         };
-        self.operators.proposals.retain(|it| it.operation != operation);
+        self.operators.end(self.now, |it| it.operation == operation);
         self.operators.paid_alone.extend((alone > 0).then_some((sender, self.now, alone)));
         Ok(effect)
     }
 
-    fn paid_alone(&mut self, sender: SenderId, operation: &Operation) -> Result<i128, Rejection> {
+    fn paid_alone(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Result<i128, Rejection> {
         use Operation::*;
-        let terms = self.operators.key(sender).ok_or(NotAuthorised)?;
-        let has = |role| terms.roles.contains(&role) && !self.operators.removed.contains(&sender);
+        let terms = self.operators.key(sender);
+        let has = |role| {
+            terms.is_some_and(|it| it.roles.contains(&role)) && !self.operators.removed.contains(&sender)
+        };
         let (is_allowed, Money(amount)) = match *operation {
             Halt { .. } | Resume { .. } | ReduceOnly(_) => (has(Role::Halts), Money(0)),
             Control(self::Control::SetTerms { .. } | self::Control::Delist { .. }) => {
@@ -103,17 +124,30 @@ impl Exchange {
             Deposit { amount, .. } | FundInsurance { amount } => (has(Role::Money), amount),
             Admin(ref admin) => (has(Role::Money) && matches!(admin, self::Admin::DropProposal(_)), Money(0)),
         };
-        ensure(is_allowed, NotAuthorised)?;
-        match *operation {
-            OpenAccount { owner, .. } => self.check_sender(owner)?,
-            Deposit { account, .. } => _ = self.owner(account)?,
-            _ => {}
+        ensure(is_allowed || sender.0 == 0, NotAuthorised)?;
+        let amount = match *operation {
+            OpenAccount { owner, .. } => self.check_sender(owner).map(|()| amount),
+            Deposit { account, .. } => self.owner(account).map(|_| amount),
+            Control(control) => self.at_stake(control),
+            _ => Ok(amount),
+        };
+        let amount = if sender.0 == 0 { amount.unwrap_or(0) } else { amount? };
+        if amount > 0 {
+            ensure(!self.controls.unconfirmed, Stopped)?;
+            let all = self.operators.ended.iter().map(|(it, at)| (it, *at));
+            let mut all = all.chain(self.operators.proposals.iter().map(|it| (it, u64::MAX)));
+            let is_between = |end: u64| key.created() < end && end <= self.now;
+            let is_late = all.any(|(it, at)| {
+                it.operation == *operation && is_between(at.min(it.expires.saturating_add(1)))
+            });
+            ensure(!is_late, UnknownProposal)?;
         }
         let proposer = self.proposals().into_iter().find(|it| it.operation == *operation).map(|it| it.by);
-        if amount <= 0 || proposer.is_some_and(|by| by != sender) {
+        if amount <= 0 || sender.0 == 0 || proposer.is_some_and(|by| by != sender) {
             return Ok(0);
         }
-        if self.used_today(sender).checked_add(amount).is_some_and(|all| all <= terms.daily_limit.0) {
+        if self.used_today(sender).checked_add(amount).is_some_and(|all| all <= terms.unwrap().daily_limit.0)
+        {
             return Ok(amount);
         }
         if proposer.is_none() {
@@ -121,6 +155,22 @@ impl Exchange {
             self.operators.proposals.push(Proposal { id, by: sender, expires, operation: operation.clone() });
         }
         Err(AwaitsApproval)
+    }
+
+    fn at_stake(&self, control: Control) -> Result<i128, Rejection> {
+        let listed = |id: MarketId| self.check_listed(id).map(|()| &self.markets[usize::from(id.0)]);
+        Ok(match control {
+            Control::Delist { market: id, price: Some(price) } => {
+                let market = listed(id)?;
+                let ticks = (i128::from(price.0) - market.mark).abs();
+                (ticks * market.tick()).saturating_mul(self.open_interest(id))
+            }
+            Control::SetTerms { market, terms } if let Some(Money(cover)) = terms.cover => {
+                let market = listed(market)?;
+                cover.abs_diff(market.cover + market.cut_cover).try_into().unwrap_or(i128::MAX)
+            }
+            _ => 0,
+        })
     }
 
     fn set_operator_key(&mut self, mut terms: OperatorKey, key: Key) -> Result<Effect, Rejection> {
@@ -135,11 +185,11 @@ impl Exchange {
             operators.keys.push((terms, key));
             return Ok(Effect::Registered { sender: SenderId(FIRST + operators.keys.len() as u32 - 1) });
         };
-        let row = &mut operators.keys[(sender.0 - FIRST) as usize];
+        let row = &operators.keys[(sender.0 - FIRST) as usize];
         ensure(old.public_key == terms.public_key, AlreadyExists)?;
         ensure(row.1 <= key, Superseded)?;
-        operators.proposals.retain(|it| it.by != sender || terms.roles.contains(&Role::Money));
-        *row = (terms, key);
+        operators.end(self.now, |it| it.by == sender && !terms.roles.contains(&Role::Money));
+        operators.keys[(sender.0 - FIRST) as usize] = (terms, key);
         Ok(Effect::Registered { sender })
     }
 }

@@ -1,1 +1,5 @@
-
+mod late_approval_pays_nothing;
+mod markets_move_money_by_limit;
+mod payments_await_the_clock;
+mod reference_names_its_payment;
+mod removal_ends_oracles_key;

@@ -1,0 +1,65 @@
+//! Whether nodes may be stopped, by what they report.
+
+use std::time::Instant;
+
+use tidewater_cluster::Report;
+use tidewater_config::{ClusterFile, Folder, HostList, NodeName};
+use tidewater_monitor::{Clearance, Sample};
+use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard};
+
+const PRIMARY: NodeId = NodeId::Primary(ReplicaId(3));
+
+/// The example venue, with relays. Every node is ready.
+fn venue() -> (ClusterFile, Sample) {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("hosts.toml");
+    std::fs::write(&path, include_str!("../../../../deploy/hosts.toml").replace("# relay =", "relay ="))
+        .unwrap();
+    HostList::load(&path).unwrap().provision(&Folder::new(dir.path())).unwrap();
+    let cluster = ClusterFile::load(&Folder::new(dir.path()).cluster_file()).unwrap();
+    let ready = |node| {
+        let (venue, status, usage) = Default::default();
+        (node, Report { node: NodeName(node), venue, responsive: true, status, usage })
+    };
+    let reports = cluster.nodes().map(ready).collect();
+    (cluster, Sample { taken: Instant::now(), unix_s: 0.0, reports, silent: Default::default() })
+}
+
+fn worker(replica: u8) -> NodeId {
+    NodeId::Worker(ReplicaId(replica), Shard(0))
+}
+
+#[test]
+fn a_replica_with_a_full_disk_is_not_counted_on() {
+    let (cluster, mut now) = venue();
+    for node in [worker(0), worker(1), NodeId::Executor(ReplicaId(2))] {
+        assert!(Clearance::to_stop(&[PRIMARY], &cluster, &now).ok);
+        now.reports.get_mut(&node).unwrap().status.add("disk_low", &[], 1.0);
+    }
+    assert!(!Clearance::to_stop(&[PRIMARY], &cluster, &now).ok);
+}
+
+#[test]
+fn four_replicas_whose_workers_reach_each_other_must_be_left() {
+    let (cluster, mut now) = venue();
+    for (near, far) in (0..3).flat_map(|near| (3..7).map(move |far| (near, far))) {
+        now.reports.get_mut(&worker(near)).unwrap().status.add(
+            "linked",
+            &[("replica", &far.to_string())],
+            0.0,
+        );
+    }
+    assert!(!Clearance::to_stop(&[PRIMARY], &cluster, &now).ok);
+    assert!(Clearance::to_stop(&[worker(0)], &cluster, &now).ok);
+}
+
+#[test]
+fn a_gateway_or_relay_that_does_not_answer_may_be_the_last() {
+    let (cluster, mut now) = venue();
+    let relay = cluster.nodes().find(|it| matches!(it, NodeId::Relay(_))).unwrap();
+    let nodes = [NodeId::Gateway(GatewayId(0)), relay];
+    now.reports.retain(|node, _| !nodes.contains(node));
+    assert_eq!(nodes.map(|node| Clearance::to_stop(&[node], &cluster, &now).ok), [true; 2]);
+    now.reports.retain(|node, _| node.replica().is_some());
+    assert_eq!(nodes.map(|node| Clearance::to_stop(&[node], &cluster, &now).ok), [false; 2]);
+}
