@@ -34,3 +34,4 @@
 | All gateways picked the same spare in each other region | [spare-links-piled-up](spare-links-piled-up.md) |
 | A margin feed missed what its first block did | [margin-missed-its-first-block](margin-missed-its-first-block.md) |
 | One trader's read ended all seven primaries | [one-read-ends-every-primary](one-read-ends-every-primary.md) |
+| A replaced key was shown its account's later blocks | [replaced-key-is-shown-later-blocks](replaced-key-is-shown-later-blocks.md) |

@@ -40,6 +40,8 @@ pub struct Logins {
     unasked: VecDeque<PublicKey>,
     /// The executor in use at the last turn. Another has not been asked about any key.
     asked: Option<NodeId>,
+    /// When to ask again for the logouts, since a busy executor may drop the key that marks their end.
+    recheck_us: Micros,
     under_way: usize,
     pub logins_total: u64,
     /// Replicas take this gateway's word for traders only.
@@ -109,6 +111,7 @@ impl Logins {
         venue: &Venue,
         sessions: &mut Sessions,
     ) {
+        sessions.logouts.identified(key);
         let Some(logins) = self.waiting.get_mut(&key) else { return };
         let before = logins.len();
         logins.retain_mut(|Attempt { connection, final_at, .. }| {
@@ -151,9 +154,12 @@ impl Logins {
             sessions.logouts.executor_changed();
         }
         if let Some(executor) = executor
-            && let Some(first) = sessions.logouts.take_question()
+            && (sessions.logouts.begin_question() || now_us >= self.recheck_us)
+            && let Some((first, mark)) = sessions.logouts.question
         {
             out.send(executor, ToExecutor::Recheck(first));
+            out.send(executor, ToExecutor::Identify(vec![mark]));
+            self.recheck_us = now_us + ASK_AGAIN_US;
         }
         let keys: Vec<_> = self.unasked.drain(..self.unasked.len().min(KEYS_PER_TURN)).collect();
         if let Some(executor) = executor.filter(|_| !keys.is_empty()) {

@@ -59,6 +59,8 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct Feeds {
+    /// Their keys may have ended in a block that has come from a relay or a follower already.
+    awaiting_logouts: Vec<SubscriptionId>,
     pub supply: Supply,
     tickers: TickerReaders,
     books: BookReaders,
@@ -223,6 +225,9 @@ impl Feeds {
         self.supply.blocks.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
         let is_behind = self.supply.poll(cx.now.mono_us, cx.venue.published(), reader, out);
         self.supply.take_news().into_iter().for_each(|news| self.hear(news, cx));
+        if cx.sessions.logouts.are_all_heard() || !self.is_live(cx) {
+            self.ready.extend(self.awaiting_logouts.drain(..).map(|id| (id, Height(0))));
+        }
         self.tidy(cx);
         self.sweep(cx);
         self.serve_waiting(cx);
@@ -379,6 +384,8 @@ impl Feeds {
             self.end(id, QueryError::Unavailable, cx);
         } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
             self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
+        } else if !topic.is_public() && !cx.sessions.logouts.are_all_heard() {
+            self.awaiting_logouts.push(id);
         } else if subscription.reads_state() {
             let news = match topic.basis() {
                 Topic::Tickers(market) => self.tickers.read((id, subscription), market, &self.supply),

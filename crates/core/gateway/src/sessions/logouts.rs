@@ -1,10 +1,12 @@
 //! How far a gateway's logins have been held to the venue's logouts.
 //!
 //! Executors announce each logout, but may fail first. The gateway then asks the next for those that it has missed, at
-//! a cost that does not depend on how many senders are logged in.
+//! a cost that does not depend on how many senders are logged in. An executor that has none to tell says nothing, so the
+//! question is followed by one about a key that is nobody's, whose answer marks the end of the first.
 
 use std::mem;
 
+use tidewater_types::PublicKey;
 use tidewater_types::admin::Logout;
 
 #[derive(Default)]
@@ -14,6 +16,9 @@ pub struct Logouts {
     /// Where the answer to the last question ends, if it fills its page.
     page_end: u32,
     may_lack_some: bool,
+    questions: u64,
+    /// Until it is answered: the number from which the executor in use is asked, and the key that marks the end.
+    pub question: Option<(u32, PublicKey)>,
 }
 
 impl Logouts {
@@ -34,10 +39,24 @@ impl Logouts {
         self.may_lack_some = true;
     }
 
-    /// The number from which to ask the executor in use, if it is time to.
-    pub fn take_question(&mut self) -> Option<u32> {
-        let first = mem::take(&mut self.may_lack_some).then_some(self.next)??;
-        self.page_end = first + Logout::PAGE as u32;
-        Some(first)
+    /// Says whether it is time for a new question.
+    pub fn begin_question(&mut self) -> bool {
+        let Some(first) = mem::take(&mut self.may_lack_some).then_some(self.next).flatten() else {
+            return false;
+        };
+        (self.page_end, self.questions) = (first + Logout::PAGE as u32, self.questions + 1);
+        let mut mark = [0; 32];
+        mark[..8].copy_from_slice(&self.questions.to_le_bytes());
+        self.question = Some((first, PublicKey(mark)));
+        true
+    }
+
+    pub fn identified(&mut self, key: PublicKey) {
+        self.question.take_if(|(_, mark)| *mark == key);
+    }
+
+    /// Whether every logout in the blocks that the executor in use has reported has been heard.
+    pub fn are_all_heard(&self) -> bool {
+        !self.may_lack_some && self.question.is_none()
     }
 }

@@ -462,3 +462,25 @@ fn a_gateway_that_has_lost_every_relay_ends_its_feeds_spares_the_executors_and_t
     assert_eq!(heights(&mut rig), [rig.height().0]);
     assert_eq!(rig.submit_cancel(1), rig.submission().1.entry);
 }
+
+#[test]
+fn an_account_is_not_shown_until_a_new_executor_has_said_which_keys_have_ended() {
+    for has_ended in [false, true] {
+        let mut rig = Rig::with_follower(Some(FollowerId(4)));
+        subscribe(&mut rig, Topic::Account(ACCOUNT), None);
+        trade(&mut rig, [1]);
+        assert_eq!(received(&mut rig), (vec![1], None));
+        rig.faults.extend((1..7).map(|replica| (executor(replica), Fault::Deaf)));
+        rig.faults.insert(executor(0), Fault::Down);
+        rig.logouts.extend(has_ended.then(|| admin::LoggedOut::Key(public(ALICE))));
+        trade(&mut rig, [2, 3, 4]);
+        assert_eq!(received(&mut rig), (vec![], None));
+        rig.faults.retain(|_, fault| *fault == Fault::Down);
+        rig.run_ms(600);
+        if has_ended {
+            assert!(matches!(rig.take_replies()[..], [Reply::Goodbye { .. }]));
+        } else {
+            assert_eq!(received(&mut rig), (vec![2, 3, 4], None));
+        }
+    }
+}
