@@ -9,20 +9,25 @@
 | A cancel was told that a key would never run, and the key withdrew money | [cancel-of-a-withdrawal](cancel-of-a-withdrawal.md) |
 | `tidewater cancel KEY KEY` exited 0 and left an agent's orders live | [cancel-of-several-keys](cancel-of-several-keys.md) |
 | A Hyperliquid cancel could run after its `expiresAfter` | [cancel-ran-after-it-expired](cancel-ran-after-it-expired.md) |
+| A key's certificate was that of a copy that had been refused | [certificate-of-a-refused-copy](certificate-of-a-refused-copy.md) |
 | A fast chain of amendments outlived its cancel | [chain-outlived-its-cancel](chain-outlived-its-cancel.md) |
 | Clearing four million dead orders took longer than the time allowed for it, and everyone's cancels waited | [clearing-outran-the-executors](clearing-outran-the-executors.md) |
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](ended-orders-still-counted.md) |
+| Orders that had expired kept takers from live ones | [expired-orders-blocked-live-ones](expired-orders-blocked-live-ones.md) |
 | Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](false-key-reused-in-a-new-market.md) |
 | An owner's cancel said that a filled order had never run | [filled-order-never-ran](filled-order-never-ran.md) |
 | One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](future-cancel-all-bars-orders.md) |
 | One sender's order was taken for another's with the same key | [key-without-its-sender](key-without-its-sender.md) |
 | A liquidation removed a bracket's exit and left its entry | [liquidation-stripped-a-bracket](liquidation-stripped-a-bracket.md) |
+| An isolated position silently moved in an order's limit | [margin-moved-a-limit](margin-moved-a-limit.md) |
 | The reference model gave a label to an order that replaced itself | [model-labelled-a-self-replace](model-labelled-a-self-replace.md) |
 | An owner's cancel-many of its agent's newest amendment left an earlier order of the chain live | [owners-cancel-missed-a-chain](owners-cancel-missed-a-chain.md) |
 | Two moves of a stop were both rejected, and removed it | [rejected-move-removed-a-stop](rejected-move-removed-a-stop.md) |
+| `tidewater replace --stop` silently ignored the old order's fills | [replace-with-a-stop-ignored-fills](replace-with-a-stop-ignored-fills.md) |
 | A mass quote that made a quote smaller removed the stop tied to it | [requote-dropped-its-stop](requote-dropped-its-stop.md) |
 | 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](resorted-level-stalls.md) |
+| A retry got its outcome without the `duplicate` mark | [retry-was-not-marked](retry-was-not-marked.md) |
 | A stop was disarmed by a move, or armed by an entry that opened nothing | [stop-misjudged-its-entry](stop-misjudged-its-entry.md) |
 | A stop that could not finish was not tried again | [stop-was-not-tried-again](stop-was-not-tried-again.md) |
 | An amendment forgot a stop's fills, and a replace its pair | [successor-lost-its-legacy](successor-lost-its-legacy.md) |

@@ -14,7 +14,7 @@ use tidewater_types::{Fate, Key, UnixMillis};
 
 use super::message::Keyed;
 use super::session::{DEFAULT_TRADER, Venue};
-use super::stops::{Trigger, WHOLE_POSITION};
+use super::stops::{Trigger, WHOLE_POSITION, check_no_fills_are_ignored};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -361,7 +361,11 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::CancelMany { orders: orders.into_iter().map(name).collect() }
         }
         Command::Replace { old, order, ignore_fills, .. } => match (json::Key(old), order.describe(made)) {
-            (old, order) if ignore_fills || order.trigger.is_some() => Action::Replace { old, order },
+            (old, order) if ignore_fills => Action::Replace { old, order },
+            (old, order) if order.trigger.is_some() => {
+                check_no_fills_are_ignored(&session, old.0, &order).await?;
+                Action::Replace { old, order }
+            }
             (old, order) => Action::Amend { old, order },
         },
         Command::Quote { market, bids, asks, on, .. } => {

@@ -3,8 +3,9 @@
 use std::io;
 
 use tidewater_json::{self as json, Decimal, TriggerKind, WaitingStop};
-use tidewater_types::Key;
+use tidewater_types::{AccountId, Key};
 
+use super::session::Session;
 use super::show::word;
 use crate::commands::table::table;
 
@@ -34,6 +35,27 @@ impl Trigger {
             (Decimal(self.stop.or(self.take_profit)?), [self.entry, self.pair].map(|it| it.map(json::Key)));
         Some(Box::new(json::Trigger { kind, price, entry, pair, whole_position }))
     }
+}
+
+/// A stop cannot amend. So one with a size may take over only from an order that has no fills, and that nobody can take
+/// while the stop is on its way.
+pub async fn check_no_fills_are_ignored(
+    session: &Session,
+    old: Key,
+    stop: &json::Order,
+) -> anyhow::Result<()> {
+    if stop.trigger.as_ref().is_some_and(|it| it.whole_position) {
+        return Ok(());
+    }
+    let (sender, account) = (&session.sender, AccountId(stop.account));
+    let may_have_fills = sender.stops(account).await?.iter().any(|it| it.name.key == old && it.filled.0 > 0)
+        || sender.open_orders(account).await?.iter().any(|it| it.order.key == old);
+    anyhow::ensure!(
+        !may_have_fills,
+        "a stop's size cannot include the fills of {old}, which has traded or still can. Give the size that the \
+         stop should have, with --ignore-fills"
+    );
+    Ok(())
 }
 
 /// An order's market, side, price and size.

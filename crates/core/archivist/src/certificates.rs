@@ -1,5 +1,6 @@
 //! Reads certificates out of the part of the DAG that is archived with each block.
 
+use std::io;
 use std::sync::Arc;
 
 use tidewater_dag::{HistoryReader, certificates_of_block};
@@ -7,6 +8,7 @@ use tidewater_past::Blocks;
 use tidewater_runner::histories;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
+use tidewater_types::block::Record;
 use tidewater_types::dag::Anchor;
 use tidewater_types::peer::Step;
 use tidewater_types::query::QueryError;
@@ -57,7 +59,13 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
     };
     for height in (1..=last.number()).rev().map(Height) {
         let replay = view.replay(height)?;
-        if let Some((place, Routed { gateway, stamp, .. })) = find_copy(&replay.steps, sender, key, content) {
+        let copies = copies(&replay.steps, sender, key);
+        if copies.is_empty() {
+            continue;
+        }
+        let is_its = |record: &io::Result<Record>| matches!(record, Ok(it) if *it == Record::Duplicate { sender, key });
+        let duplicates = view.block(height)?.records().filter(is_its).count();
+        if let Some((place, Routed { gateway, stamp, .. })) = the_one_that_ran(copies, duplicates, content) {
             let certificates = each_of_block(view, height)?;
             let mut batches =
                 certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
@@ -69,36 +77,59 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
     Err(QueryError::NotFound)
 }
 
-/// The first copy of a message, and the place of its batch. Another message that reused its key is no copy.
-fn find_copy(steps: &[Step], sender: SenderId, key: Key, content: Fingerprint) -> Option<(usize, Routed)> {
+/// A block's entries under this key, each with the place of its batch.
+fn copies(steps: &[Step], sender: SenderId, key: Key) -> Vec<(usize, Routed)> {
     let is_copy = |Routed { entry, attempt, .. }: &Routed| {
-        attempt.is_none_or(|it| !it.is_trial)
-            && (entry.sender, entry.key) == (sender, key)
-            && entry.action.fingerprint() == content
+        attempt.is_none_or(|it| !it.is_trial) && (entry.sender, entry.key) == (sender, key)
     };
     let bodies = steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
-    bodies.enumerate().find_map(|(place, body)| {
-        Some((place, codec::sequence::<Routed>(body).map_while(Result::ok).find(is_copy)?))
-    })
+    let found = bodies.enumerate().flat_map(|(place, body)| {
+        codec::sequence::<Routed>(body).map_while(Result::ok).filter(is_copy).map(move |copy| (place, copy))
+    });
+    found.collect()
+}
+
+/// Those before it were refused for their share, which leaves no record. Each of those after it has a `Duplicate` record.
+/// Only an attempt can be refused, and another message that reused the key is no copy.
+fn the_one_that_ran(
+    mut copies: Vec<(usize, Routed)>,
+    duplicates: usize,
+    content: Fingerprint,
+) -> Option<(usize, Routed)> {
+    copies.truncate(copies.len().saturating_sub(duplicates));
+    copies.retain(|(_, copy)| copy.entry.action.fingerprint() == content);
+    copies.iter().find(|(_, copy)| copy.attempt.is_none()).or(copies.last()).cloned()
 }
 
 #[cfg(test)]
 mod tests {
+    use tidewater_types::attempt::Attempt;
     use tidewater_types::stamp::Stamp;
     use tidewater_types::{Action, Entry, GatewayId};
 
     use super::*;
 
+    const RAN: Action = Action::DeadMan { at: Some(5_000) };
+    const REUSED: Action = Action::DeadMan { at: None };
+
+    /// Each action has a batch of its own.
+    fn certified(actions: &[Action], duplicates: usize) -> Option<usize> {
+        let (sender, key) = (SenderId(2), Key::new(1_000, 1));
+        let steps = Vec::from_iter(actions.iter().cloned().map(|action| {
+            let routed = Routed::new(GatewayId(0), Stamp::at(1_000), Entry { sender, key, action });
+            Step::Apply(codec::encode(&Routed { attempt: Some(Attempt::default()), ..routed }).into())
+        }));
+        the_one_that_ran(copies(&steps, sender, key), duplicates, RAN.fingerprint()).map(|(place, _)| place)
+    }
+
     #[test]
     fn a_message_that_reused_a_key_is_not_certified_in_place_of_the_one_that_ran() {
-        let (sender, key) = (SenderId(2), Key::new(1_000, 1));
-        let [reused, ran] = [None, Some(5_000)].map(|at| Action::DeadMan { at });
-        let content = ran.fingerprint();
-        let steps = [reused, ran].map(|action| {
-            let routed = Routed::new(GatewayId(0), Stamp::at(1_000), Entry { sender, key, action });
-            Step::Apply(codec::encode(&routed).into())
-        });
-        let place = |steps| find_copy(steps, sender, key, content).map(|(place, _)| place);
-        assert_eq!((place(&steps[..1]), place(&steps)), (None, Some(1)));
+        assert_eq!((certified(&[REUSED], 0), certified(&[REUSED, RAN], 0)), (None, Some(1)));
+    }
+
+    #[test]
+    fn neither_a_refused_copy_nor_a_duplicate_is_certified() {
+        assert_eq!(certified(&[RAN, RAN, REUSED, RAN], 2), Some(1));
+        assert_eq!(certified(&[RAN], 1), None);
     }
 }

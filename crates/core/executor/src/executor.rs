@@ -208,6 +208,10 @@ impl Executor {
             let progress = self.runner.step(next_job, &mut notify);
             if let Some(engine) = self.runner.engine.live_mut() {
                 self.refusals.extend(self.runner.anchor.time, engine.take_refusals());
+                // Release 0.4.0 would close a link that told it of these.
+                if self.required_rules >= Rules::V5 {
+                    self.notices.note_duplicates(engine.take_duplicates());
+                }
             }
             match progress.map_err(|error| Halt::Unsafe(format!("the next block cannot be run: {error}")))? {
                 Progress::Idle => break false,

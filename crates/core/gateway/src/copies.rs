@@ -289,8 +289,10 @@ impl Copies {
                     {
                         self.full_disks.note_rejection(cx.now.mono_us);
                     }
-                    let duplicate =
-                        copy.duplicate && !copy.hedges.is_in_doubt() || mem::replace(&mut share_used, true);
+                    // A block that was published before the copy came cannot have run it.
+                    let duplicate = outcome.height <= copy.arrived
+                        || copy.duplicate && !copy.hedges.is_in_doubt()
+                        || mem::replace(&mut share_used, true);
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,

@@ -70,8 +70,8 @@ impl Trading<'_> {
             self.books.levels.next_level(&mut self.books.orders, book, price, taker.limit)
         {
             price = Some(next);
-            for slot in self.books.levels.in_turn(&self.books.orders, level, self.any_ended()) {
-                if self.is_ended(&self.books.orders[slot]) {
+            for slot in self.books.levels.in_turn(&self.books.orders, level, self.any_passable()) {
+                if self.is_passable(&self.books.orders[slot]) {
                     ended.push(slot);
                     continue;
                 }

@@ -10,7 +10,7 @@ use super::stakes::StakeId;
 use super::{Books, Trading};
 use crate::access::GrantTerms;
 use crate::scope::Scope;
-use crate::store::{Keyed, Sighting, Slot};
+use crate::store::{Keyed, NONE, Sighting, Slot};
 
 impl Trading<'_> {
     /// Where an order goes that has these names, which must all exist. An empty stake may have lost its position.
@@ -84,7 +84,10 @@ impl Trading<'_> {
     pub(super) fn shrink(&mut self, slot: Slot, by: Size) {
         let order = self.books.orders[slot];
         self.books.orders.update(slot, |order| order.remaining.0 -= by.0);
-        self.books.levels.reduce(&order, by);
+        // One that has expired may have left the book.
+        if order.place().0 != NONE {
+            self.books.levels.reduce(&order, by);
+        }
         self.books.stakes.shrink(&order, by);
         self.expose(&order, -i64::from(by.0));
         if order.reduce_only {

@@ -1,6 +1,7 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::fixes::OrderFix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
@@ -35,17 +36,23 @@ impl Trading<'_> {
         }
         let position = self.books.stakes.slab[stake].position;
         self.controls.check_open()?;
-        let price = self.markets[market].check_price(order, self.now)?;
-        let price = self.accounts.affordable_limit(self.markets, order, position, price);
+        let asked = self.markets[market].check_price(order, self.now)?;
+        let price = self.accounts.affordable_limit(self.markets, order, position, asked);
         let size = loop {
             match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
                 Err(rejection) if self.make_room(sender, account, rejection) => {}
                 result => break result?,
             }
         };
-        if self.any_ended() && self.crosses(order, price) {
+        if self.any_passable() && self.crosses(order, price) {
             self.pass_front((market, side.opposite()), price);
         }
+
+        let if_short = if price == asked {
+            Ok(())
+        } else {
+            self.check_beyond(sender, order, stake, [price, asked], size)
+        };
 
         let mut filled = 0;
         let mut rests = may_rest(order);
@@ -66,13 +73,15 @@ impl Trading<'_> {
                 lots: size.0.into(),
                 self_trade,
             };
-            let reach = self.plan_take(order, &taker)?;
+            let reach = self.plan_take(order, &taker, if_short)?;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;
             rests &= !reach.stopped;
         } else if time_in_force == TimeInForce::FillOrKill {
-            return Err(Rejection::CannotFill);
+            return if_short.and(Err(Rejection::CannotFill));
+        } else {
+            if_short?;
         }
 
         let mut rest = Resting {
@@ -114,9 +123,39 @@ impl Trading<'_> {
         Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
     }
 
+    /// For an order whose margin does not reach its own limit: what it gets if it cannot fill within that reach. It must not
+    /// be told that the book was thin, if more rests within its limit. A market order that only closes takes what it can.
+    #[cold]
+    fn check_beyond(
+        &mut self,
+        sender: SenderId,
+        order: &Order,
+        stake: Slot,
+        [afforded, asked]: [Price; 2],
+        size: Size,
+    ) -> Result<(), Rejection> {
+        let is_way_out =
+            order.time_in_force == TimeInForce::Market && u64::from(size.0) <= self.closable_by(order);
+        if is_way_out || !self.block.has(OrderFix::LimitIsKept) {
+            return Ok(());
+        }
+        // It would be stopped before it got past more levels than this.
+        let has_more = (self.books.levels(order.market, order.side.opposite()))
+            .take_while(|&(price, _)| reaches(order.side, asked, price))
+            .filter(|(_, level)| self.books.live_lots(self.access, level, 1) > 0)
+            .take(MAX_MATCHES + 1)
+            .any(|(price, _)| !reaches(order.side, afforded, price));
+        if has_more { self.check_limits(sender, order, stake, asked, size).map(drop) } else { Ok(()) }
+    }
+
     /// Plans an order's trades as far as its holder's share pays for them, and counts their steps.
     #[inline]
-    fn plan_take(&mut self, order: &Order, taker: &Taker) -> Result<Reach, Rejection> {
+    fn plan_take(
+        &mut self,
+        order: &Order,
+        taker: &Taker,
+        if_short: Result<(), Rejection>,
+    ) -> Result<Reach, Rejection> {
         let is_whole = order.time_in_force == TimeInForce::FillOrKill;
         // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
         let is_closing = order.reduce_only && !is_whole;
@@ -131,6 +170,9 @@ impl Trading<'_> {
         let reach = self.plan(taker, MAX_MATCHES, paid_for);
         let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
         self.block.meter.steps += steps;
+        if reach.lots < taker.lots && !reach.stopped {
+            if_short?;
+        }
         if is_whole && reach.lots < taker.lots {
             self.block.meter.is_cut = reach.is_cut;
             return Err(if reach.is_cut { Rejection::Overloaded } else { Rejection::CannotFill });

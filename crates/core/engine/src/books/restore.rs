@@ -73,6 +73,7 @@ impl Books {
         self.stops.sections(visit);
         visit("exits", self.exits.section());
         visit("expiries", &mut self.expiries.table);
+        visit("passed_expiries", self.expiries.passed.section());
         visit("self_trades", &mut self.self_trades);
     }
 }

@@ -11,6 +11,7 @@ mod pending;
 use tidewater_types::Side;
 use tidewater_types::block::Removal;
 
+pub use self::passing::{Book, Place, place};
 pub use self::pending::Sweeps;
 use super::{Books, Trading};
 use crate::limits::ORDERS_PER_SEARCH_STEP;

@@ -23,7 +23,9 @@ const TICK_SHIFT: u32 = LOT_BITS + COUNT_BITS;
 const MOST_OPEN_TICKS: u64 = (KEY_LIFETIME_MS + KEY_FUTURE_MS) / TICK_MS + 1;
 
 /// Least goes first. From the top: the tick's number, the gateway's lot, and the orders committed before it in the tick.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
+)]
 pub struct Priority(pub u64);
 
 impl Priority {

@@ -39,7 +39,7 @@ impl Books {
         let senders = stakes.chunk_by(|one, next| one.sender == next.sender);
         let mut later = senders
             .flat_map(|stakes| self.by_key_after(stakes, after))
-            .filter(|it| !self.is_ended(access, it));
+            .filter(|it| !self.is_ended(access, it) && !self.expiries.is_overdue(it));
         let mut orders: Vec<OpenOrder> = Vec::new();
         while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
             && let Some(order @ &Resting { market, side, price, remaining, reduce_only, .. }) = later.next()
@@ -97,10 +97,12 @@ impl Books {
 
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
-        if !self.sweeps.any() && !access.any_due() {
+        if !self.sweeps.any() && !access.any_due() && !self.expiries.any_overdue() {
             return level.lots;
         }
-        let is_live = |it: &&Resting| !self.is_dead(it) && self.why_due(access, it).is_none();
+        let is_live = |it: &&Resting| {
+            !self.is_dead(it) && self.why_due(access, it).is_none() && !self.expiries.is_overdue(it)
+        };
         let mut lots = 0;
         for order in self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {
             lots += u64::from(order.remaining.0);

@@ -113,6 +113,7 @@ impl Engine {
     fn skip(&mut self, routed: &Routed) -> Fate {
         let (name @ OrderRef { sender, key }, fate) =
             (name_of(&routed.entry), self.desk().note_repeat(routed));
+        self.queues.note_duplicate(routed, fate);
         if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
             self.block.duplicate(name);
         } else {

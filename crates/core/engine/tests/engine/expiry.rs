@@ -35,9 +35,25 @@ fn no_order_fills_and_no_stop_fires_after_its_time() {
         venue.send(bob.0, Action::Place(order(bob.1, Sell, 1, 9_900)));
         assert_eq!(Vec::from_iter(fills(&venue.seal()).iter().map(|fill| fill.price.0)), [price]);
     }
-    assert_eq!(open_orders(&venue, ann.1).len(), EXPIRED_PER_BLOCK + 1);
+    for rows in [EXPIRED_PER_BLOCK + 2, 2, 1] {
+        assert_eq!((open_orders(&venue, ann.1).len(), venue.engine.resting_orders()), (1, rows));
+        venue.seal();
+    }
+}
+
+#[test]
+#[should_panic(expected = "expired orders hold margin")]
+fn known_issue_orders_hold_no_margin_once_they_have_expired() {
+    let mut venue = Venue::new();
+    let ann = venue.open(10_000_000 * DOLLAR);
     venue.seal();
-    assert_eq!(open_orders(&venue, ann.1).len(), 1);
+    let placement = Placement { order: post_only(ann.1, Buy, 1, 9_000), after: None, deadline: None };
+    for _ in 0..=EXPIRED_PER_BLOCK {
+        venue.send(ann.0, Expiring { placement, label: None, expires: venue.now }.into());
+    }
+    venue.wait(1);
+    venue.seal();
+    assert_eq!(venue.account(ann).initial_margin, Money(0), "expired orders hold margin");
 }
 
 #[test]

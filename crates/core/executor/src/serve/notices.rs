@@ -16,6 +16,7 @@ struct Listener {
     attached: bool,
     shadowed: bool,
     notices: Vec<Notice>,
+    duplicates: Vec<(OrderRef, u32)>,
     /// The newest block whose header it was sent.
     announced: Height,
     /// Of its recent messages, whether it was attached or not.
@@ -58,6 +59,16 @@ impl Notices {
         {
             listener.notices.push(notice);
             self.waiting = true;
+        }
+    }
+
+    pub fn note_duplicates(&mut self, attempts: impl Iterator<Item = (GatewayId, OrderRef, u32)>) {
+        for (gateway, message, serial) in attempts {
+            let listener = self.listener(gateway);
+            if listener.attached || listener.shadowed {
+                listener.duplicates.push((message, serial));
+                self.waiting = true;
+            }
         }
     }
 
@@ -104,7 +115,15 @@ impl Notices {
         if !mem::take(&mut self.waiting) && sealed.is_none() {
             return;
         }
-        for (number, Listener { attached, notices, announced, .. }) in self.gateways.iter_mut().enumerate() {
+        for (number, Listener { attached, notices, duplicates, announced, .. }) in
+            self.gateways.iter_mut().enumerate()
+        {
+            if !duplicates.is_empty() {
+                out.send(
+                    NodeId::Gateway(GatewayId(number as u16)),
+                    ToGateway::Duplicates(mem::take(duplicates)),
+                );
+            }
             let sealed = sealed.filter(|_| *attached);
             *announced = sealed.map_or(*announced, |header| header.height);
             if sealed.is_some() || !notices.is_empty() {

@@ -311,6 +311,26 @@ fn one_holders_old_keys_do_not_keep_anothers_waiting() {
 }
 
 #[test]
+fn once_no_older_gateway_can_listen_it_hears_which_attempts_were_duplicates() {
+    use tidewater_types::attempt::Attempt;
+    use tidewater_types::batch::{LaneKind, Routed};
+    use tidewater_types::seal::Rules;
+    for (rules, serials) in [(Rules::V4, vec![]), (Rules::V5, vec![8])] {
+        let mut world = World::with_venue_under(rules, 1, Retention::default());
+        world.send(NODE, ToExecutor::Attach(true));
+        let entry = Entry { sender: ALICE, key: world.key(), action: Action::DeadMan { at: None } };
+        let attempts = [7, 8].map(|serial| Routed {
+            attempt: Some(Attempt { serial, ..Attempt::default() }),
+            ..Routed::new(GatewayId(0), Default::default(), entry.clone())
+        });
+        world.routed_batch(0, LaneKind::Cancels, attempts.into());
+        world.run_ms(10);
+        let told = |message| if let ToGateway::Duplicates(them) = message { them } else { Vec::new() };
+        assert_eq!(Vec::from_iter(world.take_inbox().into_iter().flat_map(told).map(|it| it.1)), serials);
+    }
+}
+
+#[test]
 fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() {
     let questions =
         [|key| ToExecutor::Probe { sender: BOB, key }, |key| ToExecutor::LookUp(vec![(BOB, key)])];

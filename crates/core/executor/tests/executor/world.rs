@@ -216,13 +216,16 @@ impl World {
 
     /// Adds a batch to a lane of shard 0, for the next anchor to name. Streaming workers pass it on.
     pub fn batch(&mut self, author: u8, kind: LaneKind, entries: Vec<Entry>) -> Batch {
+        let route = |entry| Routed::new(GatewayId(0), Default::default(), entry);
+        self.routed_batch(author, kind, entries.into_iter().map(route).collect())
+    }
+
+    pub fn routed_batch(&mut self, author: u8, kind: LaneKind, entries: Vec<Routed>) -> Batch {
         let tips = &mut self.next.cut.0[usize::from(author)];
         let lane =
             LaneId { shard: Shard(0), replica: ReplicaId(author), kind, incarnation: tips.incarnation };
         let mut body = Vec::new();
-        entries.into_iter().for_each(|entry| {
-            codec::append(&mut body, &Routed::new(GatewayId(0), Default::default(), entry))
-        });
+        entries.iter().for_each(|routed| codec::append(&mut body, routed));
         let batch = Batch::new(lane, 0, tips.tips[kind as usize], None, body.into());
         tips.tips[kind as usize] = batch.tip;
         self.batches.insert((lane, batch.tip.seq), batch.clone());
@@ -439,7 +442,7 @@ impl World {
                 }
                 Command::Dial(to) => drop(self.dials.insert((from, to))),
                 Command::HangUp(to) => panic!("{from} hung up on {to}"),
-                Command::Require(rules) => panic!("{from} requires rules {rules}"),
+                Command::Require(rules) => assert_eq!(rules, self.next.rules, "{from} requires them"),
             }
         }
     }

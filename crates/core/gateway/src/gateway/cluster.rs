@@ -201,6 +201,7 @@ impl Machine for Gateway {
             ToGateway::Details(details) => {
                 details.into_iter().for_each(|(message, detail)| self.explain(message, detail));
             }
+            ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(&attempts),
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);
                 if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {

@@ -152,6 +152,43 @@ fn a_duplicate_insists_when_its_original_is_not_committed_in_time() {
 }
 
 #[test]
+fn a_retry_that_passes_a_workers_filter_is_still_marked_a_duplicate() {
+    let mut rig = Rig::new();
+    for (is_its_attempt, id) in [(true, 1), (false, 2)] {
+        let entry = rig.submit_cancel(id);
+        let serial = rig.submission().1.serial ^ u32::from(!is_its_attempt);
+        let message = block::OrderRef { sender: ALICE, key: entry.key };
+        rig.hear(executor(0), ToGateway::Duplicates(vec![(message, serial)]));
+        rig.notify(&entry, ran(&entry));
+        assert_eq!(rig.verdicts(), [(id, outcome(is_its_attempt))]);
+    }
+}
+
+#[test]
+fn so_is_one_whose_outcome_was_published_before_it_came() {
+    let mut rig = Rig::new();
+    let outcome = Outcome { height: rig.height(), effect: Effect::Done };
+    let entry = rig.submit_cancel(1);
+    rig.notify(&entry, Fate::Ran { content: entry.action.fingerprint(), outcome });
+    assert_eq!(rig.verdicts(), [(1, Verdict::Outcome { outcome, duplicate: true })]);
+}
+
+/// A worker that has just started does not know the key, and judges the retry for its share.
+#[test]
+#[should_panic(expected = "the retry was throttled")]
+fn known_issue_a_retry_gets_its_outcome_though_a_worker_throttles_it() {
+    let mut rig = Rig::new();
+    let entry = rig.cancel();
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.run_ms(2_000);
+    rig.submit(1, &entry);
+    let sent = rig.submission();
+    rig.decline(&sent, THROTTLED);
+    rig.run_ms(100);
+    assert_eq!(rig.verdicts(), [(1, outcome(true))], "the retry was throttled");
+}
+
+#[test]
 fn a_key_past_its_deadline_is_answered_by_look_up() {
     let mut rig = Rig::new();
     let created = rig.venue_ms() - 11_000;

@@ -36,13 +36,21 @@ fn each_query_goes_to_the_node_that_knows() {
     assert_eq!(rig.queried.pop(), Some((executor(0), NEWEST)));
 }
 
+const LONG_DONE: Outcome = Outcome { height: Height(7), ..DONE };
+const REPEATED: Verdict = Verdict::Outcome { outcome: LONG_DONE, duplicate: true };
+
+fn ran_long_ago(entry: &Entry) -> Fate {
+    Fate::Ran { content: entry.action.fingerprint(), outcome: LONG_DONE }
+}
+
 #[test]
 fn a_key_that_the_executor_has_forgotten_is_looked_up_at_the_follower() {
     let mut rig = Rig::with_follower(Some(FollowerId(4)));
     let created = rig.venue_ms() - 60_000;
     let [kept, lost] = [1, 2].map(|n| Entry { key: Key::new(created, n), ..rig.cancel() });
-    rig.archived.insert((ALICE, kept.key), ran(&kept));
-    for (entry, fate, verdict) in [(&kept, ran(&kept), outcome(true)), (&lost, Fate::TooOld, Verdict::TooOld)]
+    rig.archived.insert((ALICE, kept.key), ran_long_ago(&kept));
+    for (entry, fate, verdict) in
+        [(&kept, ran_long_ago(&kept), REPEATED), (&lost, Fate::TooOld, Verdict::TooOld)]
     {
         rig.fates.insert((ALICE, entry.key), Fate::TooOld);
         rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
@@ -73,16 +81,16 @@ fn what_one_node_is_getting_back_is_read_from_any_other_that_has_it() {
         let readers: Vec<NodeId> = rig.dialled.iter().copied().filter(is_reader).collect();
         let entry = Entry { key: Key::new(rig.venue_ms() - 60_000, 1), ..rig.cancel() };
         let old_header = Query::Header { height: Some(Height(1)) };
-        rig.fates.insert((ALICE, entry.key), ran(&entry));
+        rig.fates.insert((ALICE, entry.key), ran_long_ago(&entry));
         for whole in &readers {
             rig.repairing = readers.iter().copied().filter(|node| node != whole).collect();
             rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
             rig.send(CLIENT, ask(ALICE, old_header.clone()));
-            let answers = [Answer::Fate(ran(&entry)), Answer::Header(rig.blocks[0].header)];
+            let answers = [Answer::Fate(ran_long_ago(&entry)), Answer::Header(rig.blocks[0].header)];
             assert_eq!(rig.take_replies(), answers.map(|answer| Reply::Answer { id: 1, answer }), "{whole}");
             rig.submit(2, &entry);
             rig.run_ms(5);
-            assert_eq!(rig.verdicts(), [(2, outcome(true))], "{whole}");
+            assert_eq!(rig.verdicts(), [(2, REPEATED)], "{whole}");
         }
         rig.repairing = readers.iter().copied().collect();
         rig.queried.clear();

@@ -24,7 +24,8 @@ use tidewater_types::*;
 pub const ALICE: SenderId = SenderId(2);
 pub const BOB: SenderId = SenderId(3);
 pub const CLIENT: ConnectionId = ConnectionId(1);
-pub const DONE: Outcome = Outcome { height: Height(7), effect: Effect::Done };
+/// Of a block later than any that a copy arrives after.
+pub const DONE: Outcome = Outcome { height: Height(1_000_000), effect: Effect::Done };
 pub const THROTTLED: Decline = throttled(0);
 pub const CERTIFICATE: CertificateHash = CertificateHash([0xdd; 32]);
 const REGISTERED: u32 = 8;

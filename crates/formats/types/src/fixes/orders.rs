@@ -14,12 +14,16 @@ fixes! {
     CancelManyNamesSender,
     /// An entry that is on its stop's own side, or was of another account or market, arms nothing.
     EntryOpensPosition,
+    /// Orders that have expired and wait to be removed turn no other away.
+    ExpiredOrdersGiveWay,
     /// A stop that has fired is tried again wherever the mark then is.
     FiredStopFinishes,
     /// A stop that fires bars only its own sender's entry and pair.
     FiringNamesSender,
     /// A stop waits again if it could not place all that it asks for, in price or in size.
     HeldBackStopWaits,
+    /// An order is rejected if its margin would make it pass over orders within its limit.
+    LimitIsKept,
     /// A stop is armed at once if an earlier order of its entry's chain has opened the position.
     MovedStopStaysArmed,
     /// A stop that was cancelled first leaves the order that it was to replace.

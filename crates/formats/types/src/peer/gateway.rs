@@ -83,6 +83,8 @@ pub enum ToGateway {
     Clock(Reading),
     /// From a relay, in place of `Block`: a block with only the records of the topics in that edition.
     Cut(Block, super::Edition),
+    /// Attempts, by serial, that found their keys taken. They come ahead of their notices, and only once rules 5 are required.
+    Duplicates(Vec<(OrderRef, u32)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,4 +1,4 @@
-//! Dead orders that an order passes on the book.
+//! Dead and expired orders that an order passes on the book.
 //!
 //! They leave the book, so that no order reads them again and the public depth is never crossed. Their rows and their
 //! records wait for the slices, since those are nearly all of the work. Every pass starts at the front of a book, so
@@ -15,11 +15,11 @@ use crate::books::order::Resting;
 use crate::books::ticks::Priority;
 use crate::store::{Keyed, Slot};
 
-type Book = (MarketId, Side);
+pub type Book = (MarketId, Side);
 /// Where an order is in its book. The least is at the front.
-type Place = (u32, Priority);
+pub type Place = (u32, Priority);
 
-fn place(order: &Resting) -> Place {
+pub fn place(order: &Resting) -> Place {
     (rank(order.side, order.price.0), order.priority)
 }
 
@@ -41,12 +41,22 @@ impl Passed {
 }
 
 impl Trading<'_> {
+    #[inline(always)]
+    pub(in crate::books) fn any_passable(&self) -> bool {
+        self.any_ended() || self.books.expiries.any_overdue()
+    }
+
+    #[inline(always)]
+    pub(in crate::books) fn is_passable(&self, order: &Resting) -> bool {
+        self.is_ended(order) || self.books.expiries.is_overdue(order)
+    }
+
     /// Passes the orders that have ended at the front of one side of a book, as far as `limit`.
     pub(in crate::books) fn pass_front(&mut self, book: Book, limit: Price) {
         while let Some((_, level)) = self.books.levels.next_level(&mut self.books.orders, book, None, limit) {
             let orders = self.books.levels.in_turn(&self.books.orders, level, true);
             let ended: Vec<Slot> =
-                orders.take_while(|&slot| self.is_ended(&self.books.orders[slot])).collect();
+                orders.take_while(|&slot| self.is_passable(&self.books.orders[slot])).collect();
             if ended.is_empty() {
                 return;
             }
@@ -70,6 +80,7 @@ impl Trading<'_> {
             self.fire_overdue_of(id);
             self.books.orders.find(id).into_iter().for_each(|slot| self.take_off_book(slot));
         }
+        self.books.expiries.note_pass(&last);
         if let Some(number) = self.books.sweeps.newest_number() {
             let reached =
                 self.books.sweeps.passed.reached.entry((number, (last.market, last.side))).or_default();
@@ -85,6 +96,7 @@ impl Trading<'_> {
 
     /// For a restore, which puts every order on its book.
     pub(in crate::books) fn pass_again(&mut self) {
+        self.derive_passed_expiries().into_iter().for_each(|slot| self.take_off_book(slot));
         // For each book, the newest sweeps first, and only those that reached further than any newer one.
         let mut books = BTreeMap::<Book, Vec<(u64, Place)>>::new();
         for (&(number, book), &reached) in self.books.sweeps.passed.reached.iter().rev() {

@@ -192,6 +192,7 @@ impl<'a> Decider<'a> {
         }
         if is_repeat {
             let fate = self.desk.note_repeat(&routed);
+            self.desk.queues.note_duplicate(&routed, fate);
             return self.end(Ending::Repeated(fate));
         }
 

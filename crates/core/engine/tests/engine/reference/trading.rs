@@ -146,6 +146,21 @@ impl Exchange {
         });
         ensure(time_in_force != PostOnly || self.next_match(&take).is_none(), WouldTake)?;
         ensure(self.now >= self.controls.reopens || self.next_match(&take).is_none(), Reopening)?;
+        let asked = self.limit_price(&order)?;
+        let is_beyond = |it: &Open| {
+            let price = sign * i128::from(it.order.price.0);
+            it.order.market == market
+                && it.order.side != side
+                && sign * limit < price
+                && price <= sign * asked
+        };
+        if self.open.iter().any(is_beyond)
+            && (time_in_force != Market || size > against)
+            && matches!(self.clone().take_within(&take, paid_for), (filled, None) if filled < size)
+        {
+            self.check_grant(name.sender, &order, asked)?;
+            self.check_margin(order, asked)?;
+        }
         if self.next_match(&take).is_some() || time_in_force == FillOrKill {
             let mut trial = self.clone();
             let (filled, ending) = trial.take_within(&take, paid_for);

@@ -1,0 +1,40 @@
+use tidewater_types::TimeInForce::*;
+use tidewater_types::margin::LeverageChoice;
+use tidewater_types::*;
+
+use crate::desk::A;
+use crate::venue::{DOLLAR, Venue, order, post_only};
+
+/// Ann's isolated long of 10 cannot pay for a sale at 90. Bob bids for 5 at 100, and for `far` lots at 90.
+fn sell(time_in_force: TimeInForce, lots: u32, far: u32) -> Effect {
+    let mut venue = Venue::new();
+    let [ann, bob] = [(); 2].map(|()| venue.open(1_000_000 * DOLLAR));
+    venue.seal();
+    let choice = LeverageChoice { account: ann.1, market: A, leverage: None, isolated: true };
+    assert_eq!(venue.run(ann.0, choice.into()), Effect::Done);
+    venue.trade(A, ann, bob, 10);
+    for (lots, cents) in [(5, 10_000), (far, 9_000)] {
+        venue.send(bob.0, Action::Place(post_only(bob.1, Side::Buy, lots, cents)));
+    }
+    let price = if time_in_force == Market { 1_000 } else { 9_000 };
+    venue.run(ann.0, Action::Place(Order { time_in_force, ..order(ann.1, Side::Sell, lots, price) }))
+}
+
+#[test]
+fn an_order_that_margin_would_hold_back_is_told_so() {
+    for (time_in_force, lots) in [(ImmediateOrCancel, 10), (FillOrKill, 10), (Market, 100)] {
+        assert_eq!(sell(time_in_force, lots, 100), Effect::Rejected(Rejection::Margin));
+    }
+}
+
+#[test]
+fn a_far_limit_is_no_fault_if_it_changes_nothing_or_a_market_order_only_closes() {
+    for (time_in_force, lots, far) in
+        [(ImmediateOrCancel, 5, 100), (ImmediateOrCancel, 10, 0), (Market, 10, 100)]
+    {
+        assert_eq!(
+            sell(time_in_force, lots, far),
+            Effect::Placed { market: A, filled: Size(5), resting: Size(0) }
+        );
+    }
+}

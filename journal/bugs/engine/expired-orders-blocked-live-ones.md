@@ -1,0 +1,11 @@
+# Orders that had expired kept takers from live ones
+
+- **Who found it:** an independent test of the engine, by a model that had not written it.
+- **How it showed:** For 0.1 s after 60,000 asks expired together, takes filled nothing and post-only bids got
+  `WouldTake`.
+- **Cause:** A block removes 4,096. The rest still crossed, and counted toward the orders that a take may meet.
+- **Fix:** They are passed, as dead orders are: they leave the book at once, and their rows in their turn. They are not
+  listed as open. Removing all at one seal was rejected, since any trader could then hold up every cancel. Until their
+  turn they still hold their own account's margin, which is a known issue.
+- **Cost:** One new section of state, under rules 5.
+- **Test:** The engine's `fixes/orders/expired_orders_give_way.rs`.
