@@ -7,6 +7,7 @@ import pytest
 import requests
 import websocket
 from eth_account import Account
+from hyperliquid.exchange import Exchange
 from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_agent
@@ -111,6 +112,32 @@ def test_an_agent_trades_until_it_is_replaced(link: Link) -> None:
 
     assert link.post(approval("0x" + "00" * 20)).json()["status"] == "ok"
     assert "the signer is neither" in agent.order("BTC", True, 0.001, 49_000, GTC)["response"]
+
+
+def test_a_request_keeps_its_outcome_once_its_agent_is_replaced(link: Link) -> None:
+    link.wallet = Account.from_key(link.exchange.approve_agent("bot")[1])
+    sent, unsent = link.signed(bid(49_000)), link.signed(bid(49_001))
+    first = link.post(sent).json()
+    cancel = link.signed({"type": "cancel", "cancels": [{"a": 0, "o": status(first)["resting"]["oid"]}]})
+    assert status(link.post(cancel).json()) == "success"
+    link.exchange.approve_agent("bot")
+    assert link.post(sent, 1).json() == first
+    assert status(link.post(cancel, 1).json()) == "success"
+    assert "the signer is neither" in link.post(unsent).text
+    assert link.open_prices() == []
+
+
+def test_another_links_order_is_not_called_gone_by_its_cloid(link: Link, other: Link) -> None:
+    cloid = Cloid.from_int(1)
+    link.rest(True, 0.001, 49_900, cloid=cloid)
+    made = json.loads(link.as_owner("link", "--account", link.account, "--json"))
+    second = Exchange(Account.from_key(made["private_key"]), made["url"])
+    assert "another key" in status(second.cancel_by_cloid("BTC", cloid))["error"]
+    assert "another key" in status(second.modify_order(cloid, "BTC", True, 0.001, 49_000, GTC))["error"]
+    assert second.info.query_order_by_cloid(made["address"], cloid)["order"]["status"] == "open"
+    other.take(False, 0.001, 49_900)
+    assert second.info.query_order_by_cloid(made["address"], cloid)["order"]["status"] == "filled"
+    assert "never placed" in status(second.cancel_by_cloid("BTC", cloid))["error"]
 
 
 def test_accounts_are_private_and_their_owner_can_end_a_link(link: Link, other: Link) -> None:

@@ -41,6 +41,10 @@ class Desk:
     def state(self, oid: int) -> Any:
         return self.link.info.query_order_by_oid(self.link.address, oid)["order"]["status"]
 
+    def state_of(self, cloid: Cloid) -> tuple[str, int]:
+        shown = self.link.info.query_order_by_cloid(self.link.address, cloid)["order"]
+        return shown["status"], shown["order"]["oid"]
+
 
 @pytest.fixture
 def desk(link: Link, other: Link) -> Desk:
@@ -119,3 +123,44 @@ def test_a_positions_stops_follow_its_size_and_outlive_a_scheduled_cancel(desk: 
     assert desk.link.info.query_order_by_cloid(desk.link.address, pair[0]["cloid"])["order"]["status"] == "triggered"
     assert status(desk.sdk.cancel_by_cloid(desk.coin, cloid)) == "success"
     assert [(it["limitPx"], it["sz"]) for it in desk.open()] == [("102", "2")]
+
+
+def test_a_rejected_modify_does_not_hide_a_stop_that_has_filled(desk: Desk) -> None:
+    cloid = Cloid.from_int(1)
+    desk.sdk.order(desk.coin, True, 2, 100, IOC)
+    first = status(desk.sdk.bulk_orders([{**desk.exit("sl", 97), "cloid": cloid}]))["resting"]["oid"]
+    trail: Any = [{"oid": first, "order": {**desk.exit("sl", 99), "cloid": cloid}}]
+    moved = status(desk.sdk.bulk_modify_orders_new(trail))["resting"]["oid"]
+    desk.mark("99")
+    until(lambda: desk.state(moved) == "filled")
+    assert "error" in status(desk.sdk.bulk_modify_orders_new(trail))
+    assert desk.state_of(cloid) == ("filled", moved)
+
+
+def test_a_modified_stop_that_is_rejected_as_it_fires_keeps_its_cloid(desk: Desk) -> None:
+    cloid = Cloid.from_int(1)
+    stop = {**desk.exit("sl", 99, 1_000_000, limit=98), "reduce_only": False, "cloid": cloid}
+    desk.sdk.bulk_orders([stop])
+    moved = status(desk.sdk.bulk_modify_orders_new([{"oid": cloid, "order": stop}]))["resting"]["oid"]
+    desk.mark("99")
+    until(lambda: desk.state(moved) == "rejected")
+    assert desk.state_of(cloid) == ("rejected", moved)
+
+
+@pytest.mark.parametrize("grouping, count", [("normalTpsl", 3), ("positionTpsl", 2)])
+def test_ccxt_places_a_group_that_has_one_cloid_and_only_once(desk: Desk, grouping: str, count: int) -> None:
+    venue, cloid = ccxt.hyperliquid(desk.link.ccxt_settings()), str(Cloid.from_int(1))
+    desk.sdk.order(desk.coin, True, 2, 100, IOC)
+    group = {"stopLoss": {"triggerPrice": 95}, "takeProfit": {"triggerPrice": 105}, "grouping": grouping}
+    venue.create_order(desk.symbol, "limit", "buy", 1, 98, {**group, "clientOrderId": cloid})
+    with pytest.raises(ccxt.ExchangeError, match="duplicate cloid"):
+        venue.create_order(desk.symbol, "limit", "buy", 1, 98, {**group, "clientOrderId": cloid})
+    assert sorted(it["cloid"] or "" for it in desk.open()) == [""] * (count - 1) + [cloid]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine keeps no trigger for an order that rests")
+def test_known_issue_a_fired_stop_limit_is_listed_as_a_plain_limit(desk: Desk) -> None:
+    oid = status(desk.sdk.bulk_orders([{**desk.exit("sl", 99, limit=101), "reduce_only": False}]))["resting"]["oid"]
+    desk.mark("99")
+    until(lambda: desk.state(oid) == "triggered")
+    assert [it["orderType"] for it in desk.open()] == ["Stop Limit"]

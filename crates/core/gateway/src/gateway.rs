@@ -316,6 +316,11 @@ impl Gateway {
         self.watermarks.due_us()
     }
 
+    /// The venue's time, while its operator has yet to confirm a leap of the clock.
+    pub fn unconfirmed_time(&self, now: Now) -> Option<UnixMillis> {
+        self.venue.clock(now).filter(|_| self.venue.is_unconfirmed())
+    }
+
     /// The newest block that clients of this gateway can see.
     pub fn published(&self) -> Height {
         self.venue.published()

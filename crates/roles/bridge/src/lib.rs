@@ -5,13 +5,16 @@
 //! All connections share one queue to the gateway's thread, and each may have only a window of
 //! requests in it. That bounds the queue, and how long a noisy connection can make a quiet one wait.
 
-use std::sync::Arc;
+mod unconfirmed;
+
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::login::LinkTerms;
-use tidewater_types::{Entry, Height, PublicKey};
+use tidewater_types::{Entry, Height, PublicKey, UnixMillis};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+pub use unconfirmed::Unconfirmed;
 
 /// Requests of one connection that may wait for the gateway's thread.
 pub const REQUEST_WINDOW: usize = 256;
@@ -25,9 +28,15 @@ pub type Replies = mpsc::Receiver<Reply>;
 pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Bridge, Port) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let woken = Arc::new(AtomicBool::new(false));
-    let shared =
-        Shared { queue: sender, woken: woken.clone(), wake: Box::new(wake), next_id: AtomicU64::new(0) };
-    (Bridge(Arc::new(shared)), Port { queue: receiver, woken })
+    let unconfirmed = Arc::new(Mutex::default());
+    let shared = Shared {
+        queue: sender,
+        woken: woken.clone(),
+        wake: Box::new(wake),
+        next_id: AtomicU64::new(0),
+        unconfirmed: unconfirmed.clone(),
+    };
+    (Bridge(Arc::new(shared)), Port { queue: receiver, woken, unconfirmed, was_unconfirmed: false })
 }
 
 /// Names a connection of one bridge. It is never reused.
@@ -61,6 +70,11 @@ struct Shared {
     woken: Arc<AtomicBool>,
     wake: Box<dyn Fn() + Send + Sync>,
     next_id: AtomicU64,
+    unconfirmed: Arc<Mutex<Unconfirmed>>,
+}
+
+fn lock(unconfirmed: &Mutex<Unconfirmed>) -> MutexGuard<'_, Unconfirmed> {
+    unconfirmed.lock().expect("no holder of this lock panics")
 }
 
 /// The async end.
@@ -76,6 +90,10 @@ impl Bridge {
         self.push((id, Event::Opened(sender), None)).ok();
         let window = Arc::new(Semaphore::new(REQUEST_WINDOW));
         (Requests(Arc::new(Connection { id, bridge: self.clone(), window })), replies)
+    }
+
+    pub fn unconfirmed(&self) -> Unconfirmed {
+        *lock(&self.0.unconfirmed)
     }
 
     fn push(&self, queued: Queued) -> Result<(), Stopped> {
@@ -134,9 +152,18 @@ impl Requests {
 pub struct Port {
     queue: mpsc::UnboundedReceiver<Queued>,
     woken: Arc<AtomicBool>,
+    unconfirmed: Arc<Mutex<Unconfirmed>>,
+    was_unconfirmed: bool,
 }
 
 impl Port {
+    /// Call it once a turn, with the venue's time if its clock is unconfirmed.
+    pub fn note_unconfirmed(&mut self, now: Option<UnixMillis>) {
+        if std::mem::replace(&mut self.was_unconfirmed, now.is_some()) || now.is_some() {
+            lock(&self.unconfirmed).note(now);
+        }
+    }
+
     pub fn waiting(&self) -> usize {
         self.queue.len()
     }

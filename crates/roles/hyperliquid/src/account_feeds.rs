@@ -153,28 +153,34 @@ impl Follower {
         let coins = self.account.coins(traded.chain(known).max().into_iter()).await?;
         let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
         let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
-        let (mut amended, mut inherited) = (HashMap::new(), HashMap::new());
+        let (mut looked_up, mut inherited) = (Vec::new(), HashMap::new());
         for record in records {
             // No record says what an amendment has inherited, and so whether one that did not rest is complete, or how
-            // much one that is reduce-only has lost.
+            // much a reduce-only order has lost.
             if let Record::Ran { entry, effect: Effect::Placed { filled, resting, .. }, .. } = record
-                && let Some(Predecessor::Amend(_)) = entry.action.predecessor()
                 && let Some(order) = entry.action.order()
-                && (resting.0 == 0 || order.reduce_only && filled.0 + resting.0 < order.size.0)
-                && let name = (OrderRef { sender: entry.sender, key: entry.key })
-                && let Some(state) = self.account.order(name).await?
+                && let is_short = (order.reduce_only && filled.0 + resting.0 < order.size.0)
+                && match entry.action.predecessor() {
+                    Some(Predecessor::Amend(_)) => resting.0 == 0 || is_short,
+                    _ => resting.0 == 0 && filled.0 > 0 && is_short,
+                }
             {
+                let name = OrderRef { sender: entry.sender, key: entry.key };
+                self.account.link.channel.catch_up(height).await?;
+                let Some(state) = self.account.order(name).await? else { continue };
                 if resting.0 == 0 {
-                    amended.insert(name, shown(state));
+                    looked_up.push(shown(state));
                 } else {
                     inherited.insert(name, state.inherited);
                 }
             }
         }
+        self.account.cut_closes(&mut looked_up).await?;
+        let mut looked_up: HashMap<_, _> = looked_up.into_iter().map(|it| (it.0.name, it)).collect();
         self.gap.told.extend(ended.iter().map(|(order, ..)| order.name));
         let changes = self.open.apply(height, records, &inherited).into_iter();
         let changes =
-            changes.map(|(order, status)| amended.remove(&order.name).unwrap_or((order, status, time)));
+            changes.map(|(order, status)| looked_up.remove(&order.name).unwrap_or((order, status, time)));
         let updates: Vec<_> = ended
             .into_iter()
             .chain(changes)

@@ -77,7 +77,7 @@ impl Account {
 
     pub async fn view(&self) -> Result<AccountView> {
         Ok(
-            unpack!(self.link.channel.query(Query::Account { account: self.id() }).await?, Answer::Account(it) => it),
+            unpack!(self.link.channel.query_patiently(Query::Account { account: self.id() }).await?, Answer::Account(it) => it),
         )
     }
 
@@ -122,7 +122,7 @@ impl Account {
     /// Hyperliquid's are the same in every market, so these are the highest of any.
     pub async fn fees(&self) -> Result<Value> {
         let channel = &self.link.channel;
-        let own = unpack!(channel.query(Query::Fees { account: self.id() }).await?, Answer::Fees(it) => it);
+        let own = unpack!(channel.query_patiently(Query::Fees { account: self.id() }).await?, Answer::Fees(it) => it);
         let coins = self.markets().coins(channel).await?;
         let [listed, own] = [None, own].map(|own| {
             let rates = || coins.list.iter().map(|coin| FeeRates::in_market(&coin.spec, own));

@@ -34,9 +34,15 @@ pub struct Gates {
     proven: Turns<HolderId, THREADS_PER_HOLDER>,
     by_address: Turns<(HolderId, IpAddr)>,
     by_holder: Turns<HolderId>,
+    searches: Turns<(HolderId, IpAddr)>,
 }
 
 impl Gates {
+    /// Runs the search for what an unknown signer's request once did. These go one by one, to leave the link its queries.
+    pub async fn search<T>(&self, party: (HolderId, IpAddr), search: impl Future<Output = T>) -> T {
+        self.searches.run(party, search).await
+    }
+
     /// Runs `check` on a request of so many bytes. It gives `None` if it had no signature to check.
     /// `is_proven` belongs to the connection.
     pub async fn pass<T>(
@@ -76,26 +82,29 @@ async fn pause_on_failure<T>(check: impl Future<Output = Result<T>>, pause: Dura
     checked
 }
 
-/// The wallet or agent of `link` that signed the trading action with this hash.
-pub async fn trader(link: &Arc<Link>, signature: &Signature, hash: &Word) -> Result<Address> {
+/// The wallet or agent of `link` that signed the trading action with this hash, and whether it signed as for mainnet.
+pub async fn trader(link: &Arc<Link>, signature: &Signature, hash: &Word) -> Result<(Address, bool)> {
     let usual = link.signs_as_mainnet.load(Ordering::Relaxed);
     let first = signature.signer(action_digest(hash, usual));
     if let Some(signer) = first.filter(|&signer| link.knows(signer)) {
-        return Ok(signer);
+        return Ok((signer, usual));
     }
     let signers = [first, signature.signer(action_digest(hash, !usual))];
     let found = match signers[1].is_some_and(|signer| link.knows(signer)) {
         true => Some(1),
         false => link.has_agent(&signers).await?,
     };
-    link.signs_as_mainnet.store(usual != (found == Some(1)), Ordering::Relaxed);
-    found.and_then(|at| signers[at]).ok_or_else(|| {
-        let wallet = link.token.wallet;
-        Failure::declined(format!(
-            "{}is unknown: the signer is neither {wallet} nor its agent",
-            phrase::UNKNOWN_SIGNER
-        ))
-    })
+    let as_mainnet = usual != (found == Some(1));
+    link.signs_as_mainnet.store(as_mainnet, Ordering::Relaxed);
+    let signer = found.and_then(|at| signers[at]).ok_or_else(|| unknown_signer(link.token.wallet))?;
+    Ok((signer, as_mainnet))
+}
+
+pub fn unknown_signer(wallet: Address) -> Failure {
+    Failure::declined(format!(
+        "{}is unknown: the signer is neither {wallet} nor its agent",
+        phrase::UNKNOWN_SIGNER
+    ))
 }
 
 #[cfg(test)]

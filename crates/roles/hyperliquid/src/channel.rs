@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_api::limits::ANSWER_TIME;
-use tidewater_bridge::{Bridge, Replies, Requests, Stopped};
+use tidewater_bridge::{Bridge, Replies, Requests, Stopped, Unconfirmed};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Reply, Request, Verdict};
@@ -18,7 +18,7 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{
     Action, Entry, Fate, Height, HolderId, Key, Outcome, PublicKey, Refusal, SenderId, UnixMillis,
 };
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::failure::{Failure, Result};
@@ -42,6 +42,8 @@ pub const PING_EVERY: Duration = Duration::from_secs(1);
 const IDLE_TIME: Duration = Duration::from_secs(240);
 /// The queries that one request may have under way. A holder has room for 64.
 pub const QUERIES_AT_ONCE: usize = 16;
+/// Likewise for all requests and subscriptions of one link. More wait for their turn.
+const QUERIES_PER_CHANNEL: usize = 48;
 /// The pauses between tries, while a block or its index is on its way.
 const WAITS_MS: [u64; 12] = [2, 5, 10, 10, 20, 20, 50, 100, 200, 500, 1_000, 1_000];
 
@@ -118,6 +120,8 @@ struct Shared {
 }
 
 pub struct Channel {
+    bridge: Bridge,
+    queries: Semaphore,
     requests: Requests,
     shared: Arc<Mutex<Shared>>,
     pub identity: Identity,
@@ -185,7 +189,8 @@ impl Channel {
             ending.send_replace(Some(delivering.await));
             ended();
         });
-        Ok(Self { requests, shared, identity, unsettled: Unsettled::default(), end })
+        let (bridge, queries) = (bridge.clone(), Semaphore::new(QUERIES_PER_CHANNEL));
+        Ok(Self { bridge, queries, requests, shared, identity, unsettled: Unsettled::default(), end })
     }
 
     /// Waits until the gateway closes the connection.
@@ -206,6 +211,10 @@ impl Channel {
     /// By the venue's clock.
     pub fn now(&self) -> UnixMillis {
         lock(&self.shared).clock.now()
+    }
+
+    pub fn unconfirmed(&self) -> Unconfirmed {
+        self.bridge.unconfirmed()
     }
 
     /// Asks the gateway for the venue's time.
@@ -262,6 +271,7 @@ impl Channel {
     }
 
     pub async fn query(&self, query: Query) -> Result<Answer> {
+        let _turn = timeout(ANSWER_TIME, self.queries.acquire()).await.map_err(|_| QueryError::Busy)?;
         match self
             .call(|id| self.requests.send(Request::Query { id, asker: self.identity.sender, query }))
             .await
@@ -274,6 +284,11 @@ impl Channel {
 
     pub async fn fate(&self, key: Key) -> Result<Fate> {
         Ok(unpack!(self.query_patiently(Query::Fate { key }).await?, Answer::Fate(it) => it))
+    }
+
+    /// Whether a message has taken this key, or may have in history that is not kept.
+    pub async fn is_taken(&self, key: Key) -> Result<bool> {
+        Ok(!matches!(self.fate(key).await?, Fate::Unseen | Fate::NeverRan))
     }
 
     /// What the key ran with, and did. `None` if it never will run. It waits a while for one that still may.
@@ -326,6 +341,12 @@ impl Channel {
     /// node that is a little behind.
     pub async fn catch_up(&self, height: Height) -> Result<()> {
         self.requests.catch_up(height).await.map_err(|_| Failure::unavailable())
+    }
+
+    /// Makes later queries reflect all that ran until this time.
+    pub async fn catch_up_to_time(&self, time: UnixMillis) -> Result<()> {
+        self.wait_for_block(|header| header.time >= time).await?;
+        self.catch_up(Height(0)).await
     }
 
     /// Waits a while until the newest block `is_wanted`.

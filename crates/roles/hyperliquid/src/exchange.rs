@@ -1,87 +1,25 @@
 //! `POST /exchange`: from a signed request to a status for each of its items.
 
-use std::sync::Arc;
-
 use futures_util::future::join_all;
-use serde::de::IgnoredAny;
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use serde_json::json;
-use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
-use tidewater_types::{Action, Effect, Rejection, UnixMillis};
-use tokio_util::sync::CancellationToken;
+use tidewater_types::{Action, Effect, Rejection};
 
+use crate::Address;
 use crate::accounts::Account;
 use crate::actions::{Approval, Grouping, Request};
+use crate::envelope::{Checked, NO_BUILDER_FEE, authenticate, of_former_agent};
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
-use crate::links::{AGENTS_FRESH_FOR, Link};
-use crate::names::{Keys, MAX_ITEMS};
+use crate::links::AGENTS_FRESH_FOR;
+use crate::names::MAX_ITEMS;
 use crate::shapes::text;
-use crate::signature::{Signature, action_hash, approval_digest};
 use crate::submit::Signed;
-use crate::trading::{Status, Trader, cancel, cancel_by_cloid};
+use crate::trading::{Foreign, Status, Trader, cancel, cancel_by_cloid};
 use crate::turns::network;
-use crate::{Address, authority};
 
 const DONE: &str = r#"{"status":"ok","response":{"type":"default"}}"#;
-const NO_BUILDER_FEE: &str = "a builder's fee is not offered at this venue: leave it out, or make it 0";
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Envelope<'a> {
-    #[serde(borrow)]
-    action: &'a RawValue,
-    nonce: u64,
-    signature: Signature,
-    vault_address: Option<IgnoredAny>,
-    expires_after: Option<UnixMillis>,
-}
-
-/// `None` if the request changes nothing.
-async fn authenticate<'a>(
-    link: &'a Arc<Link>,
-    body: &str,
-    stopping: CancellationToken,
-) -> Result<Option<(Request, Signed<'a>)>> {
-    let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
-    if vault_address.is_some() {
-        return Err(Failure::invalid(
-            "vaults and sub-accounts are not offered at this venue: link each account",
-        ));
-    }
-    let request: Request = serde_json::from_str(action.get())?;
-    let (keys, signer, expires_after) = match &request {
-        Request::ApproveBuilderFee(_) if request.asks_for_builder_fee() => {
-            return Err(Failure::invalid(NO_BUILDER_FEE));
-        }
-        Request::ApproveBuilderFee(_) => return Ok(None),
-        // Only what is inside this action is signed.
-        Request::ApproveAgent(it) => {
-            let name = it.agent_name.as_deref().unwrap_or_default();
-            let digest = approval_digest(
-                it.signature_chain_id.0,
-                &it.hyperliquid_chain,
-                it.agent_address,
-                name,
-                it.nonce,
-            );
-            let wallet = link.token.wallet;
-            if signature.signer(digest) != Some(wallet) {
-                return Err(Failure::declined(format!("only {wallet} may approve an agent at this URL")));
-            }
-            (Keys::new(it.nonce, &digest, wallet), wallet, None)
-        }
-        _ => {
-            let hash = action_hash(action.get(), nonce, expires_after)?;
-            let signer = authority::trader(link, &signature, &hash).await?;
-            (Keys::new(nonce, &hash, signer), signer, expires_after)
-        }
-    };
-    let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
-    let agent = (signer != link.token.wallet).then_some(signer);
-    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after, stopping })))
-}
 
 impl Caller {
     /// The JSON that answers `body`.
@@ -92,9 +30,16 @@ impl Caller {
         let checked = self
             .service
             .gates
-            .pass(party, is_proven, body.len(), authenticate(&link, body, self.stopping.clone()))
-            .await?;
-        let Some((request, signed)) = checked else { return Ok(DONE.into()) };
+            .pass(party, is_proven, body.len(), authenticate(&link, body, &self.stopping))
+            .await;
+        let checked = match checked {
+            Err(failure) if failure.is_final() => {
+                let search = Box::pin(of_former_agent(&link, body, &self.stopping, link.channel.now()));
+                Some(self.service.gates.search(party, search).await?.ok_or(failure)?)
+            }
+            checked => checked?,
+        };
+        let Some(Checked { request, signed, as_mainnet }) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
         match request {
             Request::Order { ref orders, .. } if request.asks_for_builder_fee() => {
@@ -118,9 +63,13 @@ impl Caller {
                 each("cancel", &cancels, |at, it| cancel(&signed, at, it.oid)).await
             }
             Request::CancelByCloid { cancels, .. } => {
-                each("cancel", &cancels, |at, it| cancel_by_cloid(&signed, at, it.cloid)).await
+                let foreign = Foreign::of(&account);
+                each("cancel", &cancels, |at, it| cancel_by_cloid(&signed, &foreign, at, it.cloid)).await
             }
             // ccxt sends the nonce itself to turn the switch off, and the SDK could to fire it now.
+            Request::ScheduleCancel { time: Some(time) } if time == signed.keys.nonce && as_mainnet => {
+                signed.other(0, Action::DeadMan { at: None }).await.map(|_| DONE.into())
+            }
             Request::ScheduleCancel { time: Some(time) } if time <= signed.keys.nonce => {
                 Err(Failure::declined("the time must be in the future. To turn the switch off, leave it out"))
             }

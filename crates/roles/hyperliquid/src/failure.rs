@@ -30,7 +30,9 @@ pub struct Failure {
     /// `OK` for a request that the venue understood and turned down, as Hyperliquid has it.
     pub status: StatusCode,
     pub message: String,
-    retry_after_ms: Option<u32>,
+    pub retry_after_ms: Option<u32>,
+    /// Only this copy was turned down. It took no key, so another may run.
+    is_refusal: bool,
     /// The order's terms were turned down before it was sent.
     pub is_of_terms: bool,
     /// What became of each item, if they fared differently.
@@ -41,7 +43,14 @@ pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 impl Failure {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), retry_after_ms: None, is_of_terms: false, data: None }
+        Self {
+            status,
+            message: message.to_string(),
+            retry_after_ms: None,
+            is_refusal: false,
+            is_of_terms: false,
+            data: None,
+        }
     }
 
     pub fn declined(message: impl Display) -> Self {
@@ -86,6 +95,11 @@ impl Failure {
         matches!(self.status, StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE)
     }
 
+    /// Every copy of the request ends like this.
+    pub fn is_final(&self) -> bool {
+        self.status == StatusCode::OK && !self.is_refusal
+    }
+
     /// Whether asking again may help.
     pub fn is_passing(&self) -> bool {
         self.status == StatusCode::TOO_MANY_REQUESTS || self.status.is_server_error()
@@ -112,7 +126,7 @@ impl From<QueryError> for Failure {
 
 impl From<Refusal> for Failure {
     fn from(refusal: Refusal) -> Self {
-        match refusal {
+        let failure = match refusal {
             Refusal::Throttled { retry_after_ms, .. } => Self {
                 retry_after_ms: Some(retry_after_ms),
                 ..Self::new(StatusCode::TOO_MANY_REQUESTS, format!("{}: {refusal}", phrase::THROTTLED))
@@ -123,7 +137,8 @@ impl From<Refusal> for Failure {
             Refusal::KeyInFuture => Self::declined("the nonce is over 1 s ahead of the venue's clock"),
             Refusal::Unknown(_) => Self::new(StatusCode::BAD_GATEWAY, refusal),
             Refusal::Invalid(why) => Self::of_terms(why),
-        }
+        };
+        Self { is_refusal: true, ..failure }
     }
 }
 

@@ -26,7 +26,7 @@ impl Account {
         self.link.channel.past(PastQuery::Fills { account: self.id(), span }, page_of).await
     }
 
-    async fn labelled_fills(&self, span: Span) -> Result<Page<(PastFill, Option<Label>)>> {
+    pub async fn labelled_fills(&self, span: Span) -> Result<Page<(PastFill, Option<Label>)>> {
         let page_of = |answer| if let PastAnswer::LabelledFills(page) = answer { Some(page) } else { None };
         self.link.channel.past(PastQuery::LabelledFills { account: self.id(), span }, page_of).await
     }

@@ -1,16 +1,17 @@
 //! Answers about the past orders of a link's account.
 
+mod cloids;
+mod closes;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use axum::http::StatusCode;
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
-use tidewater_types::block::{OrderRef, Removal};
-use tidewater_types::key::KEY_FUTURE_MS;
-use tidewater_types::label::Label;
+use tidewater_types::block::OrderRef;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{FullOrder, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
-use tidewater_types::{Height, Key, Rejection, UnixMillis};
+use tidewater_types::{Height, Key, UnixMillis};
 
 use crate::accounts::Account;
 use crate::channel::QUERIES_AT_ONCE;
@@ -20,25 +21,11 @@ use crate::open_orders::Working;
 use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages};
 use crate::shapes::{Standing, text};
 
-/// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
-const LABELLED_ROWS: u16 = 4;
-/// How often a look-up by cloid begins again, because its order was modified meanwhile.
-const MOST_MODIFIES: usize = 8;
-
 /// An order, its status, and since when it has had that.
 type Shown = (Standing, OrderStatus, UnixMillis);
 
-/// A modify that came too late carries the cloid of its order, and says nothing of what became of that.
-fn is_missed_modify(state: &FullOrder) -> bool {
-    matches!(state.order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
-}
-
-fn is_rejected(state: &FullOrder) -> bool {
-    matches!(state.order.status, OrderStatus::Rejected(_))
-}
-
 /// The row of a search. A client that is told of no order may place it again, so a search that was cut short fails.
-fn found(Page { rows, more, incomplete }: Page<FullOrder>) -> Result<Option<FullOrder>> {
+fn found(Page { rows, more, incomplete }: Page<FullOrder>) -> Result<Option<Row<FullOrder>>> {
     match rows.first() {
         None if more => Err(Failure::new(
             StatusCode::SERVICE_UNAVAILABLE,
@@ -48,7 +35,7 @@ fn found(Page { rows, more, incomplete }: Page<FullOrder>) -> Result<Option<Full
             StatusCode::GONE,
             "that order is not in the history that is kept, and may be in what is not",
         )),
-        row => Ok(row.map(|row| row.item)),
+        row => Ok(row.copied()),
     }
 }
 
@@ -77,69 +64,12 @@ impl Account {
             rows.retain(|row| is_wanted(&row.item));
             !rows.is_empty()
         };
-        found(pages(span, |span| self.orders(which, span), enough).await?)
+        Ok(found(pages(span, |span| self.orders(which, span), enough).await?)?.map(|row| row.item))
     }
 
     /// The order with this name, if it has run on the account. It must be no quote.
     pub async fn order(&self, name: OrderRef) -> Result<Option<FullOrder>> {
         self.search(Which::Named(name), newest_first(), |_| true).await
-    }
-
-    /// An order that is cancelled while it is queued frees its cloid at once, but is recorded as rejected only at a seal,
-    /// perhaps after the next order with that cloid. So a rejected order hides none that has a later key.
-    async fn newest_with(&self, label: Label) -> Result<Option<FullOrder>> {
-        let (which, span) = (
-            Which::Labelled { sender: self.sender(), label },
-            Span { limit: LABELLED_ROWS, ..newest_first() },
-        );
-        let key = |row: &Row<FullOrder>| row.item.order.name.key;
-        let enough = |rows: &mut Vec<Row<FullOrder>>| {
-            let reached = rows.last().map_or(0, |row| row.time);
-            rows.retain(|row| !is_missed_modify(&row.item));
-            let accepted = rows.iter().position(|row| !is_rejected(&row.item));
-            rows.truncate(accepted.map_or(usize::MAX, |at| at + 1));
-            *rows = Vec::from_iter(rows.iter().copied().max_by_key(key));
-            // No block has a key from further in the future.
-            accepted.is_some() || rows.iter().any(|row| reached + KEY_FUTURE_MS < key(row).created())
-        };
-        found(pages(span, |span| self.orders(which, span), enough).await?)
-    }
-
-    /// Whether the newest order with this cloid, if there is one, has ended without handing it on. Between the end of an
-    /// order and the seal that runs its modify, no open order has the cloid.
-    pub async fn has_let_go(&self, label: Label) -> Result<bool> {
-        Ok(match self.newest_with(label).await?.map(|it| it.order.status) {
-            Some(status) if status.is_live() => false,
-            Some(OrderStatus::Removed(Removal::Replaced { by })) => {
-                let next = self.order(OrderRef { sender: self.sender(), key: by }).await?;
-                next.is_some_and(|next| next.label != Some(label))
-            }
-            _ => true,
-        })
-    }
-
-    async fn order_by_cloid(&self, label: Label) -> Result<Option<FullOrder>> {
-        let mut found = self.newest_with(label).await?;
-        // A modify that is rejected ends its order, and what that had filled is what the client must hear of.
-        while let Some((order, Some(old))) = found.map(|it| (it.order, it.after))
-            && matches!(order.status, OrderStatus::Rejected(_))
-            && let Some(old) = self.order(OrderRef { key: old.key(), ..order.name }).await?
-            && old.label == Some(label)
-            && !is_missed_modify(&old)
-        {
-            found = Some(old);
-        }
-        Ok(found)
-    }
-
-    /// Waits for the orders with this cloid that went through this gateway, and for a block from after the call. That one
-    /// follows any order that another gateway has answered, or called in doubt.
-    async fn settle(&self, label: Label) -> Result<()> {
-        let channel = &self.link.channel;
-        let asked = channel.read_clock().await?;
-        channel.settled(label).await?;
-        channel.wait_for_block(|header| header.time >= asked).await?;
-        channel.catch_up(Height(0)).await
     }
 
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
@@ -207,7 +137,7 @@ impl Account {
     }
 
     async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
-        let Some(mut open) = self.find_open(is_named).await? else { return Ok(None) };
+        let Some(mut open) = self.all_open().await?.into_iter().rfind(is_named) else { return Ok(None) };
         // Only the history knows that an order which rests was a stop.
         if open.trigger.is_none()
             && !is_quote(open.name)
@@ -216,30 +146,6 @@ impl Account {
             (open.trigger, open.is_triggered) = (trigger, true);
         }
         Ok(Some(shown_open(open)))
-    }
-
-    /// An order that a modify has ended says nothing of its cloid until the history has that modify too.
-    async fn status_by_cloid(&self, label: Label) -> Result<Option<Shown>> {
-        let (channel, mut awaited) = (&self.link.channel, None);
-        self.settle(label).await?;
-        for _ in 0..MOST_MODIFIES {
-            let open =
-                self.open_named(|it| it.label == Some(label) && it.name.sender == self.sender()).await?;
-            if open.is_some() {
-                return Ok(open);
-            }
-            channel.sealed().await?;
-            let found = self.order_by_cloid(label).await?;
-            match found.map(|it| it.order.status) {
-                Some(OrderStatus::Removed(Removal::Replaced { by }))
-                    if by.is_of_link_order() && awaited.replace(by) != Some(by) =>
-                {
-                    self.own_order(by).await?;
-                }
-                _ => return Ok(found.map(shown)),
-            }
-        }
-        Err(Failure::unavailable())
     }
 
     /// It shows every outcome that the link has had.
@@ -258,7 +164,8 @@ impl Account {
             }
             OrderName::Cloid(Cloid(label)) => self.status_by_cloid(label).await?,
         };
-        let Some(found) = found else { return Ok(json!({ "status": "unknownOid" })) };
+        let Some(mut found) = found else { return Ok(json!({ "status": "unknownOid" })) };
+        self.cut_closes(std::slice::from_mut(&mut found)).await?;
         let coins = self.coins([found.0.market].into_iter()).await?;
         Ok(json!({ "status": "order", "order": self.update(&coins, &found)? }))
     }
@@ -318,6 +225,7 @@ impl Account {
             }
         };
         let mut orders: Vec<_> = past.into_iter().map(show).collect();
+        self.cut_closes(&mut orders).await?;
         orders.splice(..0, open.into_values().rev().map(shown_open));
         orders.sort_by_key(|&(.., changed)| std::cmp::Reverse(changed));
         let coins = self.coins(orders.iter().map(|it| it.0.market)).await?;

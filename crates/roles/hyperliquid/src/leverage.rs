@@ -60,7 +60,7 @@ impl Coin {
 impl Account {
     pub async fn margin(&self) -> Result<MarginView> {
         Ok(
-            unpack!(self.link.channel.query(Query::Margin { account: self.id() }).await?, Answer::Margin(it) => it),
+            unpack!(self.link.channel.query_patiently(Query::Margin { account: self.id() }).await?, Answer::Margin(it) => it),
         )
     }
 

@@ -11,6 +11,7 @@ mod actions;
 mod authority;
 mod channel;
 mod coins;
+mod envelope;
 mod exchange;
 mod failure;
 mod feed;

@@ -76,8 +76,11 @@ impl Service {
                 fetching,
                 funding,
             });
-            lock(open).insert(key, link.clone());
-            Ok(link)
+            // Of logins side by side only the first is kept, so that each read follows the outcomes before it.
+            let mut open = lock(open);
+            let first = open.get(&key).filter(|first| first.channel.is_usable()).cloned().unwrap_or(link);
+            open.insert(key, first.clone());
+            Ok(first)
         };
         Box::pin(logins.run(network(from), logging_in)).await
     }
@@ -118,7 +121,7 @@ impl Link {
             return Ok(agents.clone());
         }
         let asked = Instant::now();
-        let agents = unpack!(self.channel.query(Query::Signers).await?, Answer::Signers(it) => it);
+        let agents = unpack!(self.channel.query_patiently(Query::Signers).await?, Answer::Signers(it) => it);
         *lock(&self.agents) = Some((asked, agents.clone()));
         Ok(agents)
     }

@@ -36,6 +36,8 @@ pub enum Void {
     Expired,
     /// It modifies a cloid that no open order has.
     Gone,
+    /// It is the entry of a bracket that could not be placed whole.
+    Withdrawn,
 }
 
 /// A UUIDv7.
@@ -58,6 +60,11 @@ impl Keys {
     /// For a message that places nothing. It is never an order's key.
     pub fn of_other(self, item: usize) -> Key {
         key(self.nonce, item as u64, self.salt | 1 << 63)
+    }
+
+    /// As if the request had been signed at another time.
+    pub fn at(self, nonce: UnixMillis) -> Self {
+        Self { nonce, ..self }
     }
 
     /// A cancel of an order that never was. Each request has its own.

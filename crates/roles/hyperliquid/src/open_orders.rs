@@ -3,6 +3,7 @@
 //! A modify ends its old order at its commit, and places the new one at a seal. In between it counts as open, since its
 //! client would otherwise take the order for gone. That holds only within one answer of the engine's.
 
+use axum::http::StatusCode;
 use tidewater_types::block::OrderRef;
 use tidewater_types::query::{Answer, MOST_WORKING_ORDERS, Query};
 use tidewater_types::{AccountId, Height};
@@ -10,6 +11,8 @@ use tidewater_types::{AccountId, Height};
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
 use crate::shapes::{Standing, text};
+
+const MOST_READINGS: usize = 32;
 
 /// At one instant, in order of name.
 pub struct Working {
@@ -20,10 +23,39 @@ pub struct Working {
     more_after: Option<OrderRef>,
 }
 
+fn unpaged(pages: Vec<(Height, Vec<Standing>)>) -> Vec<Standing> {
+    pages.into_iter().flat_map(|(_, orders)| orders).collect()
+}
+
 impl Account {
-    /// The first page has the stops too. They are read first, so one that fires and rests meanwhile is not missed.
-    async fn working_after(&self, after: Option<OrderRef>) -> Result<Working> {
-        let stops = if after.is_none() { self.stop_pages().await? } else { Vec::new() };
+    /// The first page has the stops too. They take queries of their own, and a modify or a firing can turn a stop into an
+    /// order or back. So they are read on both sides of the orders, until both readings agree.
+    async fn first_working(&self) -> Result<Working> {
+        for _ in 0..MOST_READINGS {
+            // These go out together, so that hardly anything runs between them.
+            let (before, working, after) =
+                tokio::join!(biased; self.stop_pages(), self.resting_after(None), self.stop_pages());
+            let (before, mut working, mut after) = (before?, working?, after?);
+            if before.len() > 1 {
+                working = self.resting_after(None).await?;
+                after = self.stop_pages().await?;
+            } else if before[0].0 != after[0].0 {
+                continue;
+            }
+            let [before, after] = [before, after].map(unpaged);
+            if before.iter().map(|it| it.name).eq(after.iter().map(|it| it.name)) {
+                working.orders.extend(after);
+                working.orders.sort_by_key(|it| it.name);
+                return Ok(working);
+            }
+        }
+        Err(Failure::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the account's stops changed each time that they were read",
+        ))
+    }
+
+    async fn resting_after(&self, after: Option<OrderRef>) -> Result<Working> {
         let answer =
             self.link.channel.query_patiently(Query::WorkingOrders { account: self.id(), after }).await?;
         let Answer::WorkingOrders { height, orders, more, queued } = answer else {
@@ -31,14 +63,13 @@ impl Account {
         };
         let more_after = orders.last().map(|last| last.open.order).filter(|_| more);
         let mut orders: Vec<_> = orders.into_iter().chain(queued).map(Standing::of_open).collect();
-        orders.extend(stops.into_iter().flat_map(|(_, stops)| stops));
         orders.sort_by_key(|it| it.name);
         orders.dedup_by_key(|it| it.name);
         Ok(Working { height, orders, more_after })
     }
 
     pub async fn working(&self) -> Result<Working> {
-        Some(self.working_after(None).await?).filter(|it| it.more_after.is_none()).ok_or_else(|| {
+        Some(self.first_working().await?).filter(|it| it.more_after.is_none()).ok_or_else(|| {
             Failure::invalid(format!(
                 "the account has over {MOST_WORKING_ORDERS} open orders, which cannot be listed at one instant. \
                  Use orderStatus or orderUpdates, or spread them over more accounts"
@@ -46,17 +77,19 @@ impl Account {
         })
     }
 
-    /// Among any number of others.
-    pub async fn find_open(&self, is_wanted: impl Fn(&Standing) -> bool) -> Result<Option<Standing>> {
-        let mut after = None;
-        loop {
-            let Working { orders, more_after, .. } = self.working_after(after).await?;
-            let found = orders.into_iter().rfind(&is_wanted);
-            if found.is_some() || more_after.is_none() {
-                return Ok(found);
-            }
-            after = more_after;
+    /// Any number of them, though only those of the first page are of one instant.
+    pub async fn all_open(&self) -> Result<Vec<Standing>> {
+        let Working { mut orders, mut more_after, .. } = self.first_working().await?;
+        while more_after.is_some() {
+            let page = self.resting_after(more_after).await?;
+            orders.extend(page.orders);
+            more_after = page.more_after;
         }
+        Ok(orders)
+    }
+
+    pub async fn waiting_stops(&self) -> Result<Vec<Standing>> {
+        self.stop_pages().await.map(unpaged)
     }
 
     /// Each page of the stops that wait, and then of the orders that rest, with the last block that it holds in full.

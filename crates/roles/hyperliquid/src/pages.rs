@@ -12,7 +12,7 @@ use crate::failure::{Failure, Result};
 
 /// The rows in an answer, as at Hyperliquid.
 pub const MOST_SHOWN: usize = 2_000;
-/// The most pages that are read for one answer.
+/// The most pages that are read for one search.
 const MOST_PAGES: usize = 256;
 
 pub fn oldest_first() -> Span {
@@ -34,12 +34,21 @@ pub fn back_from(height: Height) -> Span {
 
 /// Reads pages until they are `enough`, or no more may be read.
 pub async fn pages<T, F: Future<Output = Result<Page<T>>>>(
+    span: Span,
+    read: impl Fn(Span) -> F,
+    enough: impl FnMut(&mut Vec<Row<T>>) -> bool,
+) -> Result<Page<T>> {
+    pages_up_to(MOST_PAGES, span, read, enough).await
+}
+
+async fn pages_up_to<T, F: Future<Output = Result<Page<T>>>>(
+    most: usize,
     mut span: Span,
     read: impl Fn(Span) -> F,
     mut enough: impl FnMut(&mut Vec<Row<T>>) -> bool,
 ) -> Result<Page<T>> {
     let mut all = Page { rows: Vec::new(), more: true, incomplete: false };
-    for _ in 0..MOST_PAGES {
+    for _ in 0..most {
         let page = read(span).await?;
         span.after = page.rows.last().map(|row| row.cursor).or(span.after);
         (all.more, all.incomplete) = (page.more, all.incomplete || page.incomplete);
@@ -59,7 +68,8 @@ pub async fn newest<T, F: Future<Output = Result<Page<T>>>>(
     read: impl Fn(Span) -> F,
 ) -> Result<Page<T>> {
     let span = Span { limit: count.min(MOST_ROWS.into()) as u16, ..span };
-    let mut page = pages(span, &read, |rows| rows.len() >= count).await?;
+    // A page of large blocks may have a single row.
+    let mut page = pages_up_to(count.max(MOST_PAGES), span, &read, |rows| rows.len() >= count).await?;
     page.more |= page.rows.len() > count;
     page.rows.truncate(count);
     if page.incomplete && page.more {

@@ -4,6 +4,8 @@
 //! gone, only once a [`Void`] has taken the item's key: no copy can run after that. The engine holds each copy to
 //! `expiresAfter`.
 
+mod stand_ins;
+
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -17,6 +19,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use crate::Address;
+use crate::authority::unknown_signer;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
 use crate::names::{Keys, Void, oid};
@@ -33,6 +36,10 @@ pub struct Signed<'a> {
     pub expires_after: Option<UnixMillis>,
     /// Set once the gateway is about to exit.
     pub stopping: CancellationToken,
+    /// Each of its messages may end an order, whose status must be final once the request is called in doubt.
+    pub is_modify: bool,
+    /// Set to the link's wallet if the signer may not trade for it now. Its messages are then only looked up.
+    pub unknown_to: Option<Address>,
 }
 
 /// What a message did.
@@ -64,7 +71,7 @@ impl Signed<'_> {
             Action::PlaceLabelled(order) => Some(order.label),
             Action::PlaceStop(stop) if stop.0.label.is_some() => stop.0.label,
             // It inherits any cloid that its order has.
-            _ if action.predecessor().is_some() => None,
+            _ if self.is_modify || action.predecessor().is_some() => None,
             _ => return send().await,
         };
         // Gateways' clocks may differ by this much.
@@ -89,6 +96,9 @@ impl Signed<'_> {
 
     /// `None` if the key has run with other content.
     async fn submit(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
+        if let Some(wallet) = self.unknown_to {
+            return Box::pin(self.look_up(key, action, wallet)).await;
+        }
         let (verdict, details) = self.verdict(key, action).await;
         let is_retry = !matches!(verdict, Verdict::Outcome { duplicate: false, .. });
         let ran = |effect| Ran { key, effect, details, is_retry };
@@ -117,6 +127,17 @@ impl Signed<'_> {
         }
     }
 
+    /// What an earlier copy did, while its signer could trade.
+    async fn look_up(&self, key: Key, action: &Action, wallet: Address) -> Result<Option<Ran>> {
+        let first = async {
+            if self.channel.is_taken(key).await? { self.channel.outcome_of(key).await } else { Ok(None) }
+        };
+        let first = first.await.map_err(|why| if why.is_in_doubt() { why } else { Failure::in_doubt() })?;
+        let (content, outcome) = first.ok_or_else(|| unknown_signer(wallet))?;
+        let ran = Ran { key, effect: outcome.effect, details: Vec::new(), is_retry: true };
+        Ok((content == action.fingerprint()).then_some(ran))
+    }
+
     async fn has_expired(&self) -> Result<bool> {
         match self.expires_after {
             // The venue's clock may have run slow since it was last read.
@@ -143,14 +164,21 @@ impl Signed<'_> {
     }
 
     /// Uses the first of `keys` that no other request has. A key that is taken stays taken, so every copy of a request
-    /// ends at the same one.
-    pub async fn send(&self, keys: impl IntoIterator<Item = Key>, action: &Action) -> Result<Ran> {
+    /// ends at the same one, provided that `forms` has all that a copy may have sent. Only the first form can run.
+    pub async fn send(&self, keys: impl IntoIterator<Item = Key>, forms: &[Action]) -> Result<Ran> {
         for key in keys {
-            if let Some(ran) = self.claim(key, action).await? {
-                return Ok(ran);
+            for action in forms {
+                if let Some(ran) = self.claim(key, action).await? {
+                    return Ok(ran);
+                }
             }
         }
         Err(nonce_is_taken())
+    }
+
+    /// For the messages that undo a part of the request. They run even once it has expired, or its agent has.
+    pub fn to_undo(&self) -> Self {
+        Self { agent: None, expires_after: None, stopping: self.stopping.clone(), ..*self }
     }
 
     /// For orders that are about to be refused as not offered. They may have been offered when an earlier copy came, and a
@@ -158,7 +186,7 @@ impl Signed<'_> {
     pub async fn check_none_ran(&self, items: Vec<usize>) -> Result<()> {
         let sender = self.channel.identity.sender;
         for key in items.into_iter().map(|item| self.keys.of_order(item, 0)) {
-            if !matches!(self.channel.fate(key).await?, Fate::Unseen | Fate::NeverRan) {
+            if self.channel.is_taken(key).await? {
                 let oid = oid(OrderRef { sender, key }, sender);
                 let why = format!(
                     "this is no longer offered, but an earlier copy may have run: ask orderStatus for {oid}"
@@ -171,7 +199,10 @@ impl Signed<'_> {
 
     /// Sends a message that places nothing.
     pub async fn effect(&self, item: usize, action: Action) -> Result<Effect> {
-        Ok(self.send([self.keys.of_other(item)], &action).await?.effect)
+        if let Some(effect) = self.by_stand_in(item, &action).await? {
+            return Ok(effect);
+        }
+        Ok(self.send([self.keys.of_other(item)], &[action]).await?.effect)
     }
 
     /// As [`Self::effect`], but a rejection is a failure.

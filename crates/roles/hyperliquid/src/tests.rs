@@ -1,13 +1,15 @@
 //! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
 
+mod copies;
 mod open_orders;
 mod order_updates;
 mod positions;
+mod reads;
 mod reused_cloids;
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde_json::Value;
@@ -22,6 +24,7 @@ use tidewater_types::query::past::{
     Cursor, FullOrder, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
 use tidewater_types::query::{Answer, FullMarket, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::stops::{Trigger, WaitingStop};
 use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
     AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
@@ -57,12 +60,23 @@ fn catching_up(
     least: Arc<AtomicU64>,
     mut reply: impl FnMut(Request) -> Reply + Send + 'static,
 ) -> Bridge {
+    scripted(time, least, Arc::default(), move |request| Some(plainly(request, &mut reply)))
+}
+
+/// Likewise, but `reply` gets each request as it is, and may leave it unanswered.
+fn scripted(
+    time: Arc<AtomicU64>,
+    least: Arc<AtomicU64>,
+    is_unconfirmed: Arc<AtomicBool>,
+    mut reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
+) -> Bridge {
     let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
     let waker = woken.clone();
     let (bridge, mut port) = tidewater_bridge::new(move || waker.notify_one());
     tokio::spawn(async move {
         loop {
             woken.notified().await;
+            port.note_unconfirmed(is_unconfirmed.load(Relaxed).then(|| time.load(Relaxed)));
             port.take(usize::MAX, |connection, event| {
                 let (time, height) = (time.load(Relaxed), Height(1));
                 let said = match event {
@@ -75,8 +89,14 @@ fn catching_up(
                         identity: Identity { sender: LINK, holder: HolderId(2) },
                     },
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
-                    Event::SubmittedForLink { id, entry, .. } => reply(Request::Submit { id, entry }),
-                    Event::Request(request @ Request::Query { .. }) => plainly(request, &mut reply),
+                    Event::SubmittedForLink { id, entry, .. } => {
+                        let Some(said) = reply(Request::Submit { id, entry }) else { return };
+                        said
+                    }
+                    Event::Request(request @ Request::Query { .. }) => {
+                        let Some(said) = reply(request) else { return };
+                        said
+                    }
                     Event::CatchUp(height) => {
                         least.fetch_max(height.0, Relaxed);
                         return;
@@ -92,7 +112,15 @@ fn catching_up(
 
 fn signed(channel: &Channel, expires_after: Option<UnixMillis>) -> Signed<'_> {
     let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
-    Signed { channel, keys, agent: None, expires_after, stopping: CancellationToken::new() }
+    Signed {
+        channel,
+        keys,
+        agent: None,
+        expires_after,
+        stopping: CancellationToken::new(),
+        is_modify: false,
+        unknown_to: None,
+    }
 }
 
 /// What the copies of a request are told that expires a second after [`START`], if the gateway's clock shows `times`.
@@ -228,6 +256,27 @@ fn plainly(request: Request, reply: &mut impl FnMut(Request) -> Reply) -> Reply 
     }
 }
 
+/// Answers a query for an account that has never had an order.
+fn idly(request: Request) -> Reply {
+    plainly(request, &mut |request| {
+        let Request::Query { id, query, .. } = request else { unreachable!() };
+        Reply::Answer { id, answer: without_past(None, false, query) }
+    })
+}
+
+fn waiting(key: Key, trigger: Trigger) -> WaitingStop {
+    let name = OrderRef { sender: LINK, key };
+    WaitingStop {
+        name,
+        order: order(),
+        trigger,
+        label: None,
+        awaits_entry: false,
+        filled: Size(0),
+        expires: None,
+    }
+}
+
 fn answering(time: Arc<AtomicU64>, answer: impl Fn(Query) -> Answer + Send + 'static) -> Bridge {
     gateway(time, move |request| {
         let Request::Query { id, query, .. } = request else { unreachable!() };
@@ -344,7 +393,9 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
                 PastFill { market, side, price, size, is_maker: true, kind, order, fee, realised: None };
             Answer::Past(PastAnswer::Fills(page(Some(fill), false)))
         }
-        Query::WorkingOrders { .. } => without_past(None, false, query),
+        Query::WorkingOrders { .. } | Query::Past(PastQuery::LabelledFills { .. }) => {
+            without_past(None, false, query)
+        }
         Query::Header { .. } => {
             Answer::Header(BlockHeader { time: UnixMillis::MAX, ..BlockHeader::default() })
         }
@@ -365,6 +416,9 @@ fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answe
     match query {
         Query::Past(PastQuery::OrderStates { .. }) => {
             Answer::Past(PastAnswer::OrderStates(Page { incomplete, ..page(None, false) }))
+        }
+        Query::Past(PastQuery::LabelledFills { .. }) => {
+            Answer::Past(PastAnswer::LabelledFills(page(None, false)))
         }
         Query::LabelledOrders { .. } | Query::WorkingOrders { .. } => {
             let open = open.map(|order| OpenOrder { order, market, side, price, remaining, reduce_only });
@@ -430,7 +484,7 @@ async fn send_with_cloid(signed: &Signed<'_>) -> Result<Effect, Failure> {
     let keys = &signed.keys;
     let action =
         Placement { order: order(), after: None, deadline: Some(keys.tag()) }.labelled(Some(cloid(1).0));
-    Ok(signed.send([keys.of_order(0, 0)], &action).await?.effect)
+    Ok(signed.send([keys.of_order(0, 0)], &[action]).await?.effect)
 }
 
 async fn is_unknown(account: &Account, cloid: Cloid) -> bool {

@@ -1,5 +1,7 @@
-//! One order, modification or cancel of a signed request.
+//! One order or modification of a signed request.
 
+mod cancels;
+mod groups;
 mod triggers;
 
 use std::collections::HashMap;
@@ -16,13 +18,15 @@ use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
 use tokio::sync::{OnceCell, Semaphore};
 
+use self::cancels::own_key;
+pub use self::cancels::{Foreign, cancel, cancel_by_cloid};
 use self::triggers::Ties;
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::coins::Coins;
 use crate::failure::{Failure, Result, phrase};
-use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
+use crate::names::{Cloid, OrderName, TRIES, Void, oid};
 use crate::submit::{Ran, Signed, expired, nonce_is_taken};
 
 #[derive(Serialize)]
@@ -57,6 +61,7 @@ pub struct Trader<'a> {
     open: Labelled,
     /// Read again once one of those has found its order gone.
     open_after: OnceCell<Option<Labelled>>,
+    foreign: Foreign<'a>,
     queries: Semaphore,
 }
 
@@ -67,15 +72,6 @@ async fn labelled(account: &Account) -> Result<Labelled> {
     let resting = account.open_pages().await?.into_iter().flat_map(|(_, orders)| orders);
     let own = resting.filter(|it| it.name.sender == account.sender());
     Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
-}
-
-fn gone() -> Failure {
-    Failure::declined(phrase::GONE)
-}
-
-fn own_key(oid: u64) -> Result<Key> {
-    key_of(oid)
-        .ok_or_else(|| Failure::declined("that order was placed with another key, which must cancel it"))
 }
 
 impl<'a> Trader<'a> {
@@ -90,7 +86,15 @@ impl<'a> Trader<'a> {
         let is_shut = |&item: &usize| coins.asset(assets[item]).is_ok_and(|coin| !coin.takes_orders);
         Box::pin(signed.check_none_ran((0..assets.len()).filter(is_shut).collect())).await?;
         let (open, open_after) = Default::default();
-        Ok(Self { signed, account, coins, open, open_after, queries: Semaphore::new(QUERIES_AT_ONCE) })
+        Ok(Self {
+            signed,
+            account,
+            coins,
+            open,
+            open_after,
+            foreign: Foreign::of(account),
+            queries: Semaphore::new(QUERIES_AT_ONCE),
+        })
     }
 
     pub async fn to_modify(
@@ -141,8 +145,10 @@ impl<'a> Trader<'a> {
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, ties: Ties) -> Result<Status> {
+        let forms =
+            ties.forms().into_iter().map(|ties| self.action(asked, ties)).collect::<Result<Vec<_>>>()?;
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, &self.action(asked, ties)?).await?, asked).await
+        self.status(self.signed.send(keys, &forms).await?, asked).await
     }
 
     async fn status(
@@ -271,7 +277,7 @@ impl<'a> Trader<'a> {
         let open = self.open_after.get_or_init(read).await;
         if open.as_ref().is_some_and(|open| !open.contains_key(&label)) && Box::pin(has_let_go).await {
             match Box::pin(self.signed.other(item, Action::CancelLabelled(Box::new(label)))).await {
-                Ok(Effect::Swept { orders: 0 }) => return gone(),
+                Ok(Effect::Swept { orders: 0 }) => return self.foreign.why_absent(label).await,
                 Ok(_) => {
                     return Failure::declined(
                         "this modify missed its order, which came later, and has cancelled it",
@@ -284,20 +290,5 @@ impl<'a> Trader<'a> {
         Failure::declined(
             "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
         )
-    }
-}
-
-pub async fn cancel(signed: &Signed<'_>, item: usize, oid: u64) -> Result<Status> {
-    match signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
-        Effect::Cancelled { market: Some(_), .. } => Ok(Status::Success),
-        // The venue took it for an order on its way. If it is a queued modify, that has now ended too.
-        _ => Err(gone()),
-    }
-}
-
-pub async fn cancel_by_cloid(signed: &Signed<'_>, item: usize, Cloid(label): Cloid) -> Result<Status> {
-    match signed.other(item, Action::CancelLabelled(Box::new(label))).await? {
-        Effect::Swept { orders: 1.. } => Ok(Status::Success),
-        _ => Err(gone()),
     }
 }

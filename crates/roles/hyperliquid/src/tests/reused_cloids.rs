@@ -65,7 +65,7 @@ async fn a_modify_that_may_inherit_a_cloid_is_waited_for_like_an_order_that_has_
     let (account, began) = (doubting(START, vec![Verdict::InDoubt]).await, Instant::now());
     let signed = signed(&account.link.channel, None);
     let after = Some(Predecessor::Replace(Key([1; 16])));
-    let action = Placement { order: order(), after, deadline: Some(signed.keys.tag()) }.into();
+    let action = [Placement { order: order(), after, deadline: Some(signed.keys.tag()) }.into()];
     let (said, was_unknown) = tokio::join!(biased; signed.send([signed.keys.of_order(0, 0)], &action), is_unknown(&account, cloid(1)));
     assert!(said.is_err_and(|failure| failure.is_in_doubt()) && !was_unknown);
     assert_eq!(began.elapsed().as_secs(), 11);

@@ -67,6 +67,7 @@ impl Bridged {
 
     /// Says whether input is left.
     pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
+        self.port.note_unconfirmed(gateway.unconfirmed_time(now));
         self.port.take(EVENTS_PER_TURN, |id, event| match event {
             Event::Opened(replies) => {
                 self.open.insert(id, replies);

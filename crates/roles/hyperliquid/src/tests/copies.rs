@@ -1,0 +1,225 @@
+//! Several copies of one signed request, against a venue that runs each key once.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+
+use serde_json::json;
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::{Class, Entry, Fate};
+
+use super::*;
+use crate::actions::{self, Grouping};
+use crate::lock;
+use crate::trading::Status;
+
+const THROTTLED: Verdict =
+    Verdict::Refused(Refusal::Throttled { class: Class::Take, rate_per_s: 1, retry_after_ms: 400 });
+
+#[derive(Default)]
+struct Venue {
+    ran: BTreeMap<Key, Action>,
+    waiting: BTreeMap<Key, WaitingStop>,
+}
+
+const RAN: Outcome = Outcome { height: Height(0), effect: Effect::Done };
+
+impl Venue {
+    fn run(&mut self, key: Key, action: Action) -> Verdict {
+        match self.ran.get(&key) {
+            Some(first) if *first == action => return Verdict::Outcome { outcome: RAN, duplicate: true },
+            Some(_) => return Verdict::KeyReused,
+            None => {}
+        }
+        if let Some(stop) = action.stop() {
+            self.waiting.insert(key, waiting(key, stop.trigger));
+        } else if let Action::Cancel { order } = &action {
+            self.waiting.remove(order);
+        }
+        self.ran.insert(key, action);
+        Verdict::Outcome { outcome: RAN, duplicate: false }
+    }
+}
+
+struct Rig {
+    account: Account,
+    venue: Arc<Mutex<Venue>>,
+    time: Arc<AtomicU64>,
+    is_unconfirmed: Arc<AtomicBool>,
+}
+
+impl Rig {
+    /// `bar` may answer a copy before it reaches the venue. It is also given the venue's clock.
+    async fn new(mut bar: impl FnMut(&Action, &AtomicU64) -> Option<Verdict> + Send + 'static) -> Self {
+        let shared =
+            (Arc::<Mutex<Venue>>::default(), Arc::new(AtomicU64::new(START)), Arc::<AtomicBool>::default());
+        let (venue, time, is_unconfirmed) = shared.clone();
+        let clock = time.clone();
+        let bridge = scripted(time, Arc::default(), is_unconfirmed, move |request| {
+            let mut venue = lock(&venue);
+            Some(match request {
+                Request::Submit { id, entry: Entry { key, action, .. } } => {
+                    let verdict = match key.created() > clock.load(Relaxed) + KEY_FUTURE_MS {
+                        true => Verdict::Refused(Refusal::KeyInFuture),
+                        false => bar(&action, &clock).unwrap_or_else(|| venue.run(key, action)),
+                    };
+                    Reply::Copy { id, arrived: Height(1), verdict }
+                }
+                Request::Query { id, query: Query::Stops { .. }, .. } => {
+                    let stops = venue.waiting.values().copied().collect();
+                    Reply::Answer { id, answer: Answer::Stops { height: Height(1), stops, more: false } }
+                }
+                Request::Query { id, query: Query::Fate { key }, .. } => {
+                    let ran = |it: &Action| Fate::Ran { content: it.fingerprint(), outcome: RAN };
+                    Reply::Answer { id, answer: Answer::Fate(venue.ran.get(&key).map_or(Fate::Unseen, ran)) }
+                }
+                request => idly(request),
+            })
+        });
+        let (venue, time, is_unconfirmed) = shared;
+        Self { account: account(bridge).await, venue, time, is_unconfirmed }
+    }
+
+    async fn set_clock(&self, time: UnixMillis, is_unconfirmed: bool) {
+        self.time.store(time, Relaxed);
+        self.is_unconfirmed.store(is_unconfirmed, Relaxed);
+        self.account.link.channel.read_clock().await.unwrap();
+    }
+
+    /// Sends a copy of a take-profit and a stop-loss, after their entry if they are a bracket.
+    async fn place(
+        &self,
+        grouping: Grouping,
+        expires_after: Option<UnixMillis>,
+    ) -> Vec<Result<Status, Failure>> {
+        let entry = json!({ "a": 0, "b": true, "p": "1000", "s": "1", "r": false, "t": { "limit": { "tif": "Gtc" } } });
+        let exits = [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
+            let trigger = json!({ "isMarket": true, "triggerPx": price, "tpsl": tpsl });
+            json!({ "a": 0, "b": false, "p": price, "s": "1", "r": true, "t": { "trigger": trigger } })
+        });
+        let orders = matches!(grouping, Grouping::NormalTpsl).then_some(entry).into_iter().chain(exits);
+        let orders: Vec<actions::Order> = serde_json::from_value(orders.collect()).unwrap();
+        let signed = signed(&self.account.link.channel, expires_after);
+        Trader::to_place(&signed, &self.account, &orders).await.unwrap().place_all(&orders, grouping).await
+    }
+
+    /// How many entries have run, and how many stops wait.
+    fn counts(&self) -> (usize, usize) {
+        let venue = lock(&self.venue);
+        (venue.ran.values().filter(|it| it.order().is_some()).count(), venue.waiting.len())
+    }
+}
+
+fn is_turned_down(said: &[Result<Status, Failure>]) -> bool {
+    said.iter().all(|it| it.as_ref().is_err_and(Failure::is_final))
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exit_is_not_placed_while_its_pair_is_only_refused() {
+    for refusal in [Refusal::KeyInFuture, Refusal::Invalid("the venue takes only cancels".into())] {
+        let mut first = Some(Verdict::Refused(refusal));
+        let rig = Rig::new(move |_, _| first.take()).await;
+        for stops in [0, 2, 2] {
+            rig.place(Grouping::PositionTpsl, None).await;
+            assert_eq!(rig.counts(), (0, stops));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_exit_that_the_last_release_placed_alone_is_not_placed_again() {
+    let rig = Rig::new(|_, _| None).await;
+    rig.place(Grouping::PositionTpsl, None).await;
+    let key = signed(&rig.account.link.channel, None).keys.of_order(1, 0);
+    let mut alone = *std::mem::take(&mut *lock(&rig.venue)).ran[&key].stop().unwrap();
+    alone.trigger.pair = None;
+    lock(&rig.venue).run(key, alone.into());
+    assert!(rig.place(Grouping::PositionTpsl, None).await.iter().all(Result::is_ok));
+    assert_eq!(rig.counts(), (0, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bracket_that_is_throttled_halfway_is_placed_whole_or_withdrawn_for_good() {
+    for (throttles, counts) in [(2, (1, 2)), (3, (0, 0))] {
+        let mut verdicts = std::iter::repeat_n(THROTTLED, throttles);
+        let rig = Rig::new(move |action, _| action.order().and_then(|_| verdicts.next())).await;
+        for _ in 0..2 {
+            let said = rig.place(Grouping::NormalTpsl, None).await;
+            assert_eq!((rig.counts(), is_turned_down(&said)), (counts, counts == (0, 0)));
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bracket_that_expires_halfway_leaves_no_exit() {
+    let mut is_first = true;
+    let rig = Rig::new(move |action, clock| {
+        action.order().filter(|_| std::mem::take(&mut is_first))?;
+        clock.store(START + 400, Relaxed);
+        Some(THROTTLED)
+    })
+    .await;
+    assert!(is_turned_down(&rig.place(Grouping::NormalTpsl, Some(START + 100)).await));
+    assert_eq!(rig.counts(), (0, 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_resent_bracket_gets_no_entry_once_an_exit_has_ended() {
+    for has_entry_run in [false, true] {
+        // Otherwise neither the entry nor its withdrawal gets through.
+        let mut verdicts = std::iter::repeat_n(Refusal::Unavailable, if has_entry_run { 0 } else { 2 });
+        let bar = move |action: &Action, _: &_| {
+            action.stop().is_none().then(|| verdicts.next().map(Verdict::Refused))?
+        };
+        let rig = Rig::new(bar).await;
+        let said = rig.place(Grouping::NormalTpsl, None).await;
+        assert_eq!(said[0].as_ref().is_err_and(Failure::is_in_doubt), !has_entry_run);
+        lock(&rig.venue).waiting.pop_last();
+        assert_eq!(is_turned_down(&rig.place(Grouping::NormalTpsl, None).await), !has_entry_run);
+        assert_eq!(rig.counts(), if has_entry_run { (1, 1) } else { (0, 0) });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_runs_once_while_the_clock_is_unconfirmed_and_not_again_after_its_leap() {
+    let (rig, behind) = (Rig::new(|_, _| None).await, START - 360_000);
+    let signed = signed(&rig.account.link.channel, None);
+    let cancel = || signed.other(0, Action::CancelLabelled(Box::new(cloid(1).0)));
+    rig.set_clock(behind, false).await;
+    assert!(cancel().await.unwrap_err().message.contains("ahead"));
+    for (time, is_unconfirmed) in [(behind, true), (behind + 9_000, true), (START, true), (START, false)] {
+        rig.set_clock(time, is_unconfirmed).await;
+        assert_eq!((cancel().await.unwrap(), lock(&rig.venue).ran.len()), (Effect::Done, 1));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_cancel_of_a_modify_is_called_in_doubt_only_once_it_can_no_longer_run() {
+    let (account, began) = (doubting(START, vec![Verdict::InDoubt]).await, Instant::now());
+    let signed = Signed { is_modify: true, ..signed(&account.link.channel, None) };
+    assert!(signed.effect(0, Action::Cancel { order: Key([1; 16]) }).await.unwrap_err().is_in_doubt());
+    assert_eq!(began.elapsed().as_secs(), 11);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it may sell below its price")]
+async fn known_issue_a_market_stop_may_trade_up_to_a_basis_point_beyond_its_price() {
+    let rig = Rig::new(|_, _| None).await;
+    let kind = json!({ "trigger": { "isMarket": true, "triggerPx": "49900", "tpsl": "sl" } });
+    let order = json!({ "a": 0, "b": false, "p": "49650", "s": "1", "r": false, "t": kind });
+    let (orders, signed) =
+        ([serde_json::from_value(order).unwrap()], signed(&rig.account.link.channel, None));
+    Trader::to_place(&signed, &rig.account, &orders).await.unwrap().place_all(&orders, Grouping::Na).await;
+    let bps = lock(&rig.venue).ran.pop_first().unwrap().1.stop().unwrap().order.price.0;
+    assert!(49_900 - 49_900 * bps / 10_000 >= 49_650, "it may sell below its price");
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it ran again")]
+async fn known_issue_a_switch_is_set_again_by_a_late_resend_while_the_clock_is_unconfirmed() {
+    let rig = Rig::new(|_, _| None).await;
+    for behind_ms in [360_000, 352_000, 344_000] {
+        rig.set_clock(START - behind_ms, true).await;
+        signed(&rig.account.link.channel, None).other(0, Action::DeadMan { at: None }).await.unwrap();
+    }
+    assert_eq!(lock(&rig.venue).ran.len(), 1, "it ran again");
+}
