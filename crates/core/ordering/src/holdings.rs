@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use tidewater_dag::{quorum_reaches, receipt};
 use tidewater_policy::planted::Bug;
+use tidewater_policy::timers::Timers;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Term};
 use tidewater_types::peer::{LaneProgress, Receipt};
@@ -121,9 +122,11 @@ impl Holdings {
         self.first(self.needed).any(|worker| worker.starved)
     }
 
-    /// Whether a worker is down, has been silent since `since_us`, or cannot get a batch.
-    pub fn has_failed(&self, shard: Shard, since_us: Micros) -> bool {
-        self.workers[usize::from(shard.0)].starved || self.heard_since(since_us).all(|heard| heard != shard)
+    /// Whether a worker is down or silent, or has waited far longer for its disk than a quorum does.
+    pub fn has_failed(&self, now_us: Micros, shard: Shard, timers: &Timers) -> bool {
+        let worker = &self.workers[usize::from(shard.0)];
+        self.heard_since(now_us.saturating_sub(timers.report_us)).all(|heard| heard != shard)
+            || worker.sync_us > timers.round_trip_us + timers.report_us
     }
 
     pub fn note_stopping(&mut self, shard: Shard) {

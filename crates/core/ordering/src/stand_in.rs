@@ -6,12 +6,12 @@
 //!
 //! So the primary has its executor fetch those batches from another replica's worker, takes them into
 //! [custody](crate::custody), and votes. Four votes still imply four replicas' disks. The leader proposes no more of a lane that
-//! fewer than four workers take in, so this is only what was in flight.
+//! fewer than four workers take in, so for a worker that is down this is only what was in flight.
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
-use tidewater_types::{Micros, NodeId};
+use tidewater_types::{Micros, NodeId, QUORUM};
 
 use crate::peers::Heard;
 use crate::view::View;
@@ -37,11 +37,10 @@ impl StandIn {
         if waited_us < timers.round_trip_us + timers.heartbeat_us || now_us < self.ask_at_us {
             return;
         }
-        // A worker whose disk hangs shows nothing else.
-        let has_failed = |lane: LaneId| {
-            holdings.has_failed(lane.shard, now_us.saturating_sub(timers.absence_us))
-                || waited_us > timers.silence_us
-        };
+        // A worker that cannot get a batch brings a takeover about, which drops the anchor if four have not voted for it.
+        let behind = view.peers.recent(now_us).filter(|it| it.coming_ballot().vote <= before.id);
+        let is_stuck = waited_us > timers.silence_us || holdings.is_starved() && behind.count() + 1 < QUORUM;
+        let has_failed = |lane: LaneId| is_stuck || holdings.has_failed(now_us, lane.shard, timers);
         for (lane, tip) in
             holdings.lacking(chain.custody(), before, chain.tip()).filter(|&(lane, _)| has_failed(lane))
         {
