@@ -16,6 +16,7 @@
 | At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](first-verdict-late-at-a-long-pace.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
 | A forced start with four intact disks undid a confirmed cancel | [forced-start-left-a-survivor-out](forced-start-left-a-survivor-out.md) |
+| A change of workers dealt holders to a shard that could certify nothing | [holders-dealt-to-workers-apart](holders-dealt-to-workers-apart.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
 | A leader struck out two replicas that only it could not hear, and four linked ones then elected nobody | [leader-struck-whom-others-heard](leader-struck-whom-others-heard.md) |
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |

@@ -15,7 +15,7 @@ use tidewater_types::peer::{
     ToGateway, ToPrimary, ToWorker,
 };
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
+use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::batch_store::BatchStore;
 use crate::health::{Condition, Health};
@@ -87,6 +87,9 @@ pub struct Worker {
     /// Whether its replica is cut off, as they have been told too.
     is_cut_off: bool,
     is_draining: bool,
+    /// Whether its shard has had holders since it started. `None` until its primary has spoken.
+    has_had_holders: Option<bool>,
+    linked_peers: BTreeSet<ReplicaId>,
     dialled: bool,
     /// How long its first links may take, and when that ends.
     linking_us: Micros,
@@ -138,6 +141,8 @@ impl Worker {
             health_told: None,
             is_cut_off: false,
             is_draining: false,
+            has_had_holders: None,
+            linked_peers: BTreeSet::new(),
             dialled: false,
             linking_us: LINKING_US + 4 * layout.longest_round_trip_us(),
             linked_by_us: Micros::MAX,
@@ -153,8 +158,16 @@ impl Worker {
             .map(move |replica| NodeId::Worker(replica, shard))
     }
 
+    /// Holders are dealt to a new shard once its workers' primaries hear them. So one that could get nothing certified is silent.
+    fn awaits_peers(&self) -> bool {
+        self.has_had_holders != Some(true) && self.linked_peers.len() + 1 < QUORUM
+    }
+
     fn condition(&self, now_us: Micros) -> Condition {
         match self.health.condition(now_us, self.since.is_some(), &self.intake.authors) {
+            _ if self.has_had_holders.is_some() && self.awaits_peers() => {
+                Condition::Unavailable("links to three other workers of its shard")
+            }
             Condition::Healthy | Condition::Slow(_) if !self.settings.are_known() => {
                 Condition::Unavailable("an executor that is caught up")
             }
@@ -362,6 +375,7 @@ impl Worker {
             .with_lane_patience(progress.lane_patience_us);
         // While links are slow, a gateway that has lost its own replica is as good as far, even in this region.
         self.timers.trailing_us += self.timers.round_trip_us.saturating_sub(self.given_round_trip_us) * 3 / 2;
+        self.has_had_holders = self.has_had_holders.max(Some(self.shard.0 < progress.shards));
         self.health.record(now_us, &progress, &self.timers);
         self.intake.arrivals.note_front(now_us, progress.front, &self.timers);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
@@ -452,7 +466,7 @@ impl Worker {
             authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
         self.intake.arrivals.advance(now_us, watermark, seqs, &self.timers);
         let watermark = self.intake.arrivals.watermark();
-        if is_due || !lanes.is_empty() || watermark.height != self.watermark_told {
+        if !lanes.is_empty() || !self.awaits_peers() && (is_due || watermark.height != self.watermark_told) {
             self.watermark_told = watermark.height;
             let receipts = ToPrimary::Receipts {
                 incarnation: self.incarnation,
@@ -543,7 +557,10 @@ impl Machine for Worker {
                 self.heartbeat_due_us = 0;
                 out.send(peer, ToPrimary::CanRun(tidewater_types::release::newest_rules()));
             }
-            NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
+            NodeId::Worker(replica, _) => {
+                _ = if up { self.linked_peers.insert(replica) } else { self.linked_peers.remove(&replica) };
+                self.repair.set_link(replica, up);
+            }
             NodeId::Gateway(gateway) if up => {
                 self.gateways.insert(gateway);
                 // It may have restarted, on another clock.

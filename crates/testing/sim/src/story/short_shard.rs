@@ -10,6 +10,7 @@ use tidewater_types::{
 use super::Story;
 use super::recovery::trade;
 use crate::clients::Traders;
+use crate::node::Program;
 use crate::scenario::{Profile, Scenario};
 use crate::world::World;
 use crate::{MS, Random};
@@ -143,7 +144,7 @@ fn cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
             if world.witness.newest.height != last.0 {
                 last = (world.witness.newest.height, world.now_us());
             }
-            assert!(world.now_us() < last.1 + 2 * STALLED_US, "seed {seed}: no block after {}", last.0);
+            assert!(world.now_us() < last.1 + STALLED_US, "seed {seed}: no block after {}", last.0);
         }
         story.start(&lost);
         let healed = story.demand_progress().and_then(|()| story.settle_old_keys());
@@ -151,4 +152,36 @@ fn cancels_in_flight_as_a_shard_loses_its_fourth_worker_hold_no_block_up() {
         let outcome = story.judge(failure);
         assert!(outcome.failure.is_none(), "{outcome}");
     }
+}
+
+#[test]
+fn a_new_shard_gets_no_holders_until_its_workers_reach_each_other() {
+    let mut random = Random::seed_from_u64(0);
+    let mut scenario = Scenario { first_shards: Some(1), ..Scenario::draw(0, Profile::Calm, &mut random) };
+    scenario.layout.shards = 2;
+    let mut story = Story::new(&scenario, random);
+    story.found().unwrap();
+    let (open_us, world) = (story.world.now_us() + 2_000 * MS, &mut story.world);
+    for replica in ReplicaId::all() {
+        let worker = world.index(NodeId::Worker(replica, Shard(1)));
+        let is_far = |other: &ReplicaId| {
+            scenario.layout.regions[other.index()] != scenario.layout.regions[replica.index()]
+        };
+        for other in ReplicaId::all().filter(is_far) {
+            let peer = world.index(NodeId::Worker(other, Shard(1)));
+            world.network.path(worker, peer).cut_until_us = open_us;
+        }
+        (world.nodes[worker].is_unlisted, world.nodes[worker].shards) = (false, 2);
+        world.start_at(world.now_us(), worker);
+        let Some(Program::Primary(primary)) = &mut world.nodes[replica.index()].program else {
+            panic!("it is down")
+        };
+        primary.want_shards(2);
+    }
+    let dealt = |world: &mut World| world.witness.proposal.as_ref().unwrap().dealt();
+    world.run_for(open_us - world.now_us()).unwrap();
+    assert_eq!(dealt(world), 1);
+    let worker = world.index(NodeId::Worker(ReplicaId(0), Shard(1)));
+    assert!(world.nodes[worker].describe(open_us).contains("links to three other workers"));
+    world.run_until("the change", 2_000 * MS, |world| dealt(world) == 2).unwrap();
 }
