@@ -82,14 +82,12 @@ impl Engine {
             Admin::PayFees { amount, to_insurance, ref reference } => {
                 self.check_unpaid(reference, admin)?;
                 self.accounts.treasury_mut().pay_fees(amount, to_insurance)?;
-                self.record_payment(reference, None, amount);
-                self.access.record_purpose(hash_of(reference), purpose_of(admin));
+                self.record_own_payment(reference, amount, admin);
             }
             Admin::FundInsurance { amount, ref reference } => {
                 self.check_unpaid(reference, admin)?;
                 self.accounts.treasury_mut().fund_insurance(amount)?;
-                self.record_payment(reference, None, amount);
-                self.access.record_purpose(hash_of(reference), purpose_of(admin));
+                self.record_own_payment(reference, amount, admin);
             }
             Admin::Restrict { holder, per_second } => {
                 self.check_customer(holder)?;
@@ -179,6 +177,14 @@ impl Engine {
     fn record_payment(&mut self, reference: &str, account: Option<AccountId>, amount: Money) {
         let payment = Payment { account, amount, height: self.block.height(), reversed: None };
         self.access.record_payment(hash_of(reference), payment);
+    }
+
+    /// One of the venue's own money, which names no account.
+    fn record_own_payment(&mut self, reference: &str, amount: Money, admin: &Admin) {
+        self.record_payment(reference, None, amount);
+        if self.block.has(AuthorityFix::ReferenceNamesItsPayment) {
+            self.access.record_purpose(hash_of(reference), purpose_of(admin));
+        }
     }
 
     pub(super) fn reversible(&self, reference: Digest) -> Result<(AccountId, Payment), Rejection> {
