@@ -128,6 +128,7 @@ class _Run:
                 await self._drain()
             for task in self._tasks:
                 task.cancel()
+        await self._venue.until_fetched()
 
     async def _set_up(self) -> None:
         officers = [self._venue.signer("operator"), self._venue.signer("oracle")]

@@ -106,6 +106,17 @@ class Venue:
                 raise StuckError(f"not ready after {PATIENCE_S} s: {waiting}")
             await asyncio.sleep(0.2)
 
+    async def until_fetched(self) -> None:
+        """A node is ready before it has fetched its old blocks. Until then its archive has gaps."""
+        give_up_s = time.monotonic() + PATIENCE_S
+        for node in (it for it in self.nodes if it.name.startswith(("primary", "follower"))):
+            done = re.compile(r"^tidewater_archive_fetching\S* 0", re.MULTILINE)
+            while not done.search(await page_of(node, "/metrics")):
+                self._expect_running()
+                if time.monotonic() > give_up_s:
+                    raise StuckError(f"{node.name} still fetches old blocks after {PATIENCE_S} s")
+                await asyncio.sleep(0.2)
+
     async def leaders(self) -> list[int]:
         return [
             node.replica

@@ -89,13 +89,20 @@ fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
     let failed = &report["faults"][0]["gateway_failed"];
     assert!(count(&failed["sent"]) > 0 && count(&report["groups"]["near"]["missed"]) == 0, "{failed}");
 
-    let (mut gateways, mut diverted) = (BTreeMap::<_, Vec<u16>>::new(), 0);
+    let (mut copies, mut diverted, mut stalls) = (BTreeMap::<_, Vec<_>>::new(), 0, Vec::new());
     for stream in History::open(&bench.path("history")).unwrap().events {
+        let mut in_order = Vec::new();
         let note = |event| {
             match event {
                 Event::Sent(sent) => {
                     let is_cancel = matches!(sent.entry.action, Action::Cancel { .. });
-                    gateways.entry((sent.entry.key, is_cancel)).or_default().push(sent.gateway.0);
+                    let copy = (sent.gateway.0, sent.sent_us);
+                    copies.entry((sent.entry.key, is_cancel)).or_default().push(copy);
+                    in_order.push(copy);
+                }
+                Event::Replied { copy, at_us, .. } => {
+                    let (gateway, sent_us) = in_order[copy.0 as usize];
+                    stalls.extend((gateway != 5 && at_us > sent_us + 250_000).then_some(sent_us..at_us));
                 }
                 Event::Diverted { .. } => diverted += 1,
                 _ => {}
@@ -105,9 +112,12 @@ fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
         stream.read(note).unwrap();
     }
     let hedged =
-        |(&(_, is_cancel), sent_to): (&(_, bool), &Vec<u16>)| is_cancel && matches!(sent_to[..], [5, 0..5]);
-    assert!(diverted > 0 && gateways.iter().any(hedged));
-    assert!(gateways.values().all(|sent_to| sent_to.len() <= 2));
+        |(&(_, is_cancel), sent): (&(_, bool), &Vec<_>)| is_cancel && matches!(sent[..], [(5, _), (0..5, _)]);
+    assert!(diverted > 0 && copies.iter().any(hedged));
+    // A third copy needs a second gateway to have failed, which a busy machine can cause. It is left a second later.
+    for &(_, sent_us) in copies.values().flat_map(|sent| sent.iter().skip(2)) {
+        assert!(stalls.iter().any(|it| (it.start..it.end + 1_000_000).contains(&sent_us)));
+    }
 }
 
 #[test]

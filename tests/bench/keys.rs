@@ -112,12 +112,31 @@ pub fn scheduled(text: &str, seed: u64) -> BTreeMap<String, u64> {
     counts
 }
 
+/// As many messages, spread over a longer time.
+fn slowed(factor: f64) -> String {
+    let scaled = |line: &str| match line.split_once(" = ").map(|(key, value)| (key, value.parse::<f64>())) {
+        Some((key @ ("seconds" | "at"), Ok(value))) => format!("{key} = {}\n", value * factor),
+        Some(("rate", Ok(value))) => format!("rate = {}\n", value / factor),
+        _ => format!("{line}\n"),
+    };
+    EVERY_KEY.lines().map(scaled).collect()
+}
+
 #[test]
 fn every_key_and_event_does_what_it_says() {
     let _turn = room_for_a_venue();
-    let bench = Bench::new(EVERY_KEY);
+    // In a busy machine's long blocks, a revocation or a cancel-all can overtake every message of a kind.
+    if let Err(unmet) = play(EVERY_KEY) {
+        println!("{unmet}");
+        play(&slowed(10.0)).unwrap();
+    }
+}
+
+/// It panics at anything wrong. An error says only that something never happened.
+fn play(workload: &str) -> Result<(), String> {
+    let bench = Bench::new(workload);
     let report = bench.run_safely(&["--history", "history", "--seed", "9", "--html", "page.html"]);
-    let mut scheduled = scheduled(EVERY_KEY, 9);
+    let mut scheduled = scheduled(workload, 9);
     // They are their own agents' owners, so the revocations are theirs too.
     scheduled.entry("minters".into()).and_modify(|messages| *messages += 4 * 2);
     for (name, &messages) in &scheduled {
@@ -202,7 +221,12 @@ fn every_key_and_event_does_what_it_says() {
     };
     history.blocks.last().unwrap().read(note).unwrap();
     assert_eq!(revocations, 3 + 4 * 2);
-    assert!(revoked_orders > 0 && unauthorised > 0 && probes > 0);
-    assert!(!large.contains(&0), "{large:?} mass quotes, cancels of many and grants ran");
     assert_eq!(liquidated.len(), 10, "a fall of 10% ruins the longs at 20 times leverage, and only them");
+    let small = [revoked_orders, unauthorised, probes];
+    if small.contains(&0) || large.contains(&0) {
+        return Err(format!(
+            "{small:?} orders were revoked, unauthorised and unfillable; {large:?} mass quotes, cancels of many and grants ran"
+        ));
+    }
+    Ok(())
 }

@@ -27,6 +27,19 @@ pub fn all_exceed(venue: &Venue, name: &str, floor: u64) -> bool {
         .all(|it| it.is_ok_and(exceeds))
 }
 
+/// Waits for what takes hundreds of blocks. It allows the 1,200 of an idle venue's two minutes, however slowly they come.
+pub async fn await_oldest_block_above(venue: &Venue, floor: u64) {
+    let height = async || venue.operator.header(None).await.unwrap().height.0;
+    let (first, has_let_go) = (height().await, || all_exceed(venue, "archive_oldest_block", floor));
+    for next in (first..=first + 1_200).step_by(20) {
+        eventually("more blocks", async || has_let_go() || height().await >= next).await;
+        if has_let_go() {
+            return;
+        }
+    }
+    panic!("a replica still has block {floor}");
+}
+
 /// What `status` prints, if it succeeds.
 fn status(venue: &Venue) -> Option<String> {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
@@ -57,8 +70,7 @@ async fn no_read_of_discarded_blocks_passes_for_whole() {
     let (key, withdrawn) = trade_and_withdraw(&venue).await;
 
     // A new disk fetches up to the limit, so the trade must lie well beyond that.
-    let has_discarded = async || all_exceed(&venue, "archive_oldest_block", withdrawn.0 + 300);
-    eventually("every replica discards", has_discarded).await;
+    await_oldest_block_above(&venue, withdrawn.0 + 300).await;
     for replica in ReplicaId::all() {
         give_a_new_disk(&venue, replica).await;
         if replica.0 == 5 {

@@ -10,7 +10,7 @@ use tidewater_config::Store;
 use tidewater_types::retention::Retention;
 use tidewater_types::{Action, GatewayId, Key, NodeId, ReplicaId};
 
-use crate::discarded::{all_exceed, give_a_new_disk, trade_and_withdraw};
+use crate::discarded::{all_exceed, await_oldest_block_above, give_a_new_disk, trade_and_withdraw};
 use crate::support::{Http, Venue};
 use crate::weed::{KEY_ID, SECRET, Server, URL};
 use crate::{assert_says, eventually};
@@ -100,8 +100,7 @@ async fn the_past_is_read_from_the_store_as_it_was_from_the_disks_and_is_unavail
     assert_says(run(&format!("export {URL} --to {withdrawn} --out tables")), "2 sides of fills");
 
     // All disks are lost at once, when the store has a snapshot besides the first.
-    eventually("a later snapshot", async || all_exceed(&venue, "archive_oldest_block", 20 * SPAN_BLOCKS))
-        .await;
+    await_oldest_block_above(&venue, 20 * SPAN_BLOCKS).await;
     venue.cluster.kill(Target::All).unwrap();
     fs::remove_dir_all(venue.path().join("data")).unwrap();
     assert_says(run(&format!("backup recent --from {URL} --recent")), "relies on the store");

@@ -14,4 +14,4 @@
 | The audit guessed what the venue had called an outage | [audit-guessed-outages](audit-guessed-outages.md) |
 | A benchmark's fault struck seconds after the time that it recorded | [fault-struck-late](fault-struck-late.md) |
 | CI had lost real disks, new cases and the check of the ambushes | [ci-lost-coverage](ci-lost-coverage.md) |
-| Four tests failed a right venue on a starved machine | [four-tests-on-a-starved-machine](four-tests-on-a-starved-machine.md) |
+| Nine tests failed a right venue on a starved machine | [tests-on-a-starved-machine](tests-on-a-starved-machine.md) |
