@@ -31,15 +31,8 @@ impl Flood {
             let ((mut binary, sender), action) = (Binary::login(venue, key).await, action.clone());
             let (admitted, throttled) = (flood.admitted.clone(), flood.throttled.clone());
             flood._tasks.spawn(async move {
-                let mut sent = Instant::now();
                 loop {
-                    // At least 100 a second, however slowly they are answered.
-                    let waited_ms = std::mem::replace(&mut sent, Instant::now()).elapsed().as_millis();
-                    let entries = (0..(waited_ms / 10).clamp(16, 256)).map(|_| Entry {
-                        sender,
-                        key: fresh_key(),
-                        action: action.clone(),
-                    });
+                    let entries = (0..16).map(|_| Entry { sender, key: fresh_key(), action: action.clone() });
                     for verdict in binary.submit(entries).await {
                         admitted.fetch_add(matches!(verdict, Verdict::Outcome { .. }).into(), Relaxed);
                         throttled.fetch_add(is_throttle(&verdict).into(), Relaxed);
