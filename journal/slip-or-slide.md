@@ -30,6 +30,8 @@ The fastest slide in which that long is sold whole to the bid, in steps of 0.05%
 | % a second | 0.8 | 0.6 | 0.45 |
 
 I had expected the wait for near prices to lower these. It does not, since a slide that is fast enough to matter is already pending.
+My first version also let a halted market's wobble count for the slack at the settled values. That missed the one block in which a slide's
+bid was in reach, in 5 of 10,000 seeds.
 
 The promise is kept, and the slide stays a known issue. Its deficit is bounded by about a second of the move, and falls on the fund and on
 profit from that move. A slip would take the deposits of accounts that did nothing wrong. `money::prices` has the figures and the failing case.

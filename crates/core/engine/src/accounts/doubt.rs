@@ -29,12 +29,16 @@ impl Swing {
         Standing { maintenance: standing.maintenance - self.excess[0], ..standing }
     }
 
+    /// With frozen markets at their settled values.
+    pub fn settled_slack(self, standing: Standing) -> i128 {
+        standing.slack() + self.excess[1] - self.gains + self.losses
+    }
+
     /// The `standing` by which its pool is liquidated. Its equity is the lesser of two: that at the marks, and that with
     /// frozen markets at their settled values. So is its slack.
     pub fn at_worst(self, standing: Standing) -> Standing {
-        let (gain, [at_marks, when_settled]) = (self.gains - self.losses, self.excess);
-        let (equity, slack) =
-            (standing.equity - gain.max(0), standing.slack() + at_marks.min(when_settled - gain));
+        let equity = standing.equity - (self.gains - self.losses).max(0);
+        let slack = self.at_marks(standing).slack().min(self.settled_slack(standing));
         Standing { equity, maintenance: equity - slack, ..standing }
     }
 }

@@ -189,10 +189,7 @@ impl RiskPass<'_> {
         let lots_before = self.accounts.lots_held(pool);
         let mut turn = Turn::new(pool, most, sequel);
         let (standing, mut swept) = (self.worst_standing(pool), 0);
-        if standing.slack() < 0
-            && (open.is_empty() || !closable.is_empty())
-            && !self.may_have_slipped(pool, standing)
-        {
+        if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) && !self.may_have_slipped(pool) {
             for market in self.accounts.markets_of(pool) {
                 swept += self
                     .trading()

@@ -4,24 +4,30 @@ use std::mem;
 
 use tidewater_types::fixes::MoneyFix;
 
-use crate::accounts::{Pool, Standing};
+use crate::accounts::Pool;
 use crate::limits::NEXT_PRICE_WAIT_MS;
 use crate::risk::RiskPass;
 
 impl RiskPass<'_> {
     /// Whether a solvent pool is below maintenance margin only by prices that may yet be put right.
-    pub(super) fn may_have_slipped(&self, pool: Pool, standing: Standing) -> bool {
-        let lost = self.accounts.positions_in(pool).map(|(_, it)| {
+    pub(super) fn may_have_slipped(&mut self, pool: Pool) -> bool {
+        let (standing, swing) = (self.standing(pool), self.accounts.swing(self.markets, pool));
+        if !self.block.has(MoneyFix::NearSlipWaits) || swing.at_worst(standing).equity < 0 {
+            return false;
+        }
+        let (mut at_marks, mut settled) = (swing.at_marks(standing).slack(), swing.settled_slack(standing));
+        for (_, it) in self.accounts.positions_in(pool) {
             let market = &self.markets[it.market];
             let slack_at = |mark| {
                 i128::from(it.lots) * market.lot_value(mark)
                     - i128::from(it.lots.abs()) * market.maintenance_of(mark, it.tier)
             };
-            slack_at(market.best_recent_mark(it.closing_side().opposite(), self.now)) - slack_at(market.mark)
-        });
-        self.block.has(MoneyFix::NearSlipWaits)
-            && standing.equity >= 0
-            && standing.slack() + lost.sum::<i128>() >= 0
+            let lost = slack_at(market.best_recent_mark(it.closing_side().opposite(), self.now))
+                - slack_at(market.mark);
+            at_marks += lost;
+            settled += if market.is_frozen() { 0 } else { lost };
+        }
+        at_marks.min(settled) >= 0
     }
 
     /// A bankrupt pool that is solvent at the pending prices waits for them to act or be withdrawn. Closing it at marks that lag

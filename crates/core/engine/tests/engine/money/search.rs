@@ -545,6 +545,11 @@ fn a_slide_in_a_long_halt_costs_no_more_than_its_last_second() {
 }
 
 #[test]
+fn a_wobble_of_a_halted_gain_puts_off_no_liquidation() {
+    assert_eq!(Search::new(&FEW, 2_833).run_slide_in_a_halt(), Ok(()));
+}
+
+#[test]
 fn no_gang_gains_by_hedges_in_a_halt() {
     assert_nothing_found(FEW, 2, Search::run_hedges_in_a_halt);
 }

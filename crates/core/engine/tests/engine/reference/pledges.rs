@@ -61,6 +61,27 @@ impl Exchange {
         self.worst_equity(account) - slack
     }
 
+    /// At its best marks of the last second.
+    pub fn was_sound(&self, account: AccountId) -> bool {
+        let best = |id, is_settled: bool| {
+            let market = self.market(id);
+            let at = |mark| {
+                self.size(account, id) * (mark - market.mark) * market.tick()
+                    - self.maintenance_in(account, id, mark)
+            };
+            match is_settled && market.is_frozen {
+                true => {
+                    -self.frozen_gain(account, id) - self.maintenance_in(account, id, market.firm_price())
+                }
+                false => market.marks(self.now).map(at).max().unwrap(),
+            }
+        };
+        let slack = |is_settled| {
+            self.equity(account) + self.market_ids().into_iter().map(|id| best(id, is_settled)).sum::<i128>()
+        };
+        slack(false) >= 0 && slack(true) >= 0
+    }
+
     /// One that can pay its losses in the open markets is only closed there.
     pub fn is_bankrupt(&self, account: AccountId) -> bool {
         let is_all_frozen = self.frozen_gains(account).len() == self.account(account).positions.len();

@@ -385,18 +385,7 @@ impl Exchange {
         if self.worst_equity(account) >= self.worst_maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
-        let slack_at = |id, mark| {
-            self.size(account, id) * mark * self.market(id).tick() - self.maintenance_in(account, id, mark)
-        };
-        let slipped = |id| {
-            self.market(id).marks(self.now).map(|it| slack_at(id, it)).max().unwrap()
-                - slack_at(id, self.market(id).mark)
-        };
-        let equity = self.worst_equity(account);
-        if equity >= 0
-            && equity + self.market_ids().into_iter().map(slipped).sum::<i128>()
-                >= self.worst_maintenance(account)
-        {
+        if self.worst_equity(account) >= 0 && self.was_sound(account) {
             return vec![];
         }
         self.sweep_holder(account);
