@@ -12,4 +12,5 @@
   was believed for four times its length by a log with nothing more to write, and now for 1.2 s, unless the one before was as slow. An echo held for over 71
   minutes overflowed into a round trip.
 - **Tests:** `tests/scripted/outages.rs`, of which the two with restarts failed. `blocks_come_soon_after_a_long_outage`, in the simulator, and
-  `a_sync_that_hung_is_soon_forgotten_and_a_second_is_believed`. The deadlines and the echo have no test of their own.
+  `a_sync_that_hung_is_soon_forgotten_and_a_second_is_believed`. The echo's is
+  `an_echo_that_was_held_for_longer_than_it_can_say_is_no_round_trip`. The deadlines have no test of their own.

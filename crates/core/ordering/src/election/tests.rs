@@ -47,6 +47,19 @@ fn gives_up(held_us: u32) -> bool {
 }
 
 #[test]
+fn an_echo_that_was_held_for_longer_than_it_can_say_is_no_round_trip() {
+    let (mut view, peer) = (candidate(), ReplicaId(1));
+    view.peers.set_link(peer, true);
+    for (now_us, held_us) in [(3_000, 1_000), (2 * 3_600_000_000, u32::MAX)] {
+        let echoes = [Echo { incarnation: view.incarnation, round: 0, held_us }; REPLICAS];
+        let (vertex, gossip) =
+            (Vertex::empty(peer, Incarnation(2), 1), Gossip { echoes, ..Gossip::default() });
+        view.peers.record(now_us, Heard { vertex: vertex.into(), gossip });
+        assert_eq!(view.peers.age_us(now_us, peer), Some(2_000));
+    }
+}
+
+#[test]
 fn a_candidate_does_not_wait_for_a_replica_that_cannot_hear_it() {
     assert!(!gives_up(10_000));
     assert!(gives_up(1_000_000));
