@@ -292,10 +292,12 @@ impl Primary {
     }
 
     pub(crate) fn vote_and_commit(&mut self, now_us: Micros) {
-        let View { chain, peers, holdings, .. } = &mut self.view;
+        let View { chain, peers, holdings, me, .. } = &mut self.view;
         let term = chain.term();
+        // Successors are chosen by the votes that come with suspicions. A later one would outrank the choice.
+        let is_led = term.leader == *me || peers.is_linked(term.leader);
         chain.accept_while(|custody, before, anchor| {
-            holdings.grounds_to_vote(peers, term, custody, before, anchor)
+            holdings.grounds_to_vote(peers, term, custody, before, anchor).filter(|_| is_led)
         });
         if let Some(index) = self.view.late_commit() {
             self.view.chain.commit_late(index);
