@@ -72,7 +72,7 @@ impl Suspicion {
             successor != view.me && now_us > heard_us + timers.idle_heartbeat_us + timers.most_suspicion_us
         };
         // Links that have just slowed down have been measured one way only, and may deliver in lumps.
-        let has_slowed = view.is_slow() && now_us < self.deaf_us + 6 * timers.round_trip_us;
+        let has_slowed = view.slow_round_trip_us.is_some_and(|us| now_us < self.deaf_us + 6 * us);
         let gone = if term.leader == view.me {
             term.incarnation != view.incarnation
                 || self.resigned
@@ -82,7 +82,7 @@ impl Suspicion {
             // What the leader said while all links stood still takes a round trip to be taken back, and the
             // first measure of that is only the way here.
             // One that never hears a quorum, at the end of a spoke, waits only for a while.
-            let is_current = !has_slowed && now_us > self.deaf_us + 2 * timers.round_trip_us
+            let is_current = !has_slowed && now_us > self.deaf_us + 2 * view.layout.longest_round_trip_us()
                 || !hears_quorum(now_us, view)
                     && self.waited_us(now_us, view) > timers.seventh_us + 2 * timers.round_trip_us;
             !view.peers.is_linked(term.leader)
@@ -133,7 +133,7 @@ impl Suspicion {
         let heard_us = if is_aware { view.peers.received_us(leader) } else { 0 };
         // When every link has just slowed down, the leader's may only be the last to deliver again.
         // The first measure of that is only the way here.
-        let heard_us = heard_us.max(if view.is_slow() { self.deaf_us + 2 * timers.round_trip_us } else { 0 });
+        let heard_us = heard_us.max(view.slow_round_trip_us.map_or(0, |us| self.deaf_us + 2 * us));
         heard_us.max(self.since_us(view)) + (patience_us << self.doublings())
     }
 

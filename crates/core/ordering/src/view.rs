@@ -33,7 +33,9 @@ pub struct View {
     pub is_strict: bool,
     /// A quorum's syncs take longer than its links.
     waits_for_disks: bool,
-    has_slow_links: bool,
+    /// The round trip that links and disks account for, if they have proved slower than the cluster file says. Unlike the timers,
+    /// it owes nothing to commits, and so is put right without one.
+    pub slow_round_trip_us: Option<Micros>,
     pub timers: Timers,
     /// A longer gap between blocks is an outage, if it is also over a second. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
@@ -76,7 +78,7 @@ impl View {
             standing,
             is_strict: false,
             waits_for_disks: false,
-            has_slow_links: false,
+            slow_round_trip_us: None,
             timers,
             outage_us: timers.stall_us(),
             least_outage_us: 0,
@@ -163,7 +165,8 @@ impl View {
         // Between continents, the nearest links can slow down a lot and still be quicker than the longest.
         let slow_us =
             self.peers.quorum_delay_us(now_us, &self.layout).filter(|&us| us > SLACK_US).unwrap_or(0);
-        self.has_slow_links = slow_us > 0;
+        self.slow_round_trip_us = Some(round_trip_us(&self.layout, votes_us))
+            .filter(|&us| slow_us > 0 || us > self.layout.longest_round_trip_us());
         let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
         self.outage_us = Timers::new(self.layout.pace_us, shared_us).stall_us().max(self.least_outage_us);
         self.waits_for_disks = syncs_us
@@ -174,11 +177,6 @@ impl View {
             self.timers = self.timers.with_syncs(syncs_us);
         }
         self.peers.timers = self.timers;
-    }
-
-    /// Whether the venue has proved slower than its cluster file says.
-    pub fn is_slow(&self) -> bool {
-        self.has_slow_links || self.timers.round_trip_us > self.layout.longest_round_trip_us()
     }
 
     /// Whether cancels are proposed before they are certified. That saves a round trip. But votes go in order, so

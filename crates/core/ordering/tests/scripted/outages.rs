@@ -67,3 +67,28 @@ fn all_freeze_and_the_leader_does_not_wake() {
         },
     );
 }
+
+/// The one that stays awake sees two slow commits in a row, and takes that for the usual time.
+#[test]
+fn the_last_four_freeze_and_wake_in_steps() {
+    for offset_ms in (0..100).step_by(10) {
+        let mut venue = Venue::running();
+        let cast = venue.cast();
+        venue.pause(&cast[4..], true);
+        venue.run(1_000 + offset_ms);
+        let steps = [
+            (1, true, 400),
+            (2, true, 1_300),
+            (1, false, 2_500),
+            (0, true, 300),
+            (2, false, 300),
+            (0, false, 0),
+        ];
+        for (who, is_paused, then_ms) in steps {
+            venue.pause(&[cast[who]], is_paused);
+            venue.run(then_ms);
+        }
+        let took_ms = venue.await_a_commit();
+        assert!(took_ms <= RESUMES_WITHIN_MS, "{took_ms} ms");
+    }
+}
