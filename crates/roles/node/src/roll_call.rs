@@ -6,6 +6,9 @@
 //! Nobody is ready while the venue waits to start, perhaps for this very node. Five others whose logs are whole will then
 //! do, which leaves the two bad disks that a cold start allows.
 //!
+//! Once all but a few are struck out, three of those can readmit the node, and are enough. Only primaries know of that, so a
+//! worker asks its own as well. One says so by giving both answers, which a release that knows nothing of this can read.
+//!
 //! If they are in a later epoch, the node only visits it to ask. Whether a primary may keep its data there depends on the
 //! log that it cannot read.
 
@@ -22,6 +25,8 @@ const PATIENCE_US: Micros = 3_000_000;
 
 struct RollCall {
     peers: Vec<NodeId>,
+    /// A worker's.
+    primary: Option<NodeId>,
     ready: BTreeSet<NodeId>,
     whole: BTreeSet<NodeId>,
     /// Where it asks.
@@ -38,18 +43,25 @@ impl RollCall {
             _ => None,
         };
         let peers: Vec<_> = ReplicaId::all().filter_map(like).filter(|&peer| peer != node).collect();
-        peers.iter().filter(|&&peer| peer < node).for_each(|&peer| out.dial(peer));
-        Self { peers, ready: BTreeSet::new(), whole: BTreeSet::new(), epoch, greetings: BTreeMap::new() }
+        let primary = node.replica().map(NodeId::Primary).filter(|_| matches!(node, NodeId::Worker(..)));
+        peers.iter().filter(|&&peer| peer < node).chain(&primary).for_each(|&peer| out.dial(peer));
+        Self {
+            peers,
+            primary,
+            ready: BTreeSet::new(),
+            whole: BTreeSet::new(),
+            epoch,
+            greetings: BTreeMap::new(),
+        }
     }
 
     fn handle(&mut self, event: Event, out: &mut Outbox) {
+        let is_asked = |peer| self.peers.contains(&peer) || self.primary == Some(peer);
         match event {
-            Event::Link { peer, up: true } if self.peers.contains(&peer) => out.send(peer, Message::AskReady),
+            Event::Link { peer, up: true } if is_asked(peer) => out.send(peer, Message::AskReady),
             Event::Link { peer, up: false } => _ = (self.ready.remove(&peer), self.whole.remove(&peer)),
-            Event::Message(peer, Message::Ready) if self.peers.contains(&peer) => _ = self.ready.insert(peer),
-            Event::Message(peer, Message::LogIsWhole) if self.peers.contains(&peer) => {
-                _ = self.whole.insert(peer)
-            }
+            Event::Message(peer, Message::Ready) if is_asked(peer) => _ = self.ready.insert(peer),
+            Event::Message(peer, Message::LogIsWhole) if is_asked(peer) => _ = self.whole.insert(peer),
             _ => {}
         }
     }
@@ -68,7 +80,11 @@ impl RollCall {
     }
 
     fn has_a_quorum(&self) -> bool {
-        self.ready.len() >= QUORUM || self.ready.union(&self.whole).count() > QUORUM
+        let count = |test: &dyn Fn(&NodeId) -> bool| self.peers.iter().filter(|it| test(it)).count();
+        let readmits = |it: &NodeId| self.ready.contains(it) && self.whole.contains(it);
+        let sound = count(&|it| self.ready.contains(it) || self.whole.contains(it));
+        let of_the_few = if self.primary.as_ref().is_some_and(readmits) { sound } else { count(&readmits) };
+        count(&|it| self.ready.contains(it)) >= QUORUM || sound > QUORUM || of_the_few + 1 >= QUORUM
     }
 }
 
@@ -94,9 +110,15 @@ pub(crate) fn finds_a_quorum(node: NodeId, epoch: Epoch, net: &mut Net) -> bool 
 
 /// Wrong clocks say nothing of a log, and a primary speaks of them only when it waits for nothing else.
 pub(crate) fn answer(asker: NodeId, status: &Status, out: &mut Outbox) {
-    if status.waiting_for.as_ref().is_none_or(|it| it.starts_with(WRONG_CLOCKS)) {
+    let set = |name| status.metrics.iter().filter(move |it| it.name == name && it.value == 1.0);
+    let mut struck = set("struck").flat_map(|it| &it.labels);
+    let is_struck = struck.any(|(_, replica)| asker.replica().is_some_and(|own| own.to_string() == *replica));
+    if !is_struck && set("readmits_with_three").chain(set("caught_up")).count() == 2 {
         out.send(asker, Message::Ready);
-    } else if status.metrics.iter().any(|it| it.name == "log_whole" && it.value == 1.0) {
+        out.send(asker, Message::LogIsWhole);
+    } else if status.waiting_for.as_ref().is_none_or(|it| it.starts_with(WRONG_CLOCKS)) {
+        out.send(asker, Message::Ready);
+    } else if set("log_whole").count() == 1 {
         out.send(asker, Message::LogIsWhole);
     }
 }
@@ -190,6 +212,28 @@ mod tests {
         assert!(call.has_a_quorum());
         call.handle(Event::Link { peer: primary(1), up: false }, &mut Outbox::default());
         assert!(!call.has_a_quorum());
+    }
+
+    #[test]
+    fn three_of_the_last_four_spare_the_logs_of_the_fourth_and_not_of_one_that_is_struck() {
+        let waiting = || Status { waiting_for: Some("a leader".into()), ..Status::default() };
+        for (is_few, struck, is_spared) in [(true, 6, true), (true, 0, false), (false, 6, false)] {
+            let (mut of_primary, mut of_worker) = (waiting(), waiting());
+            of_worker.add("log_whole", &[], 1.0);
+            for (name, value) in [("log_whole", true), ("caught_up", true), ("readmits_with_three", is_few)] {
+                of_primary.add(name, &[], value.into());
+            }
+            of_primary.add("struck", &[("replica", &struck.to_string())], 1.0);
+            let mut calls =
+                [primary(0), worker(0, 0)].map(|it| RollCall::begin(it, Epoch(0), &mut Outbox::default()));
+            meet_with(&mut calls[1], primary(0), &of_primary);
+            for replica in 1..=3 {
+                assert_eq!(calls.each_ref().map(RollCall::has_a_quorum), [false; 2]);
+                meet_with(&mut calls[0], primary(replica), &of_primary);
+                meet_with(&mut calls[1], worker(replica, 0), &of_worker);
+            }
+            assert_eq!(calls.each_ref().map(RollCall::has_a_quorum), [is_spared; 2]);
+        }
     }
 
     #[test]
