@@ -3,8 +3,10 @@
 | what went wrong | entry |
 |---|---|
 | Three stray machines and one empty replica made a trading venue set all its data aside | [abandoned-history-took-over](abandoned-history-took-over.md) |
+| After a restore that undid `finalize`, one absent host stopped every gateway | [absent-host-stopped-a-restored-venue](absent-host-stopped-a-restored-venue.md) |
 | Six replicas waited for a seventh that had a bad sector, and it waited for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bad-sector-stopped-each-start.md) |
+| With four left, one bad sector stopped the venue until a person came | [bad-sector-with-four-left](bad-sector-with-four-left.md) |
 | A certificate could be that of another message with the same key | [certificate-of-a-reused-key](certificate-of-a-reused-key.md) |
 | `fault-kill-all` breaks `stalled`, since loading and replaying take about a second | [cold-start-takes-a-second](cold-start-takes-a-second.md) |
 | A cold or forced start could undo committed trades | [cold-start-forks](../../cold-start-forks.md) |
@@ -18,6 +20,7 @@
 | A forced start with four intact disks undid a confirmed cancel | [forced-start-left-a-survivor-out](forced-start-left-a-survivor-out.md) |
 | A change of workers dealt holders to a shard that could certify nothing | [holders-dealt-to-workers-apart](holders-dealt-to-workers-apart.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
+| On slow disks, a vote for a dead leader's anchor cost a second election | [late-vote-outranked-the-successor](late-vote-outranked-the-successor.md) |
 | A leader struck out two replicas that only it could not hear, and four linked ones then elected nobody | [leader-struck-whom-others-heard](leader-struck-whom-others-heard.md) |
 | A worker that restarted with under 8 MB free exited | [log-needed-room-for-spares](log-needed-room-for-spares.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](no-certificate-after-late-workers.md) |
@@ -38,6 +41,7 @@
 | While the venue's clock was steered, a take could be stamped later than the watermark behind it, and ran a block late | [take-stamped-past-its-watermark](take-stamped-past-its-watermark.md) |
 | With every disk slow, killing the leader left a gap of more than four syncs | [takeover-on-slow-disks](takeover-on-slow-disks.md) |
 | Two struck replicas that returned together left five sound ones without a leader for good | [two-returned-and-none-rejoined](two-returned-and-none-rejoined.md) |
+| After an outage that ended in two steps, four sound replicas elected nobody for 8.5 s | [two-slow-commits-prevented-an-election](two-slow-commits-prevented-an-election.md) |
 | A node whose log could not be read did not say which file, or what to do | [unreadable-log-was-not-named](unreadable-log-was-not-named.md) |
 | After a change of executor, a gateway's watermark left before clients could see the block | [watermark-before-the-header](watermark-before-the-header.md) |
 | Workers' own disks were not watched | [workers-disks-not-watched](workers-disks-not-watched.md) |

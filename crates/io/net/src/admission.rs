@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_config::{ClusterFile, Members, Outcast};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::seal::Rules;
-use tidewater_types::{Digest, Micros, NodeId, release};
+use tidewater_types::{Digest, Epoch, Micros, NodeId, release};
 
 use crate::Versions;
 
@@ -79,6 +79,8 @@ pub(crate) struct Admission {
     pub has_new_members: bool,
     mine: Credentials,
     required: Rules,
+    /// That of the cluster file's restore. A gateway or a relay enters it only once the venue trades there.
+    restored: Epoch,
     pub versions: Versions,
     started_us: Micros,
     /// The newest generation that each peer has shown, which this node's cluster file may not know yet.
@@ -109,6 +111,7 @@ impl Admission {
             has_new_members: false,
             mine,
             required: Rules::CURRENT,
+            restored: cluster.restore.as_ref().map(|it| it.epoch).unwrap_or_default(),
             versions: Versions::spoken(),
             started_us: now_us,
             newest,
@@ -140,8 +143,15 @@ impl Admission {
     pub(crate) fn note_too_old(&mut self, theirs: &Credentials, has_dialled: bool) {
         let reason = format!("{} shuts this node out: {}. Start the newer one", theirs.node, Refusal::TooOld);
         let is_final = release::stops_at_the_word_of(self.mine.node, theirs.node, has_dialled)
-            && theirs.lineage.epoch >= self.mine.lineage.epoch;
+            && theirs.lineage.epoch >= self.mine.lineage.epoch.max(self.restored);
         self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
+    }
+
+    /// This node shuts a peer's release out. It must still hear of a restore that has undone the upgrade.
+    pub(crate) fn note_retired(&mut self, theirs: &Credentials) {
+        if theirs.lineage.epoch > self.mine.lineage.epoch && self.check_membership(theirs).is_ok() {
+            self.news.push(News::Lineage(theirs.node, theirs.lineage));
+        }
     }
 
     pub(crate) fn set_cluster_file(&mut self, cluster: ClusterFile) {

@@ -347,9 +347,8 @@ impl Handshake {
         mine: &Hello,
         admission: &mut Admission,
     ) -> io::Result<(Hello, Option<Members>)> {
-        // An older release's greeting cannot be read, and a newer one's can.
         let version = match mine.versions.agree(frame) {
-            Err(error) if !mine.versions.are_retired_by(frame) => return Err(error),
+            Err(error) if !Versions::can_read(frame) => return Err(error),
             version => version,
         };
         let (mut theirs, members) = <(Hello, _)>::deserialize(&mut &frame[..])?;
@@ -363,8 +362,10 @@ impl Handshake {
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
         }
-        theirs.from.version =
-            version.inspect_err(|_| admission.note_too_old(&theirs.from, self.dialled.is_some()))?;
+        theirs.from.version = version.inspect_err(|_| match mine.versions.are_retired_by(frame) {
+            true => admission.note_too_old(&theirs.from, self.dialled.is_some()),
+            false => admission.note_retired(&theirs.from),
+        })?;
         Ok((theirs, members))
     }
 }

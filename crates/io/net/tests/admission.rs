@@ -202,3 +202,37 @@ fn an_old_relay_stops_when_the_relay_above_it_has_finalized() {
     let reason = expulsion(&mut [&mut old, &mut new], |_| {});
     assert!(reason.starts_with("relay-0 shuts this node out: its release is too old"), "{reason}");
 }
+
+#[test]
+fn a_host_that_missed_the_undoing_of_an_upgrade_stops_nobody_and_hears_of_the_restore() {
+    let venue = Venue::new(false);
+    release::play_next(true);
+    let mut absent = venue.start(A);
+    absent.command(Require(release::TEST_RULES));
+    release::play_next(false);
+    let restore = Some(tidewater_config::Restore { epoch: Epoch(10), backup: "00000007".into() });
+    let mut restored = End::new(&ClusterFile { restore, ..venue.file.clone() }, B);
+    restored.command(Dial(A));
+    let verdict = first_news(&mut [&mut restored, &mut absent], |it| {
+        matches!(it, News::Refused(_) | News::Expelled(_))
+    });
+    assert!(matches!(verdict, News::Refused(_)), "{verdict:?}");
+
+    let lineage =
+        Lineage { epoch: Epoch(10), backup: 7, since: Epoch(10), begun: true, tag: 1, is_live: true };
+    restored.net.set_lineage(lineage);
+    first_news(&mut [&mut absent, &mut restored], |it| *it == News::Lineage(B, lineage));
+    assert_eq!(absent.seen, []);
+}
+
+/// Turns `ends` until the first has such news.
+fn first_news(ends: &mut [&mut End], is_wanted: impl Fn(&News) -> bool) -> News {
+    let start = Instant::now();
+    loop {
+        assert!(start.elapsed() < Duration::from_secs(60), "no such news came");
+        ends.iter_mut().for_each(|end| end.turn());
+        if let Some(news) = ends[0].net.take_news().into_iter().find(&is_wanted) {
+            return news;
+        }
+    }
+}
