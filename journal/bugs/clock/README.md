@@ -7,6 +7,7 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 |---|---|
 | After a cold start on slow clocks, cancel-alls are rejected while orders run | [cancel-alls-rejected-after-a-cold-start](cancel-alls-rejected-after-a-cold-start.md) |
 | After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](cancel-many-after-set-back.md) |
+| Two hosts that booted in 1970 prevented a cold start | [clock-before-2000-shut-a-node-out](clock-before-2000-shut-a-node-out.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](deadlines-followed-the-local-clock.md) |
 | After a partition the venue's clock was seconds behind, and honest keys were from the future | [dropped-anchors-set-the-clock-back](dropped-anchors-set-the-clock-back.md) |
 | An outage had no reopening if a takeover dropped the seal that said it | [dropped-seal-hid-an-outage](dropped-seal-hid-an-outage.md) |
@@ -26,6 +27,8 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 | A second `set-clock` to an earlier time was undone at once | [second-set-back-was-undone](second-set-back-was-undone.md) |
 | While a shard had no quorum of workers its makers' quotes were hit, and no reopening followed | [shard-without-workers-had-no-reopening](shard-without-workers-had-no-reopening.md) |
 | The simulator's operator kept the true time after the venue's clock went back | [simulated-operator-kept-true-time](simulated-operator-kept-true-time.md) |
+| One replica's clock, while it was being put right, put the venue ahead | [slewed-leader-put-the-venue-ahead](slewed-leader-put-the-venue-ahead.md) |
+| A cold start by six, with three clocks behind, traded unasked after an outage of an hour | [split-clocks-hid-a-long-outage](split-clocks-hid-a-long-outage.md) |
 | No reopening followed a stall of every executor | [stalled-executors-had-no-reopening](stalled-executors-had-no-reopening.md) |
 | After a restore that undid a clock that was ahead, the store was taken for a drill's | [store-refused-after-a-fast-clock](store-refused-after-a-fast-clock.md) |
 | After two set-backs, `set-clock` could not go below the first one's time | [third-set-back-was-undone](third-set-back-was-undone.md) |

@@ -7,7 +7,7 @@
 //! |---|---|---|
 //! | ahead | the venue is running | runs on |
 //! | up to 5 minutes ahead | it starts cold | leaps |
-//! | further ahead | it starts cold | runs on [unconfirmed](ClockState::Unconfirmed) |
+//! | further ahead, or may be | it starts cold | runs on [unconfirmed](ClockState::Unconfirmed) |
 //! | ahead | it is new, restored, forced or upgraded, or the operator says `set-clock` | leaps |
 //! | behind | | runs on |
 //! | behind | the operator says `set-clock` | [eases](ClockState::Easing) |
@@ -33,6 +33,10 @@ use crate::view::View;
 const AGREE_MS: u64 = 1_000;
 /// Wall clocks that are further off than this steer nothing.
 const STEER_MS: u64 = 5_000;
+/// While Linux slews a wall clock, the monotonic clock runs fast or slow with it, by a tenth at most.
+const SLEW_ONE_IN: u64 = 10;
+/// Two clocks that are read in whole milliseconds may seem to part by this much.
+const ROUNDING_US: Micros = 2_000;
 /// The longest leap that a cold start makes by itself. If it was wrong, easing it away takes twice as long.
 const LONGEST_LEAP_MS: u64 = 300_000;
 /// An order holds for long enough that a new leader would obey it too.
@@ -77,6 +81,10 @@ pub struct Clock {
     state: ClockState,
     /// How far ahead of four wall clocks it is, or behind if negative.
     error_ms: i64,
+    /// How far steering has to have brought a lead down by now.
+    due_lead_us: Micros,
+    /// How far behind the true time it may be, for all that the wall clocks in reach can show.
+    most_behind_ms: u64,
 }
 
 impl Clock {
@@ -114,6 +122,17 @@ impl Clock {
         Some(time.min(range.end() + since_ms).max(range.start() + since_ms))
     }
 
+    /// A lead must shrink even while this machine's own clock adds to it.
+    fn steer(&mut self, time_us: u64, wall_us: u64, elapsed_us: Micros) -> u64 {
+        let (most_us, slewed_us) = (elapsed_us / STEER_ONE_IN, elapsed_us / SLEW_ONE_IN);
+        let lead_us = time_us.saturating_sub(wall_us);
+        // What a slew cannot have added is a step of the wall clocks.
+        let stepped_us = lead_us.saturating_sub(ROUNDING_US + slewed_us.min(ROUNDING_US));
+        self.due_lead_us = self.due_lead_us.max(stepped_us).saturating_sub(most_us);
+        let back_us = lead_us.saturating_sub(self.due_lead_us).clamp(most_us, most_us + slewed_us);
+        wall_us.clamp(time_us.saturating_sub(back_us), time_us + most_us)
+    }
+
     fn read(&mut self, now_us: Micros, tip: Tip) -> UnixMillis {
         let elapsed_us = now_us - self.last.1;
         // A new clock has no reading to run on from.
@@ -122,8 +141,9 @@ impl Clock {
         let known = self.wall(now_us, time_us / 1_000);
         let wall = known.unwrap_or(time_us / 1_000);
         if tip.state != ClockState::Easing && (1..=STEER_MS).contains(&wall.abs_diff(time_us / 1_000)) {
-            let most_us = elapsed_us / STEER_ONE_IN;
-            time_us = (wall * 1_000).clamp(time_us.saturating_sub(most_us), time_us + most_us);
+            time_us = self.steer(time_us, wall * 1_000, elapsed_us);
+        } else {
+            self.due_lead_us = 0;
         }
         self.last = (time_us, now_us);
 
@@ -133,7 +153,10 @@ impl Clock {
         let time = if wall.saturating_sub(time) <= leap_ms { time.max(wall) } else { time };
         self.error_ms = time as i64 - wall as i64;
         let begins_to_ease = now_us < self.eases_until_us && time > wall + AGREE_MS;
-        self.state = if tip.leap_ms.is_some() && known.is_none_or(|wall| wall > time) {
+        self.most_behind_ms =
+            self.wall(now_us, UnixMillis::MAX).map_or(0, |latest| latest.saturating_sub(time));
+        let is_in_doubt = known.is_none_or(|wall| wall > time) || self.most_behind_ms > leap_ms;
+        self.state = if tip.leap_ms.is_some() && is_in_doubt {
             ClockState::Unconfirmed
         } else if begins_to_ease || tip.state == ClockState::Easing && time > wall {
             ClockState::Easing
@@ -157,6 +180,16 @@ impl Clock {
 
     /// What to tell the operator, if most wall clocks disagree with the venue's.
     pub fn complaint(&self) -> Option<String> {
+        if self.state == ClockState::Unconfirmed
+            && self.error_ms >= 0
+            && self.most_behind_ms > LONGEST_LEAP_MS
+        {
+            return Some(format!(
+                "{WRONG_CLOCKS}: the venue's is {} s behind some replicas', and too few are in reach to outvote those, so only \
+                 cancels and exits run. Put the wrong ones right, and if this remains run `tidewater operator set-clock`",
+                self.most_behind_ms / 1_000
+            ));
+        }
         let seconds = self.error_ms.unsigned_abs() / 1_000;
         let side = if self.error_ms > 0 { "ahead of" } else { "behind" };
         let advice = match self.state {

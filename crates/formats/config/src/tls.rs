@@ -1,8 +1,8 @@
 //! TLS 1.3 settings for the venue's nodes and clients.
 //!
 //! A node's certificate carries its name, such as `worker-3-1.tidewater`, and after generation 0 also one
-//! like `g2.worker-3-1.tidewater`. Certificates are valid from 2000 to 9999: a wrong clock must never cut a
-//! replica off.
+//! like `g2.worker-3-1.tidewater`. Certificates are valid from 2000 to 9999, and no clock is taken to read
+//! earlier: a wrong one must never cut a replica off.
 
 mod authority;
 mod decree;
@@ -10,12 +10,14 @@ mod decree;
 use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::time_provider::TimeProvider;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
@@ -115,8 +117,8 @@ fn verifier(ca: &Path, trusted: Vec<CertificateDer<'_>>) -> Result<Arc<dyn Clien
 }
 
 fn client_builder(ca: &Path) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
-    let builder =
-        ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&rustls::version::TLS13]);
+    let builder = ClientConfig::builder_with_details(provider(), Arc::new(Clock))
+        .with_protocol_versions(&[&rustls::version::TLS13]);
     Ok(builder.map_err(Error::at(ca))?.with_root_certificates(roots(ca, certificates(ca)?)?))
 }
 
@@ -126,13 +128,30 @@ fn server_config(
     verifier: Arc<dyn ClientCertVerifier>,
 ) -> Result<Arc<ServerConfig>, Error> {
     let (chain, key) = credentials(folder, node)?;
-    let mut config = ServerConfig::builder_with_provider(provider())
+    let mut config = ServerConfig::builder_with_details(provider(), Arc::new(Clock))
         .with_protocol_versions(&[&rustls::version::TLS13])
         .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
         .map_err(Error::at(&folder.certificate_key(node)))?;
     // Connections are long-lived, so resumption would save little and cost memory for each.
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config))
+}
+
+/// The time at which certificates are checked. A host whose clock battery has died boots in 1970.
+#[derive(Debug)]
+struct Clock;
+
+impl Clock {
+    fn reading(wall: UnixTime) -> UnixTime {
+        let first = rcgen::date_time_ymd(authority::FIRST_YEAR, 1, 1).unix_timestamp();
+        wall.max(UnixTime::since_unix_epoch(Duration::from_secs(first.unsigned_abs())))
+    }
+}
+
+impl TimeProvider for Clock {
+    fn current_time(&self) -> Option<UnixTime> {
+        Some(Self::reading(UnixTime::now()))
+    }
 }
 
 /// Puts AES-128 first, which is the cheapest cipher for each byte.
@@ -172,4 +191,20 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
         return Err(Error::at(path)("it holds no PEM certificate"));
     }
     Ok(found)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_host_that_boots_in_1970_takes_the_venues_certificates() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::new(dir.path()), dir.path().join("monitor.pem"));
+        Authority::open(&folder).unwrap().issue_monitor(&path).unwrap();
+        let ca = folder.ca_certificate();
+        let verifier = verifier(&ca, certificates(&ca).unwrap()).unwrap();
+        let time = Clock::reading(UnixTime::since_unix_epoch(Duration::ZERO));
+        verifier.verify_client_cert(&certificates(&path).unwrap()[0], &[], time).unwrap();
+    }
 }

@@ -132,3 +132,35 @@ fn a_follower_drops_a_lead_that_its_leader_does_not_have() {
     clock.follow_leader(0, 1_000 * START_MS);
     assert_eq!(error_ms(&mut clock, 1, &[0; 7]), 0);
 }
+
+#[test]
+fn a_cold_start_waits_while_three_of_six_clocks_say_that_the_outage_was_long() {
+    let (mut clock, split) = (Clock::default(), [[-HOUR_MS; 3], [0; 3]].concat());
+    assert_eq!((error_at(COLD, &mut clock, 3_600, &split), clock.state), (-HOUR_MS, ClockState::Unconfirmed));
+    assert!(clock.complaint().unwrap().contains("3600 s behind some"));
+    error_at(COLD, &mut clock, 3_601, &[&split[..], &[-HOUR_MS]].concat());
+    assert_eq!((clock.state, clock.complaint()), (ClockState::Steady, None));
+    clock.obey(3_602_000_000, SET);
+    assert_eq!((error_at(COLD, &mut clock, 3_602, &split), clock.state), (-HOUR_MS, ClockState::Steady));
+}
+
+/// The lead at every 7.3 ms, on a machine whose monotonic clock gains `gain_us` in each.
+fn leads_ms(mut clock: Clock, gain_us: Micros) -> impl Iterator<Item = i64> {
+    (1..).map(move |step| {
+        let (true_ms, now_us) = (START_MS + 7_300 * step / 1_000, (7_300 + gain_us) * step);
+        clock.note_walls(now_us, &vec![true_ms..=true_ms; 6]);
+        clock.read(now_us, RUNNING) as i64 - true_ms as i64
+    })
+}
+
+#[test]
+fn a_slew_of_its_own_machines_clock_gives_it_no_lead() {
+    assert!(leads_ms(running(0), 730).take(10_000).all(|lead_ms| lead_ms <= 2));
+}
+
+/// Gateways count on it.
+#[test]
+fn any_other_lead_shrinks_by_a_twentieth() {
+    let lead_ms = leads_ms(running(1_000), 0).nth(999).unwrap();
+    assert!((630..=635).contains(&lead_ms), "{lead_ms} ms");
+}

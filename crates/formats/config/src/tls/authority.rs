@@ -173,11 +173,13 @@ fn have_one_key(one: &CertificateDer<'_>, other: &CertificateDer<'_>) -> bool {
     public_key(one) == public_key(other)
 }
 
+pub(super) const FIRST_YEAR: i32 = 2000;
+
 fn params(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name = DistinguishedName::new();
     params.distinguished_name.push(DnType::CommonName, common_name);
-    params.not_before = rcgen::date_time_ymd(2000, 1, 1);
+    params.not_before = rcgen::date_time_ymd(FIRST_YEAR, 1, 1);
     params.not_after = rcgen::date_time_ymd(9999, 1, 1);
     Ok(params)
 }
