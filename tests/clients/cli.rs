@@ -36,7 +36,7 @@ async fn a_trader_and_an_agent() {
     assert_says(ok("place sell 0.1 BTC-PERP --max-slippage-bps 50 --as bob --account 1"), "filled 0.1");
     assert_says(ok("book BTC-PERP"), "bid   49900  0.2");
     let as_stop = format!("replace {} buy 0.3 BTC-PERP 50200 --stop 50100", key_of(&replaced));
-    assert_says(run(venue.path(), &as_stop, 1), "--ignore-fills");
+    assert_says(run(venue.path(), &as_stop, 2), "--ignore-fills");
     assert_says(ok("account"), "BTC-PERP  0.1   4990");
     assert_says(ok(&format!("cancel {}", key_of(&replaced))), "cancelled 0.2 BTC-PERP");
     assert_says(run(venue.path(), &format!("cancel {key}"), 1), "rejected: the order has already");
