@@ -46,6 +46,8 @@ pub struct Judge {
     /// Each order that named a predecessor, with that one.
     links: BTreeMap<OrderRef, OrderRef>,
     cancelled_first: BTreeSet<OrderRef>,
+    /// Rejected stops under whose keys their predecessors had just been replaced.
+    rejected_moves: Vec<OrderRef>,
     cancelled: BTreeSet<OrderRef>,
     /// What any message may have ended.
     named: BTreeSet<OrderRef>,
@@ -94,6 +96,12 @@ impl Judge {
     /// Call it once every stop has had 2 s and an ample book.
     pub fn finish(mut self) -> BTreeSet<Sentence> {
         self.need(FiredStopFinishes, !self.unfinished.iter().any(|&it| self.is_live(it)));
+        // A removal names only the successor's key, and the owner may have used that to replace the same order.
+        let is_owners = |&name: &OrderRef| {
+            let owners = self.links.get(&OrderRef { sender: OWNER, ..name });
+            name.sender != OWNER && owners.is_some_and(|old| old.key == self.links[&name].key)
+        };
+        self.need(RejectedStopReplacesNothing, self.rejected_moves.iter().all(is_owners));
         let is_tied = |&name: &OrderRef| {
             let chain = std::iter::successors(Some(name), |it| self.links.get(it).copied());
             chain.take(self.links.len() + 1).any(|it| self.tied.contains(&it))
@@ -152,7 +160,7 @@ impl Judge {
                 let has_replaced = self.just_replaced_by.is_some_and(|(it, by)| {
                     by == name.key && it.sender == name.sender && Some(it.key) == old
                 });
-                self.need(RejectedStopReplacesNothing, action.stop().is_none() || !has_replaced);
+                self.rejected_moves.extend((action.stop().is_some() && has_replaced).then_some(name));
                 let is_switched_off =
                     self.switches.get(&name.sender).is_some_and(|&at| name.key.created() < at);
                 if effect == Effect::Rejected(Rejection::CancelledFirst) && !is_switched_off {
