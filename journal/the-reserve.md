@@ -22,7 +22,7 @@ That bounds nothing against cancels, mass quotes or many holders. So each execut
 rested, and 50,000 messages more. Then it gives its workers a capacity of 1,000 a second, which they share out as always.
 
 With orders refused, snapshots lose their keys and shrink. That freed enough to reopen the venue every ten seconds, and the
-archive still grew by 0.30 MB a second. So that room does not count.
+archive still grew by 0.30 MB a second. So that room does not count, and it grows by 0.06.
 
 Empty blocks still take room, about 0.05 MB a second in the same test. So the reserve lasts for hours, and not for ever.
 

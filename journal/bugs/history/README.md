@@ -78,3 +78,4 @@
 | `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](verify-passed-on-damage.md) |
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](verify-while-discarding.md) |
 | The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](withdrawals-loop.md) |
+| A worker took every batch, whether or not its disk could | [worker-took-every-batch](worker-took-every-batch.md) |

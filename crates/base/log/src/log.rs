@@ -25,6 +25,10 @@ const BUSY_GROUP_BYTES: usize = 24 << 10;
 const MAX_RESERVED_BYTES: usize = 256 << 10;
 /// Files kept for reuse after a busy spell.
 const MAX_SPARE_FILES: usize = 128;
+/// Unless less than this is free, and less than a quarter of the disk. They could then keep it nearly full.
+const AMPLE_BYTES: u64 = 4 << 30;
+/// Left for the next start, and for the record that lets the log be trimmed.
+const LAST_FREE_SEGMENTS: u64 = 2;
 /// Trimmed files that wait for the next segment's header.
 const MAX_TRIMMED_FILES: usize = 2;
 
@@ -47,7 +51,10 @@ pub struct Log {
     trimmed_files: VecDeque<(u64, u64)>,
     /// Blank ones first, and then the oldest.
     spare_files: VecDeque<u64>,
-    /// Those of them that have no header.
+    most_spare_files: usize,
+    /// Whether the disk had only its last room left when a spare file was last wanted.
+    is_disk_full: bool,
+    /// The spare files that have no header.
     blank_files: BTreeSet<u64>,
     /// A file that is being made, or is having its header wiped.
     preparing: Option<(Ticket, u64)>,
@@ -88,6 +95,8 @@ impl Log {
             segments: found.segments,
             trimmed_files: VecDeque::new(),
             spare_files: found.spare_files.into(),
+            most_spare_files: MAX_SPARE_FILES,
+            is_disk_full: false,
             blank_files: BTreeSet::new(),
             preparing: None,
             next_file: found.next_file,
@@ -107,7 +116,7 @@ impl Log {
             log.distrust();
         }
         // On a nearly full disk, room that it gave up might never come back.
-        let wanted = if log.has_room_for_spares() { 0 } else { MIN_SPARE_FILES };
+        let wanted = if log.free_segments() >= MIN_FREE_SEGMENTS { 0 } else { MIN_SPARE_FILES };
         let kept = &found.former_spares[..wanted.min(found.former_spares.len())];
         for &(file, length) in kept {
             log.disk.write(&file_name(file), 0, vec![0; length as usize]);
@@ -199,6 +208,16 @@ impl Log {
         let kept = self.segments.split_off(&keep.min(self.durable).segment);
         let (trimmed, next) = (std::mem::replace(&mut self.segments, kept), self.last_segment().0 + 1);
         self.trimmed_files.extend(trimmed.into_values().map(|file| (file, next)));
+        let is_tight = self.disk.space().is_ok_and(|it| it.free_bytes < AMPLE_BYTES.min(it.total_bytes / 4));
+        self.most_spare_files = if is_tight { MIN_SPARE_FILES + MAX_TRIMMED_FILES } else { MAX_SPARE_FILES };
+    }
+
+    /// Whether more records would soon take the disk's last byte. The log could then neither be opened nor trimmed.
+    pub fn is_full(&self) -> bool {
+        self.is_disk_full
+            && self.spare_files.is_empty()
+            && self.trimmed_files.is_empty()
+            && self.preparing.is_none()
     }
 
     /// The position of the newest record.
@@ -293,8 +312,8 @@ impl Log {
         self.blank_files.insert(file);
     }
 
-    fn has_room_for_spares(&self) -> bool {
-        self.disk.space().map_or(true, |it| it.free_bytes >= MIN_FREE_SEGMENTS * self.disk.segment_bytes())
+    fn free_segments(&self) -> u64 {
+        self.disk.space().map_or(u64::MAX, |it| it.free_bytes / self.disk.segment_bytes())
     }
 
     fn tend_spares(&mut self) -> io::Result<()> {
@@ -317,11 +336,14 @@ impl Log {
             self.preparing = Some((self.chores.write(&file_name(file), 0, vec![0; SECTOR_BYTES]), file));
         }
         let wanted = if self.typical_group_bytes > BUSY_GROUP_BYTES { 1 } else { MIN_SPARE_FILES };
-        if self.preparing.is_none() && self.spare_files.len() < wanted && self.has_room_for_spares() {
+        let is_wanted = self.preparing.is_none() && self.spare_files.len() < wanted;
+        let free_segments = is_wanted.then(|| self.free_segments());
+        self.is_disk_full = free_segments.is_some_and(|free| free < LAST_FREE_SEGMENTS);
+        if free_segments >= Some(MIN_FREE_SEGMENTS) {
             let file = self.new_file();
             self.preparing = Some((self.chores.prepare(&file_name(file), self.disk.segment_bytes()), file));
         }
-        if self.spare_files.len() > MAX_SPARE_FILES
+        if self.spare_files.len() > self.most_spare_files
             && let Some(file) = self.spare_files.pop_front()
         {
             self.blank_files.remove(&file);

@@ -352,7 +352,8 @@ impl Archivist {
         (history.kept_from, history.index_written) =
             (self.reader.index_needs_from, self.reader.index_written);
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
-        history.stored.lacks_room = !self.space.has_spare_room();
+        (history.stored.lacks_room, history.stored.is_disk_low) =
+            (!self.space.has_spare_room(), self.space.is_low);
         let may_add = !self.space.is_low && !is_reclaiming && !history.awaits_spans(height.number());
         let again_us = self.repairs.poll(history, &self.snapshots, height, headroom, may_add, context);
         if headroom != Headroom::Full || self.space.is_low || self.conditions.needs_snapshot.is_some() {

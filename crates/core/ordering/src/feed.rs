@@ -50,8 +50,9 @@ impl Feed {
         self.reported
     }
 
-    pub fn is_disk_low(&self) -> bool {
-        self.disk_low
+    /// `None` until the executor has said.
+    pub fn is_disk_low(&self) -> Option<bool> {
+        self.reported.map(|_| self.disk_low)
     }
 
     pub fn executed(&self) -> u64 {

@@ -160,7 +160,8 @@ impl Primary {
             standing: ballot.standing,
             term: ballot.term,
             vote: ballot.vote,
-            disk_low: self.feed.is_disk_low(),
+            // An executor may take long to load, and a restart must not end or begin a time of full disks.
+            disk_low: self.feed.is_disk_low().unwrap_or(tip.seal.disks_full),
             workers: view.holdings.incarnations(
                 view.me,
                 &tip.cut,

@@ -16,6 +16,8 @@ use tidewater_types::{Height, Micros};
 
 /// Batches that have arrived ahead of a gap.
 const EARLY_BYTES: usize = 32 << 20;
+/// Several seconds of a burst.
+const UNSYNCED_BYTES: usize = 32 << 20;
 /// The most that one read returns, so that it holds the worker up for well under a millisecond.
 const READ_BYTES: usize = 256 << 10;
 const READ_BATCHES: usize = 192;
@@ -68,6 +70,7 @@ pub struct BatchStore {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
     unsynced: VecDeque<(Position, PackedBatch)>,
+    unsynced_bytes: usize,
     /// Lanes whose receipts the primary has not had, and the bytes that those add.
     changed: BTreeMap<LaneId, u32>,
     early_bytes: usize,
@@ -135,6 +138,7 @@ impl BatchStore {
             log,
             lanes,
             unsynced: VecDeque::new(),
+            unsynced_bytes: 0,
             changed: BTreeMap::new(),
             early_bytes: 0,
             sync_due_us: 0,
@@ -159,6 +163,11 @@ impl BatchStore {
     /// The last batch of the first gap, if later ones have arrived.
     pub fn gap_end(&self, lane: LaneId) -> Option<u64> {
         self.lanes.get(&lane)?.early.gap_end()
+    }
+
+    /// Whether to take peers' batches now. A disk that hangs or is full gets them by fetching, once it can.
+    pub fn has_room(&self) -> bool {
+        self.unsynced_bytes < UNSYNCED_BYTES && !self.log.is_full()
     }
 
     /// Stores a batch, or keeps it until those before it come. Returns whether it was new.
@@ -193,6 +202,7 @@ impl BatchStore {
                 lane.synced = (batch.tip, batch.watermark);
                 self.changed.entry(id).or_default();
             }
+            self.unsynced_bytes += weight(&batch);
             self.unsynced.push_back((position, PackedBatch(batch)));
         }
         self.early_bytes += lane.early.bytes();
@@ -285,6 +295,7 @@ impl BatchStore {
         let durable = self.log.poll()?;
         while let Some((_, packed)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable) {
             let PackedBatch(batch) = &packed;
+            self.unsynced_bytes -= weight(batch);
             if let Some(lane) =
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {

@@ -87,7 +87,7 @@ impl Repair {
         self.needs.retain(|&lane, need| {
             batch_store.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
         });
-        for listed in lanes {
+        for listed in lanes.iter().filter(|_| batch_store.has_room()) {
             let (lane, from) = (listed.lane, batch_store.tip(listed.lane) + 1);
             let gap_end = batch_store.gap_end(lane);
             let held = self.nearest.iter().filter(|(other, _)| self.linked[other.index()]);

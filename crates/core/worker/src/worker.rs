@@ -194,6 +194,7 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
                 out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
+            (NodeId::Worker(..), ToWorker::Batch { .. }) if !self.batch_store.has_room() => {}
             (NodeId::Worker(..), ToWorker::Batch { batch, list_price }) => {
                 self.receive(now_us, &batch, list_price, true)?
             }

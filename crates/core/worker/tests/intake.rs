@@ -115,9 +115,12 @@ fn is_duplicate(worker: &mut Worker, number: u64) -> bool {
 
 /// Its lanes are open, and it has heard from no executor.
 fn restarted_worker() -> Worker {
+    restarted_on(&FakeDisk::default())
+}
+
+fn restarted_on(disk: &FakeDisk) -> Worker {
     let layout = Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
-    let mut worker =
-        Worker::open(ME, Shard(0), layout, Incarnation(1), FakeDisk::default().handle()).unwrap();
+    let mut worker = Worker::open(ME, Shard(0), layout, Incarnation(1), disk.handle()).unwrap();
     for replica in ReplicaId::all().skip(1) {
         worker.handle_link(NOW, NodeId::Worker(replica, Shard(0)), true, &mut Outbox::default());
     }
@@ -300,4 +303,34 @@ fn a_worker_passes_refusals_on_to_a_peer_that_has_no_executor() {
     let out = give(worker, NodeId::Executor(ME), refusal_of(1));
     assert!(matches!(&out.0[..], [Command::Send(PEERS_WORKER, Message::Worker(it))] if *it == refusal_of(1)));
     assert!(give(worker, PEERS_WORKER, refusal_of(1)).0.is_empty());
+}
+
+#[test]
+fn a_disk_that_hangs_or_is_full_is_given_no_more_of_the_peers_batches() {
+    for (hangs, size, most_bytes) in [(true, u64::MAX, 40 << 20), (false, 1 << 20, 1 << 20)] {
+        let (disk, mut tip, mut random) = (FakeDisk::default(), Tip::default(), 1u64);
+        let mut worker = restarted_on(&disk);
+        // Its entries are then not read.
+        progress(&mut worker, true);
+        let noise = Vec::from_iter((0..16 << 10).map(|_| {
+            random = random.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+            (random >> 56) as u8
+        }));
+        for turn in 0..4_000 {
+            let batch = Batch::new(lane(PEER, LaneKind::Cancels), 0, tip, None, noise.clone().into());
+            tip = batch.tip;
+            give(
+                &mut worker,
+                PEERS_WORKER,
+                ToWorker::Batch { batch: PackedBatch::of(&batch), list_price: 1 },
+            );
+            disk.set_free_bytes(size.saturating_sub(disk.used_bytes() as u64));
+            worker.poll(Now { mono_us: NOW.mono_us + 10_000 * turn, ..NOW }, &mut Outbox::default()).unwrap();
+            if !hangs {
+                disk.settle();
+            }
+        }
+        disk.settle();
+        assert!((most_bytes / 2..most_bytes).contains(&disk.used_bytes()), "{}", disk.used_bytes());
+    }
 }

@@ -35,6 +35,8 @@ pub struct StoredPast {
     pub lost_until: u64,
     /// Whether fetching more would leave the disk nearly full.
     pub lacks_room: bool,
+    /// Whether it is so already, and nothing is fetched.
+    pub is_disk_low: bool,
     /// The marks in the data folder.
     pub(super) files: Vec<Mark>,
 }
@@ -142,6 +144,12 @@ impl History {
             self.denied.iter().filter(|gap| gap.kind == kind && !self.is_repairing).map(|gap| gap.range());
         let discarded = self.held(kind).first().filter(|_| self.is_full()).map(|first| 0..first.start);
         denied.chain(discarded).filter(|range| !range.is_empty()).collect()
+    }
+
+    /// What this node lacks, and has no room to fetch.
+    pub fn unfetched(&self, kind: Kind, newest: u64) -> Ranges {
+        let gaps = if self.stored.is_disk_low { self.gaps(newest) } else { Vec::new() };
+        gaps.into_iter().filter(|gap| gap.kind == kind).map(Piece::range).collect()
     }
 
     pub fn on_disk(&self, kind: Kind) -> Ranges {

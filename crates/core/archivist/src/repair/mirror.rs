@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Kind, Piece, Ranges, Store, attempt_prefix};
+use tidewater_archive::{Archive, Kind, Piece, Store, attempt_prefix};
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::{Epoch, Lineage};
 use tidewater_types::machine::Status;
@@ -110,11 +110,6 @@ impl Mirror {
     /// This history's epoch and attempt, once its blocks have been compared with those there.
     pub fn folder(&self) -> Option<(Epoch, u32)> {
         self.remote.is_ours.then_some((self.remote.epoch, self.remote.attempt))
-    }
-
-    /// What this history's folder was last seen to hold.
-    pub fn held(&self) -> [Ranges; 3] {
-        Kind::ALL.map(|kind| self.remote.catalog.held(kind).clone())
     }
 
     pub(super) fn is_down(&self) -> bool {

@@ -153,7 +153,7 @@ impl Keeper {
             lacked: None.into(),
             again_from,
             lost_until: history.stored.lost_until,
-            stored: if history.stored.lacks_room { mirror.held() } else { Default::default() },
+            unfetched: Kind::ALL.map(|kind| history.unfetched(kind, newest.number())),
         };
         (self.turn, self.turn_us) = (Some(Pending::start(&mut *self.queue, move || turn.run())), now_us);
     }

@@ -51,8 +51,8 @@ pub struct Turn {
     pub again_from: Option<u64>,
     /// The number of the newest mark whose span the store has lost.
     pub lost_until: u64,
-    /// What the store is known to hold, if this node has no room to fetch it.
-    pub stored: [Ranges; 3],
+    /// What this node has no room to fetch. Its peers will have given that to the store.
+    pub unfetched: [Ranges; 3],
 }
 
 #[derive(Default)]
@@ -230,7 +230,7 @@ impl Turn {
     fn make_next(&self) -> io::Result<Option<(Mark, bool)>> {
         let is_ready = |kind: Kind, end: u64| {
             let known =
-                &(self.local.catalog.held(kind) | &self.gone[kind as usize]) | &self.stored[kind as usize];
+                &(self.local.catalog.held(kind) | &self.gone[kind as usize]) | &self.unfetched[kind as usize];
             known.gaps(&(self.mark.end(kind)..end)).next().is_none()
         };
         let gone = Kind::ALL.map(|kind| match (self.archive_from, &self.gone[kind as usize]) {

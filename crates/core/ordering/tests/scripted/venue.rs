@@ -22,7 +22,7 @@ pub enum Disk {
 
 pub struct Replica {
     pub primary: Primary,
-    disk: FakeDisk,
+    pub disk: FakeDisk,
     differ: Differ,
     /// Its newest vertex, heard or not.
     pub said: Vertex,
@@ -43,6 +43,8 @@ struct Path {
 pub struct Venue {
     pub replicas: Vec<Replica>,
     pub now_ms: u64,
+    /// What executors say when they start. `None` if they never finish loading.
+    pub disk_low: Option<bool>,
     /// The newest anchor that any leader has written.
     pub proposed: Anchor,
     /// What any replica has committed, by index.
@@ -52,20 +54,20 @@ pub struct Venue {
 }
 
 impl Replica {
-    fn open(at: usize, incarnation: Incarnation, disk: FakeDisk, now: Now) -> Self {
+    fn open(at: usize, incarnation: Incarnation, disk: FakeDisk, now: Now, disk_low: Option<bool>) -> Self {
         let me = ReplicaId(at as u8);
         let layout =
             Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![2_000]], pace_us: 1_000 };
         let mut primary = Primary::open(me, layout, incarnation, disk.handle()).unwrap();
-        let executed = ToPrimary::Executed {
+        let executed = |disk_low| ToPrimary::Executed {
             index: 0,
             height: Default::default(),
             header: Default::default(),
             snapshot: Default::default(),
-            disk_low: false,
+            disk_low,
             done: Default::default(),
         };
-        for message in [ToPrimary::Follow { after: 0 }, executed] {
+        for message in [ToPrimary::Follow { after: 0 }].into_iter().chain(disk_low.map(executed)) {
             primary.handle_message(now, NodeId::Executor(me), message.into(), &mut Outbox::default());
         }
         let said = Vertex::empty(me, incarnation, 1);
@@ -87,12 +89,13 @@ impl Venue {
         let mut venue = Self {
             replicas: Vec::new(),
             now_ms: 1_000,
+            disk_low: Some(false),
             proposed: Anchor::genesis(1),
             committed: BTreeMap::new(),
             paths: Default::default(),
             starts: 0,
         };
-        let first = |at| Replica::open(at, Incarnation(1), FakeDisk::default(), venue.now());
+        let first = |at| Replica::open(at, Incarnation(1), FakeDisk::default(), venue.now(), venue.disk_low);
         venue.replicas = (0..REPLICAS).map(first).collect();
         venue.restart(ALL, Disk::Empty);
         venue.run(1_000);
@@ -127,7 +130,8 @@ impl Venue {
                 Disk::Kept => self.replicas[at].disk.copy(),
                 Disk::Empty => FakeDisk::default(),
             };
-            self.replicas[at] = Replica::open(at, Incarnation(self.starts << 32), disk, self.now());
+            self.replicas[at] =
+                Replica::open(at, Incarnation(self.starts << 32), disk, self.now(), self.disk_low);
             for (from, to) in pairs(&[at], ALL).chain(pairs(ALL, &[at])) {
                 self.paths[from][to].packets = VecDeque::from([(self.starts, None)]);
             }

@@ -153,3 +153,21 @@ fn a_new_disk_verifies_while_it_still_has_its_genesis() {
     remove(&disk, "stored-");
     verify().unwrap_err();
 }
+
+#[test]
+fn nearly_full_disks_that_each_have_a_gap_in_a_span_still_make_it() {
+    let (mut venue, retention) = (Venue::new(2), Retention { span_blocks: Some(1_500), ..in_spans() });
+    venue.store.set_down(true);
+    for replica in 0..2 {
+        let disk = venue.world.kill(executor(replica));
+        disk.set_free_bytes(2 << 30);
+        venue.trade(1);
+        crate::snapshots::prune(&mut venue.world);
+        venue.world.start_replica(replica, retention, disk);
+        venue.trade(1);
+        assert!(venue.world.metric(executor(replica), "archive_gaps") > 0.0);
+    }
+    venue.store.set_down(false);
+    venue.trade(14);
+    assert!(venue.world.metric(NODE, "archive_oldest_block") > 1_400.0);
+}
