@@ -60,7 +60,7 @@ Unknown tokens queue by address, 256 at a time, so they can delay the first requ
 ## Corner cases
 
 - A modify gives a new `oid`. It ends its old order at once, even if the new one is rejected. Until the new one runs, at a
-  seal, it is shown as open, and a cancel ends it but calls it gone. Another holder's shows only once it has run.
+  seal, it is shown as open. Another holder's shows only once it has run.
 - A trigger order that has fired and rests is a plain `Limit` among the open orders. Its status and history say `triggered`.
 - A modify by `cloid` that loses a race with another changes nothing.
 - `historicalOrders` searches the last 2,048 blocks with a change for older orders, and leaves out mass quotes.

@@ -10,6 +10,7 @@
 | A modify that was rejected for its tick or lot left the old order live | [bad-modify-left-old-order](bad-modify-left-old-order.md) |
 | A bracket that failed halfway left its exits, or later filled without them | [bracket-had-no-single-fate](bracket-had-no-single-fate.md) |
 | A builder's fee was accepted, and never charged | [builders-fee-was-never-charged](builders-fee-was-never-charged.md) |
+| A cancel ended a modified order, and called it gone | [cancel-called-a-modify-gone](cancel-called-a-modify-gone.md) |
 | A backfill of candles through ccxt skipped all but the last 1,000 | [candle-backfill-skipped](candle-backfill-skipped.md) |
 | Gateways gave different days and candles, with no mark, if one index lacked blocks | [candles-over-a-gap](candles-over-a-gap.md) |
 | ccxt could not turn the dead-man switch off | [ccxt-could-not-disarm](ccxt-could-not-disarm.md) |

@@ -60,7 +60,7 @@ impl Caller {
                 Box::pin(trader.modify(0, &modify)).await.map(|_| DONE.into())
             }
             Request::Cancel { cancels, .. } => {
-                each("cancel", &cancels, |at, it| cancel(&signed, at, it.oid)).await
+                each("cancel", &cancels, |at, it| cancel(&signed, &account, at, it.oid)).await
             }
             Request::CancelByCloid { cancels, .. } => {
                 let foreign = Foreign::of(&account);

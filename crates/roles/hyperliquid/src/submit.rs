@@ -14,7 +14,7 @@ use tidewater_types::client::Verdict;
 use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::login::LinkTerms;
-use tidewater_types::{Action, Effect, Fate, Key, Refusal, Rejection, UnixMillis};
+use tidewater_types::{Action, Effect, Fate, Height, Key, Outcome, Refusal, Rejection, UnixMillis};
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -45,6 +45,7 @@ pub struct Signed<'a> {
 /// What a message did.
 pub struct Ran {
     pub key: Key,
+    pub height: Height,
     pub effect: Effect,
     /// They come only to the copy that ran.
     pub details: Vec<Detail>,
@@ -101,16 +102,14 @@ impl Signed<'_> {
         }
         let (verdict, details) = self.verdict(key, action).await;
         let is_retry = !matches!(verdict, Verdict::Outcome { duplicate: false, .. });
-        let ran = |effect| Ran { key, effect, details, is_retry };
+        let ran = |Outcome { height, effect }| Ran { key, height, effect, details, is_retry };
         match verdict {
             Verdict::KeyReused => Ok(None),
-            Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome.effect))),
+            Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome))),
             // It may have run by another gateway's clock, or before an earlier release set the venue's back.
             Verdict::Refused(refusal @ Refusal::KeyInFuture) => match Box::pin(self.channel.fate(key)).await?
             {
-                Fate::Ran { content, outcome } => {
-                    Ok((content == action.fingerprint()).then(|| ran(outcome.effect)))
-                }
+                Fate::Ran { content, outcome } => Ok((content == action.fingerprint()).then(|| ran(outcome))),
                 Fate::Committed { .. } => Err(Failure::in_doubt()),
                 _ => Err(refusal.into()),
             },
@@ -133,8 +132,8 @@ impl Signed<'_> {
             if self.channel.is_taken(key).await? { self.channel.outcome_of(key).await } else { Ok(None) }
         };
         let first = first.await.map_err(|why| if why.is_in_doubt() { why } else { Failure::in_doubt() })?;
-        let (content, outcome) = first.ok_or_else(|| unknown_signer(wallet))?;
-        let ran = Ran { key, effect: outcome.effect, details: Vec::new(), is_retry: true };
+        let (content, Outcome { height, effect }) = first.ok_or_else(|| unknown_signer(wallet))?;
+        let ran = Ran { key, height, effect, details: Vec::new(), is_retry: true };
         Ok((content == action.fingerprint()).then_some(ran))
     }
 
@@ -198,11 +197,15 @@ impl Signed<'_> {
     }
 
     /// Sends a message that places nothing.
-    pub async fn effect(&self, item: usize, action: Action) -> Result<Effect> {
-        if let Some(effect) = self.by_stand_in(item, &action).await? {
-            return Ok(effect);
+    pub async fn outcome(&self, item: usize, action: Action) -> Result<Ran> {
+        match self.by_stand_in(item, &action).await? {
+            Some(ran) => Ok(ran),
+            None => self.send([self.keys.of_other(item)], &[action]).await,
         }
-        Ok(self.send([self.keys.of_other(item)], &[action]).await?.effect)
+    }
+
+    pub async fn effect(&self, item: usize, action: Action) -> Result<Effect> {
+        Ok(self.outcome(item, action).await?.effect)
     }
 
     /// As [`Self::effect`], but a rejection is a failure.

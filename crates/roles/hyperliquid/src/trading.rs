@@ -153,7 +153,7 @@ impl<'a> Trader<'a> {
 
     async fn status(
         &self,
-        Ran { key, effect, mut details, is_retry }: Ran,
+        Ran { key, effect, mut details, is_retry, .. }: Ran,
         asked: &actions::Order,
     ) -> Result<Status> {
         let sender = self.signed.channel.identity.sender;
@@ -257,7 +257,13 @@ impl<'a> Trader<'a> {
         if let Some(old) = old
             && self.action(asked, Ties::replacing(old))?.fingerprint() == content
         {
-            return Ok(Some(Ran { key, effect: outcome.effect, details: Vec::new(), is_retry: true }));
+            return Ok(Some(Ran {
+                key,
+                height: outcome.height,
+                effect: outcome.effect,
+                details: Vec::new(),
+                is_retry: true,
+            }));
         }
         // One that came too late is in no account's history.
         Err(if outcome.effect == Effect::Rejected(Rejection::Late) { expired() } else { nonce_is_taken() })

@@ -1,10 +1,10 @@
 //! Which order a cloid stands for.
 
-use tidewater_types::Rejection;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::label::Label;
 use tidewater_types::query::past::{FullOrder, OrderStatus, Row, Span, Which};
+use tidewater_types::{Key, Rejection};
 
 use super::{Shown, found, shown};
 use crate::accounts::Account;
@@ -70,6 +70,16 @@ impl Account {
             }
             _ => true,
         })
+    }
+
+    /// The newest order that has this cloid, or is to inherit it, after every outcome that the link has had. `None` for a
+    /// stop, which never waits for a seal.
+    pub async fn last_key_with(&self, label: Label) -> Result<Option<Key>> {
+        self.link.channel.sealed().await?;
+        Ok(self.newest_with(label, is_missed_modify).await?.and_then(|row| match row.item.order.status {
+            OrderStatus::Removed(Removal::Replaced { by }) => Some(by),
+            _ => row.item.trigger.is_none().then_some(row.item.order.name.key),
+        }))
     }
 
     /// The newest that is not a rejected modify, since the client must hear of what that had filled. A rejected modify is

@@ -12,9 +12,9 @@ use std::time::Duration;
 use futures_util::future::try_join_all;
 use tidewater_bridge::Unconfirmed;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
-use tidewater_types::{Action, Class, Effect, Key, UnixMillis};
+use tidewater_types::{Action, Class, Key, UnixMillis};
 
-use super::Signed;
+use super::{Ran, Signed};
 use crate::failure::Result;
 
 const STEP_MS: u64 = 2_000;
@@ -23,7 +23,7 @@ const RESENT_WITHIN_MS: u64 = KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS;
 
 impl Signed<'_> {
     /// `None` if the message is to go under its own key.
-    pub(super) async fn by_stand_in(&self, item: usize, action: &Action) -> Result<Option<Effect>> {
+    pub(super) async fn by_stand_in(&self, item: usize, action: &Action) -> Result<Option<Ran>> {
         let Unconfirmed { now, ended } = self.channel.unconfirmed();
         let ended = ended.filter(|(_, at)| at.elapsed() < Duration::from_millis(RESENT_WITHIN_MS));
         let times = [now, ended.map(|(time, _)| time)];
@@ -61,7 +61,7 @@ impl Signed<'_> {
         Ok(self.channel.is_taken(key).await?.then_some(key))
     }
 
-    async fn send_under(&self, key: Key, action: &Action) -> Result<Option<Effect>> {
-        Ok(Some(self.send([key], std::slice::from_ref(action)).await?.effect))
+    async fn send_under(&self, key: Key, action: &Action) -> Result<Option<Ran>> {
+        Ok(Some(self.send([key], std::slice::from_ref(action)).await?))
     }
 }

@@ -55,3 +55,17 @@ async fn a_link_has_fewer_queries_under_way_than_its_holder_may() {
     assert!(timeout(Duration::from_secs(1), join_all((0..150).map(|_| account.margin()))).await.is_err());
     assert!((1..64).contains(&asked.load(Relaxed)));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "it is the fill's price")]
+async fn known_issue_a_liquidation_shows_its_price_as_the_mark() {
+    let (account, Order { market, side, size, .. }) =
+        (account(gateway(Arc::new(START.into()), idly)).await, order());
+    let (price, kind, fee) = (Price(990), FillKind::Liquidation, Money(0));
+    let fill =
+        PastFill { market, side, price, size, is_maker: false, kind, order: None, fee, realised: None };
+    let (coins, row) =
+        (account.coins([market].into_iter()).await.unwrap(), page(Some((fill, None)), false).rows[0]);
+    let shown = serde_json::json!(coins.of(market).unwrap().fill(&row, None, LINK, Address::default()));
+    assert_ne!(shown["liquidation"]["markPx"], "990.0", "it is the fill's price");
+}

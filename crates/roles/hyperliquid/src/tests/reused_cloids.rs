@@ -1,8 +1,9 @@
 //! Which order a cloid stands for, when several have had it.
 
-use tidewater_types::Rejection;
+use tidewater_types::{Fate, Rejection};
 
 use super::*;
+use crate::trading::{Foreign, cancel, cancel_by_cloid};
 
 const STOPPED: OrderStatus = OrderStatus::Rejected(Rejection::CancelledFirst);
 
@@ -69,4 +70,43 @@ async fn a_modify_that_may_inherit_a_cloid_is_waited_for_like_an_order_that_has_
     let (said, was_unknown) = tokio::join!(biased; signed.send([signed.keys.of_order(0, 0)], &action), is_unknown(&account, cloid(1)));
     assert!(said.is_err_and(|failure| failure.is_in_doubt()) && !was_unknown);
     assert_eq!(began.elapsed().as_secs(), 11);
+}
+
+/// What a cancel by oid and one by cloid are told, if they have these effects in block 2, and a cancel stopped their order
+/// in block `stopped_in`.
+async fn cancels(effects: [Effect; 2], stopped_in: u64) -> [Result<(), String>; 2] {
+    let key = Keys::new(START, &[2; 32], Address::default()).unwrap().of_order(0, 0);
+    let (name, mut effects, height) = (OrderRef { sender: LINK, key }, effects.into_iter(), Height(2));
+    let answer = move |query| match query {
+        Query::Fate { .. } => {
+            let outcome =
+                Outcome { height: Height(stopped_in), effect: Effect::Rejected(Rejection::CancelledFirst) };
+            Answer::Fate(Fate::Ran { content: Action::AddAccount.fingerprint(), outcome })
+        }
+        Query::Header { .. } => Answer::Header(BlockHeader { height, ..BlockHeader::default() }),
+        Query::Past(_) => {
+            Answer::Past(PastAnswer::OrderStates(page(Some(state(name, STOPPED, None)), false)))
+        }
+        query => without_past(None, false, query),
+    };
+    let account = account(gateway(Arc::new(START.into()), move |request| match request {
+        Request::Submit { id, .. } => {
+            let outcome = Outcome { height, effect: effects.next().unwrap() };
+            Reply::Copy { id, arrived: Height(1), verdict: Verdict::Outcome { outcome, duplicate: false } }
+        }
+        Request::Query { id, query, .. } => Reply::Answer { id, answer: answer(query) },
+        _ => unreachable!(),
+    }))
+    .await;
+    let signed = signed(&account.link.channel, None);
+    let by_oid = cancel(&signed, &account, 0, oid(name, LINK)).await;
+    let by_cloid = cancel_by_cloid(&signed, &Foreign::of(&account), 1, cloid(1)).await;
+    [by_oid, by_cloid].map(|said| said.map(drop).map_err(|failure| failure.message))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cancel_succeeds_if_it_ends_an_order_that_awaits_its_seal() {
+    let missed = [Effect::Cancelled { market: None, size: Size(0) }, Effect::Swept { orders: 0 }];
+    assert_eq!(cancels(missed, 2).await, [Ok(()), Ok(())]);
+    assert!(cancels(missed, 1).await.into_iter().all(|said| said.unwrap_err().contains("already canceled")));
 }

@@ -3,14 +3,14 @@
 use std::collections::HashSet;
 
 use tidewater_types::label::Label;
-use tidewater_types::{Action, Effect, Key};
+use tidewater_types::{Action, Effect, Height, Key, Rejection};
 use tokio::sync::OnceCell;
 
 use super::Status;
 use crate::accounts::Account;
 use crate::failure::{Failure, Result, phrase};
 use crate::names::{Cloid, key_of};
-use crate::submit::Signed;
+use crate::submit::{Ran, Signed};
 
 fn gone() -> Failure {
     Failure::declined(phrase::GONE)
@@ -53,10 +53,25 @@ impl<'a> Foreign<'a> {
     }
 }
 
-pub async fn cancel(signed: &Signed<'_>, item: usize, oid: u64) -> Result<Status> {
-    match signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
+/// Whether this order was waiting for a seal when a cancel ran in block `height`, as a modified one does. The cancel's
+/// outcome counts only orders that rested.
+async fn was_stopped(account: &Account, order: Key, height: Height) -> Result<bool> {
+    let channel = &account.link.channel;
+    let ran = if channel.is_taken(order).await? { channel.outcome_of(order).await? } else { None };
+    Ok(ran.is_some_and(|(_, it)| {
+        it.effect == Effect::Rejected(Rejection::CancelledFirst) && it.height >= height
+    }))
+}
+
+pub async fn cancel(signed: &Signed<'_>, account: &Account, item: usize, oid: u64) -> Result<Status> {
+    let order = own_key(oid)?;
+    let Ran { effect, height, .. } = signed.outcome(item, Action::Cancel { order }).await?;
+    match effect {
         Effect::Cancelled { market: Some(_), .. } => Ok(Status::Success),
-        // The venue took it for an order on its way. If it is a queued modify, that has now ended too.
+        Effect::Cancelled { .. } if let Ok(true) = Box::pin(was_stopped(account, order, height)).await => {
+            Ok(Status::Success)
+        }
+        Effect::Rejected(why) => Err(why.into()),
         _ => Err(gone()),
     }
 }
@@ -67,8 +82,18 @@ pub async fn cancel_by_cloid(
     item: usize,
     Cloid(label): Cloid,
 ) -> Result<Status> {
-    match signed.other(item, Action::CancelLabelled(Box::new(label))).await? {
+    let Ran { effect, height, .. } = signed.outcome(item, Action::CancelLabelled(Box::new(label))).await?;
+    let missed = async {
+        if let Ok(Some(order)) = foreign.account.last_key_with(label).await
+            && let Ok(true) = was_stopped(foreign.account, order, height).await
+        {
+            return Ok(Status::Success);
+        }
+        Err(foreign.why_absent(label).await)
+    };
+    match effect {
         Effect::Swept { orders: 1.. } => Ok(Status::Success),
-        _ => Err(Box::pin(foreign.why_absent(label)).await),
+        Effect::Rejected(why) => Err(why.into()),
+        _ => Box::pin(missed).await,
     }
 }
