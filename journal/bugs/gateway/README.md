@@ -35,3 +35,4 @@
 | A margin feed missed what its first block did | [margin-missed-its-first-block](margin-missed-its-first-block.md) |
 | One trader's read ended all seven primaries | [one-read-ends-every-primary](one-read-ends-every-primary.md) |
 | A replaced key was shown its account's later blocks | [replaced-key-is-shown-later-blocks](replaced-key-is-shown-later-blocks.md) |
+| Forty unread WebSockets held 3.2 GB of a gateway | [unread-websockets-fill-the-gateway](unread-websockets-fill-the-gateway.md) |

@@ -1,5 +1,7 @@
 //! The JSON API's connections, which reach the gateway through the bridge.
 
+use std::collections::VecDeque;
+
 use foldhash::{HashMap, HashSet};
 use tidewater_bridge::{Event, MAX_UNREAD_REPLIES, Port, VirtualId};
 use tidewater_gateway::{ConnectionId, Gateway};
@@ -9,9 +11,10 @@ use tidewater_types::machine::Now;
 use tokio::sync::mpsc::Sender;
 
 use super::pressure::{Behind, Pressure};
+use super::sockets::{CONGESTED_BYTES, MAX_BACKLOG_BYTES, MAX_TOTAL_BACKLOG_BYTES};
 
 const EVENTS_PER_TURN: usize = 1024;
-/// A connection is congested while it has this many replies unread.
+/// A connection is congested while it has this many replies unread, or as many bytes as congest a socket.
 const CONGESTED_REPLIES: usize = 1024;
 const REVIEW_EVERY_US: Micros = 1_000;
 /// Sets these connections' ids apart from those of sockets.
@@ -27,7 +30,7 @@ fn connection_id(id: VirtualId) -> ConnectionId {
 
 pub struct Bridged {
     port: Port,
-    open: HashMap<VirtualId, Sender<Reply>>,
+    open: HashMap<VirtualId, Backlog>,
     congested: HashSet<VirtualId>,
     review_at_us: Micros,
     pressure: Pressure,
@@ -37,8 +40,25 @@ pub struct Bridged {
     queued_us: Micros,
 }
 
-fn unread(replies: &Sender<Reply>) -> usize {
-    MAX_UNREAD_REPLIES - replies.capacity()
+/// A connection's replies that its task has yet to take.
+struct Backlog {
+    replies: Sender<Reply>,
+    /// Of each in the binary protocol, oldest first.
+    sizes: VecDeque<usize>,
+    bytes: usize,
+    largest_bytes: usize,
+}
+
+impl Backlog {
+    fn forget_taken(&mut self) {
+        let taken = self.sizes.len().saturating_sub(MAX_UNREAD_REPLIES - self.replies.capacity());
+        self.bytes -= self.sizes.drain(..taken).sum::<usize>();
+        self.largest_bytes = self.largest_bytes.min(self.bytes);
+    }
+
+    fn is_congested(&self) -> bool {
+        self.sizes.len() >= CONGESTED_REPLIES || self.bytes >= CONGESTED_BYTES
+    }
 }
 
 impl Bridged {
@@ -70,7 +90,7 @@ impl Bridged {
         self.port.note_unconfirmed(gateway.unconfirmed_time(now));
         self.port.take(EVENTS_PER_TURN, |id, event| match event {
             Event::Opened(replies) => {
-                self.open.insert(id, replies);
+                self.open.insert(id, Backlog { replies, sizes: VecDeque::new(), bytes: 0, largest_bytes: 0 });
                 gateway.open(now, connection_id(id));
             }
             Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
@@ -87,14 +107,22 @@ impl Bridged {
     }
 
     pub fn send(&mut self, id: VirtualId, mut reply: Reply) {
-        let Some(replies) = self.open.get(&id) else { return };
+        let Some(backlog) = self.open.get_mut(&id) else { return };
+        backlog.forget_taken();
+        let bytes = borsh::object_length(&reply).expect("a reply has a length");
+        backlog.sizes.push_back(bytes);
+        (backlog.bytes, backlog.largest_bytes) = (backlog.bytes + bytes, backlog.largest_bytes.max(bytes));
         // The last place is kept for saying why.
-        if replies.capacity() == 1 {
+        if backlog.replies.capacity() == 1 {
             reply = Reply::Goodbye { reason: format!("slow: {MAX_UNREAD_REPLIES} replies were left unread") };
+        } else if backlog.bytes > MAX_BACKLOG_BYTES + backlog.largest_bytes {
+            reply = Reply::Goodbye {
+                reason: format!("slow: {} MiB of replies were left unread", MAX_BACKLOG_BYTES >> 20),
+            };
         }
         let is_last = matches!(reply, Reply::Goodbye { .. });
-        let ended = replies.try_send(reply).is_err() || is_last;
-        if ended || unread(replies) >= CONGESTED_REPLIES {
+        let ended = backlog.replies.try_send(reply).is_err() || is_last;
+        if ended || backlog.is_congested() {
             self.congested.insert(id);
         }
         if ended {
@@ -108,12 +136,18 @@ impl Bridged {
             return;
         }
         self.review_at_us = now.mono_us + REVIEW_EVERY_US;
+        let mut total_bytes = 0;
         self.congested.retain(|&id| {
-            let Some(replies) = self.open.get(&id) else {
+            let Some(backlog) = self.open.get_mut(&id) else {
                 gateway.close(connection_id(id));
                 return false;
             };
-            let congested = unread(replies) >= CONGESTED_REPLIES;
+            backlog.forget_taken();
+            let congested = backlog.is_congested();
+            total_bytes += backlog.bytes;
+            if congested && total_bytes > MAX_TOTAL_BACKLOG_BYTES {
+                gateway.dismiss(connection_id(id), "slow: too many replies were left unread");
+            }
             gateway.set_congested(connection_id(id), congested);
             congested
         });

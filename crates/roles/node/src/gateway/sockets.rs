@@ -48,11 +48,11 @@ const WRITE_BUDGET_BYTES: [(usize, usize); 6] = [
 const ARRIVALS_PER_TURN: usize = 16;
 
 /// With this much unsent, a connection's feeds pause.
-const CONGESTED_BYTES: usize = 256 * 1024;
+pub(super) const CONGESTED_BYTES: usize = 256 * 1024;
 /// With this much unsent, besides its one largest reply, a connection is closed.
-const MAX_BACKLOG_BYTES: usize = 16 << 20;
+pub(super) const MAX_BACKLOG_BYTES: usize = 16 << 20;
 /// With this much unsent in all, every congested connection is closed.
-const MAX_TOTAL_BACKLOG_BYTES: usize = 512 << 20;
+pub(super) const MAX_TOTAL_BACKLOG_BYTES: usize = 512 << 20;
 /// A connection whose socket takes nothing for this long is closed.
 const STUCK_US: Micros = 15_000_000;
 /// How long a client has to read its `Goodbye`. Closing with its input unread would destroy that.

@@ -387,6 +387,24 @@ fn a_bridged_client_that_never_reads_is_told_why() {
 }
 
 #[test]
+fn a_json_client_may_leave_no_more_bytes_unread_than_a_socket() {
+    let (mut gateway, now) = (gateway(), Now::default());
+    let (bridge, port) = tidewater_bridge::new(|| {});
+    let (mut bridged, (_requests, mut replies)) = (Bridged::new(port), bridge.connect());
+    bridged.read(now, &mut gateway);
+    let id = bridged::virtual_id(gateway.replies().next().unwrap().0).unwrap();
+    let megabyte = Reply::LoginFailed { public_key: PublicKey([0; 32]), reason: " ".repeat(1 << 20) };
+    for _ in 0..40 {
+        bridged.send(id, megabyte.clone());
+        assert!(replies.try_recv().unwrap() == megabyte, "what has been read does not count");
+    }
+    (0..40).for_each(|_| bridged.send(id, megabyte.clone()));
+    let unread = Vec::from_iter(std::iter::from_fn(|| replies.try_recv().ok()));
+    assert_eq!(unread.len(), 17);
+    assert!(matches!(unread[16], Reply::Goodbye { .. }));
+}
+
+#[test]
 fn json_clients_whose_requests_wait_too_long_are_sent_away_and_no_others() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     // They wait for the API's threads, in the bridge, or nowhere.
