@@ -3,10 +3,11 @@
 use std::fs;
 use std::path::Path;
 
-use tidewater_types::Epoch;
+use tidewater_types::{Epoch, Fate};
 
+use crate::given::Given;
 use crate::venue::Venue;
-use crate::{folders, remove, succeed, trade_on, verify};
+use crate::{folder, folders, remove, succeed, trade_on, verify};
 
 fn names(folder: &Path, prefix: &str) -> Vec<String> {
     let names = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().file_name().into_string().unwrap());
@@ -48,4 +49,31 @@ async fn a_released_replica_is_restored_with_its_logs() {
     let venue = Venue::start(dir).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
+}
+
+/// Release 0.1.0 had no `backup`, and `tests/live_upgrade` has 0.4.0's.
+#[tokio::test(flavor = "multi_thread")]
+async fn backups_that_0_2_0_and_0_3_0_made_are_restored() {
+    for (folder, copy) in [
+        (folder!("rules-2-stopped.tar.xz"), folder!("rules-2-backup.tar.xz")),
+        (folder!("rules-3-stopped.tar.xz"), folder!("rules-3-backup.tar.xz")),
+    ] {
+        let (dir, backup) = (folder.path(), copy.path().join("backup"));
+        fs::remove_dir_all(dir.join("data")).unwrap();
+        succeed(dir, &format!("verify {}", backup.display()));
+        succeed(dir, &format!("restore {}", backup.display()));
+        let venue = Venue::start(dir).await;
+        let mut given =
+            Vec::from_iter(Given::verdicts(dir).into_iter().filter_map(|(entry, it)| Some((entry, it?))));
+        // The backup of a stopped replica may lack what was answered last.
+        let last = given.iter().map(|(_, outcome)| outcome.height).max().unwrap();
+        given.retain(|(_, outcome)| outcome.height < last);
+        assert!(given.len() > 10);
+        for (entry, given) in given {
+            let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+            assert!(matches!(fate, Fate::Ran { outcome, .. } if outcome == given), "{entry:?}: {fate:?}");
+        }
+        trade_on(&venue).await;
+        venue.await_agreement().await;
+    }
 }

@@ -24,7 +24,7 @@ pub fn frequent() -> Retention {
 
 impl World {
     pub fn with_venue(replicas: u8, retention: Retention) -> Self {
-        Self::with_venue_under(Rules::CURRENT, replicas, retention)
+        Self::with_venue_under(Rules::NEWEST, replicas, retention)
     }
 
     pub fn with_venue_under(rules: Rules, replicas: u8, retention: Retention) -> Self {
