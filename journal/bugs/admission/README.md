@@ -10,20 +10,29 @@
 | A debt run up at a high level left its holder without cancels at a low one | [debt-outlived-its-level](debt-outlived-its-level.md) |
 | Clients that kept a gateway a little behind kept every newcomer out | [door-kept-shut](door-kept-shut.md) |
 | A holder of few but very costly messages gets far more than its share, and no venue can prevent it | [few-costly-messages](few-costly-messages.md) |
+| A holder got its floor on top of its share | [floor-behind-a-large-message](floor-behind-a-large-message.md) |
 | A worker whose executor was frozen did not learn of new weights and `restrict` limits | [frozen-executor-hid-new-limits](frozen-executor-hid-new-limits.md) |
 | A venue that had found its capacity ran its machines with no slack, and gave healthy parts up as late | [full-machines-had-no-slack](full-machines-had-no-slack.md) |
 | The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](ladder-waited-behind-a-throttle.md) |
 | Large messages, sent to each replica in turn, got twice the share | [large-messages-bought-share](large-messages-bought-share.md) |
+| An agent's large messages shut out its holder's other keys | [large-messages-shut-out-other-keys](large-messages-shut-out-other-keys.md) |
 | Large cancels got in as repeats, for several times the share | [large-repeats-bought-share](large-repeats-bought-share.md) |
 | Large weights turned admission off | [large-weights-lifted-the-capacity](large-weights-lifted-the-capacity.md) |
+| Large weights rounded the floor up, and payments down | [large-weights-rounded-the-floor](large-weights-rounded-the-floor.md) |
 | Other holders' mass quotes got cancels within their share throttled | [mass-quotes-crowded-out-cancels](mass-quotes-crowded-out-cancels.md) |
 | A mint's blocks were counted from the check of its proof, not from its arrival | [mint-counted-late](mint-counted-late.md) |
 | One holder's retries of old keys got another's refused | [old-retries-starved-others](old-retries-starved-others.md) |
+| The operator's cancel-alls were throttled | [operator-was-throttled](operator-was-throttled.md) |
 | As an overload began, heavy holders' messages filled the executors' queue, so others were late and blocks stalled | [overload-filled-the-executors-queue](overload-filled-the-executors-queue.md) |
 | A stall on a holder's own link can get copies within its floor throttled | [own-link-stall-throttles](own-link-stall-throttles.md) |
 | After a gateway's freeze, a sender within its share was throttled | [pause-throttled-a-quiet-sender](pause-throttled-a-quiet-sender.md) |
+| A flood of mass quotes used up the cancels' budget | [pulls-used-the-cancels-budget](pulls-used-the-cancels-budget.md) |
+| A sender of large messages got two thirds of its share | [ration-kept-a-refused-message](ration-kept-a-refused-message.md) |
 | A restarted worker admitted by default weights, and ignored `restrict` | [restarted-worker-ignored-restrict](restarted-worker-ignored-restrict.md) |
+| Under `restrict`, a flooding agent starved its owner | [restricted-agent-starved-its-owner](restricted-agent-starved-its-owner.md) |
 | A retry of a key that had run could be throttled | [retry-throttled-under-a-ration](retry-throttled-under-a-ration.md) |
 | A lasting delay on a gateway's links gives its holders extra share for up to 10 s | [slow-link-buys-share](slow-link-buys-share.md) |
 | A ration that was briefly small shut a holder of large messages out for seconds | [small-ration-shut-out-a-holder](small-ration-shut-out-a-holder.md) |
 | Cancels within their share were throttled after a short cut or loss of quorum | [stall-throttles-within-share](stall-throttles-within-share.md) |
+| Stops fired though their holder had no share left | [stops-fired-on-the-floor](stops-fired-on-the-floor.md) |
+| A key that was sent to several gateways at once used its share at each | [twins-used-the-share](twins-used-the-share.md) |

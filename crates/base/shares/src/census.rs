@@ -8,7 +8,7 @@ const SHORT_PERIODS: u64 = 1 << 23;
 
 /// Half a second. The default is long ago.
 #[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Period(u64);
+pub struct Period(pub u64);
 
 impl Period {
     #[inline]

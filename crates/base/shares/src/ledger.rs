@@ -1,20 +1,23 @@
 //! The ledger while it is awake: its rows, and its verdicts.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::AdmissionFix;
 use tidewater_types::{Class, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::census::{Census, Period};
 use crate::counts::Counts;
 use crate::history::{History, MEMORY_MS};
-use crate::keys::{KeyRow, Part, Rivals};
+use crate::keys::{KeyRow, Part, Rivals, overdraft};
 use crate::payment::{ALLOWANCE_MS, Debt, MOST_SPARE_MS, idle_figures, most_owed};
 use crate::table::{Id, Place, Table};
-use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, price, quiet};
+use crate::{Amount, Figures, Offer, Terms, Throttle, UNIT, is_exempt, price, quiet};
 
 /// An older copy does not put its holder in the crowd, where it would stay for longer than the contract counts it.
 const CROWD_MS: u64 = 900;
 const LONGEST_RETRY_MS: i64 = 10_000;
+/// A holder may owe so many large messages: a flooding agent's, a quiet one's and its owner's.
+const MOST_LARGE: u64 = 3;
 
 /// One holder in one class.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -47,9 +50,14 @@ impl Row {
     /// What is left to pay of its largest recent message.
     #[inline]
     pub fn large_debt(&self, now_ms: u64, figures: &Figures) -> Amount {
-        let left_ms = self.large_until_ms.saturating_sub(now_ms) as i64;
-        figures.level_per_ms.saturating_mul(left_ms).min(Amount::MAX / 4)
+        paid_in(self.large_until_ms.saturating_sub(now_ms), figures)
     }
+}
+
+/// What the level pays in that time.
+#[inline]
+fn paid_in(span_ms: u64, figures: &Figures) -> Amount {
+    figures.level_per_ms.saturating_mul(span_ms as i64).min(Amount::MAX / 4)
 }
 
 /// All but the rows.
@@ -72,7 +80,7 @@ pub struct Venue {
 
     // Sums.
     pub owed: [Amount; 4],
-    /// The part of that which is in no row.
+    /// The part of that which is in no row, less what has been paid and is in none yet.
     pub quiet_owed: [Amount; 4],
     /// What the class drew on credit, less what its budget would have paid since.
     pub drawn: [Amount; 4],
@@ -104,7 +112,9 @@ struct Standing {
     debt: Amount,
     /// What the copy may use of the payments from while it waited.
     credit: Amount,
-    key: Option<(Place, Part)>,
+    key: Option<Place>,
+    /// `None` if its key has no rival.
+    part: Option<Part>,
 }
 
 impl Venue {
@@ -159,7 +169,11 @@ impl Venue {
         let capacity_per_ms = self.history.capacity_per_ms(self.arrived_ms(offer));
         let guarantee = self.terms.guarantee_of(offer.class, capacity_per_ms) as u64;
         let weight = u64::from(offer.weight);
-        let per_ms = (guarantee.div_ceil(crowd.max(weight)) * weight) as Amount;
+        let crowd = crowd.max(weight);
+        let per_ms = match offer.fixes.has(AdmissionFix::ExactWeights) {
+            true => (u128::from(guarantee) * u128::from(weight)).div_ceil(crowd.into()) as Amount,
+            false => (guarantee.div_ceil(crowd) * weight) as Amount,
+        };
         let (room, arrived_ms) = (counts.room(self.stamp_ms(offer), per_ms), self.arrived_ms(offer));
         // What its holder sent while it lay unread may have overtaken it.
         if offer.waited_ms > 0 && counts.remembers(arrived_ms) {
@@ -203,7 +217,9 @@ impl Ledger {
     }
 
     pub fn judge(&mut self, offer: &Offer) -> Result<(), Throttle> {
-        if self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer) {
+        if offer.is_pull && offer.fixes.has(AdmissionFix::PullIsFree)
+            || self.venue.is_of_the_crowd(offer) && self.charge_if_quiet(offer)
+        {
             return Ok(());
         }
         let standing = self.look_up(offer);
@@ -215,7 +231,9 @@ impl Ledger {
             || venue.has_room
                 && standing.debt
                     < venue.terms.capacity_per_ms() * ALLOWANCE_MS as i64 / Amount::from(offer.weight)
-            || offer.cost == 1 && standing.key.is_some_and(|(_, part)| part.is_clear_owner)
+            || offer.cost == 1 && standing.part.is_some_and(|part| part.is_clear_owner)
+            || offer.sender.0 == offer.holder.0 && standing.part.is_some_and(|part| part.is_quiet)
+            || is_exempt(offer.sender, offer.class) && offer.fixes.has(AdmissionFix::OperatorIsExempt)
             || venue.is_too_old_to_refuse(offer);
         if runs
             || venue.floor_room(&self.holders[standing.place].counts, offer, figures.crowd)
@@ -225,6 +243,9 @@ impl Ledger {
             self.count(&standing, offer, uncounted);
             self.add_debt(&standing, offer, offer.cost);
             return Ok(());
+        }
+        if let Some(at) = standing.key.filter(|_| offer.fixes.has(AdmissionFix::QuietKeyGoesAhead)) {
+            self.keys[at].is_flooding = true;
         }
         let per_ms = figures.level_per_ms.max(figures.floor_per_ms).saturating_mul(offer.weight.into());
         Err(Throttle {
@@ -244,10 +265,21 @@ impl Ledger {
         self.add_debt(&standing, offer, cost);
     }
 
+    /// The floor is for what a holder sends, and so gives it none.
+    pub fn has_share(&mut self, offer: &Offer) -> bool {
+        if !offer.fixes.has(AdmissionFix::StopWaitsForShare) {
+            return self.room(offer) > 0;
+        }
+        self.look_up_if_known(offer).is_none_or(|standing| self.share_room(&standing, offer) > 0)
+    }
+
+    fn look_up_if_known(&mut self, offer: &Offer) -> Option<Standing> {
+        self.holders.get(Id::new(offer.holder.0, offer.class)).is_some().then(|| self.look_up(offer))
+    }
+
     pub fn room(&mut self, offer: &Offer) -> u32 {
         let class = offer.class as usize;
-        let standing =
-            self.holders.get(Id::new(offer.holder.0, offer.class)).is_some().then(|| self.look_up(offer));
+        let standing = self.look_up_if_known(offer);
         let (venue, figures) = (&self.venue, &self.venue.figures[class]);
         let (room, counts) = match standing {
             Some(standing) => (self.share_room(&standing, offer), self.holders[standing.place].counts),
@@ -304,13 +336,19 @@ impl Ledger {
         let used = figures.paid.wrapping_sub(row.clear_at).clamp(0, most_credit) + row.drawn;
         let credit = if own_credit > 0 { (most_credit - used).max(0) } else { 0 };
         let is_owner = offer.sender.0 == offer.holder.0;
-        let mut key = None;
-        if row.rivals.has_agents(now, is_owner) && debt > figures.allowance / 2 {
+        let (mut key, mut part, has_agents) = (None, None, row.rivals.has_agents(now, is_owner));
+        let knows_quiet = offer.fixes.has(AdmissionFix::QuietKeyGoesAhead);
+        let (has_agents, depth) = match knows_quiet {
+            true => (row.rivals.had_agents(), debt + price(offer.cost.saturating_sub(1), offer.weight)),
+            false => (has_agents, debt),
+        };
+        if has_agents && depth > figures.allowance / 2 {
             let at =
                 keys.find_or_add(Id::new(offer.sender.0, offer.class), venue.now_ms, || KeyRow::new(figures));
-            key = row.rivals.note(now, &mut keys[at], is_owner, figures).map(|part| (at, part));
+            let noted = row.rivals.note(now, &mut keys[at], is_owner, figures);
+            (key, part) = (Some(at), noted.map(|it| Part { is_quiet: it.is_quiet && knows_quiet, ..it }));
         }
-        Standing { place, debt, credit, key }
+        Standing { place, debt, credit, key, part }
     }
 
     /// How far the holder's debt is below what this key may take it to.
@@ -318,10 +356,17 @@ impl Ledger {
     fn share_room(&self, standing: &Standing, offer: &Offer) -> Amount {
         let (figures, one) = (&self.venue.figures[offer.class as usize], price(1, offer.weight));
         let room = figures.allowance + one + standing.credit - standing.debt;
-        let Some((_, Part { steps: steps @ 1.., .. })) = standing.key else { return room };
-        // It need not wait for another key's large message to be paid off, unless it is as large itself.
-        let large = self.holders[standing.place].large_debt(self.venue.now_ms, figures);
-        room + steps * (one + figures.allowance / 10) + (large + one - price(offer.cost, offer.weight)).max(0)
+        let Some(Part { steps: steps @ 1.., is_quiet, .. }) = standing.part else { return room };
+        let (row, own) = (&self.holders[standing.place], price(offer.cost, offer.weight));
+        let left = row.large_debt(self.venue.now_ms, figures);
+        let ahead = if offer.fixes.has(AdmissionFix::QuietKeyGoesAhead) {
+            // The owner stays a message ahead of a quiet agent.
+            overdraft(if left > 0 { paid_in(row.large_ms, figures) } else { 0 }, own, is_quiet)
+                + (steps - 1) * one
+        } else {
+            (left + one - own).max(0)
+        };
+        room + steps * (one + figures.allowance / 10) + ahead
     }
 
     #[inline(always)]
@@ -333,7 +378,12 @@ impl Ledger {
     }
 
     #[inline(always)]
-    fn add_debt(&mut self, &Standing { place, debt, credit, key }: &Standing, offer: &Offer, cost: u32) {
+    fn add_debt(
+        &mut self,
+        &Standing { place, debt, credit, key, part }: &Standing,
+        offer: &Offer,
+        cost: u32,
+    ) {
         let (venue, class, price) = (&mut self.venue, offer.class as usize, price(cost, offer.weight));
         let (row, figures) = (&mut self.holders[place], &venue.figures[class]);
         // Credit keeps most of the allowance free for the copies that come in time.
@@ -346,15 +396,25 @@ impl Ledger {
         if debt == 0 && price > drawn {
             self.debtors[class].push(place);
         }
-        let goes_ahead = key.is_some_and(|(_, part)| part.steps > 0) && row.large_until_ms > venue.now_ms;
-        if cost > 1 || goes_ahead {
-            let own_ms = (price as u64).div_ceil(figures.level_per_ms as u64);
-            let left_ms = row.large_until_ms.saturating_sub(venue.now_ms);
+        let goes_ahead = part.is_some_and(|part| part.steps > 0) && row.large_until_ms > venue.now_ms;
+        let (own_ms, left_ms) = (
+            || (price as u64).div_ceil(figures.level_per_ms as u64),
+            row.large_until_ms.saturating_sub(venue.now_ms),
+        );
+        let (is_quiet, is_beyond) =
+            (part.is_some_and(|part| part.is_quiet), debt > figures.allowance + credit);
+        if (left_ms > 0 || is_quiet) && is_beyond && offer.fixes.has(AdmissionFix::LargeDebtGrows) {
+            // Or else the next payment would forgive it.
+            row.large_ms = own_ms().max(if left_ms > 0 { row.large_ms } else { 0 });
+            let most_ms = if is_quiet { MOST_LARGE * row.large_ms + ALLOWANCE_MS } else { row.large_ms };
+            row.large_until_ms = venue.now_ms.saturating_add((left_ms + own_ms()).min(most_ms).max(left_ms));
+        } else if cost > 1 || goes_ahead {
+            let own_ms = own_ms();
             row.large_ms = if own_ms >= left_ms { own_ms } else { row.large_ms };
             let left_ms = if goes_ahead { (left_ms + own_ms).min(row.large_ms) } else { left_ms.max(own_ms) };
             row.large_until_ms = venue.now_ms.saturating_add(left_ms);
         }
-        if let Some((at, part)) = key {
+        if let Some((at, part)) = key.zip(part) {
             self.keys[at].charge(price, part, figures);
         }
     }

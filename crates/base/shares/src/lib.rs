@@ -11,6 +11,7 @@
 //! | Its holder keeps to the *floor*, going by stamps | The contract's first test holds whatever the debts are | `counts` |
 //! | Its key has had less than its part of the holder's share | No key starves another | `keys` |
 //! | It is a cancel or an exit, and too old for a refusal to help | A maker learns in time that it must cancel again | `ledger` |
+//! | It is a pull, or a cancel or an exit of the operator's | Stale quotes go, and the operator can always clear an account | `ledger` |
 //!
 //! A verdict reads its holder's rows, the [`Figures`], which change only in [`Shares::advance`], and whether two common sums have
 //! run out: that of `quiet` holders, who have no rows, and the capacity that went unused. While the venue is far from its capacity
@@ -18,6 +19,7 @@
 
 mod census;
 mod counts;
+mod fixes;
 mod history;
 mod keys;
 mod ledger;
@@ -31,6 +33,8 @@ use tidewater_types::{Class, HolderId, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_128;
 
 pub use self::counts::Counts;
+pub use self::fixes::Fixes;
+pub use self::keys::overdraft;
 use self::ledger::Ledger;
 use self::table::Id;
 
@@ -94,9 +98,15 @@ pub struct Offer {
     pub is_repeat: bool,
     /// It went by a heavy lane, where it may have waited behind its holder's own excess.
     pub is_heavy: bool,
-    /// The venue made it for the holder, as it makes a refused mass quote into a pull. It draws on the holder's share, but has no
-    /// floor, and takes nothing from anybody's.
+    /// It is what is left of a throttled mass quote, and only removes quotes. Placing those paid for that, so it uses no share.
     pub is_pull: bool,
+    pub fixes: Fixes,
+}
+
+/// Whether such a message is never throttled, though it has a class.
+#[inline]
+pub fn is_exempt(sender: SenderId, class: Class) -> bool {
+    sender == SenderId::OPERATOR && matches!(class, Class::Exit | Class::Cancel)
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,7 +144,7 @@ pub struct Shares {
 
 impl Shares {
     /// Pays for the time that has passed, and sets the figures for the verdicts that follow.
-    pub fn advance(&mut self, now_ms: u64, terms: Terms) {
+    pub fn advance(&mut self, now_ms: u64, terms: Terms, fixes: Fixes) {
         let span_ms = now_ms.saturating_sub(self.now_ms);
         if !self.is_awake() && terms.is_cause_to_wake(self.owed) {
             self.wake(self.terms.unwrap_or(terms));
@@ -142,7 +152,7 @@ impl Shares {
         (self.now_ms, self.terms) = (self.now_ms + span_ms, Some(terms));
         self.owed = self.owed.saturating_sub(u64::from(terms.capacity).saturating_mul(span_ms) / 1_000);
         self.ledger.take_if(|ledger| {
-            ledger.advance(self.now_ms, terms);
+            ledger.advance(self.now_ms, terms, fixes);
             ledger.calm_ms() > WAKEFUL_MS
         });
     }
@@ -222,6 +232,12 @@ impl Shares {
     pub fn room(&mut self, offer: Offer) -> u32 {
         self.may_cut();
         self.ledger.as_mut().map_or(u32::MAX, |ledger| ledger.room(&offer))
+    }
+
+    /// Whether the holder has share left for [work that no copy asked for](Self::charge_unsent).
+    pub fn has_share(&mut self, offer: Offer) -> bool {
+        self.may_cut();
+        self.ledger.as_mut().is_none_or(|ledger| ledger.has_share(&offer))
     }
 
     /// By class.

@@ -5,12 +5,13 @@
 
 use tidewater_types::Class;
 use tidewater_types::cache::prefetch;
+use tidewater_types::fixes::AdmissionFix;
 
 use crate::census::Period;
 use crate::history::MEMORY_MS;
 use crate::keys::OWNERS_STEPS;
 use crate::ledger::Ledger;
-use crate::{Amount, Figures, Terms, UNIT, price, quiet};
+use crate::{Amount, Figures, Fixes, Terms, UNIT, price, quiet};
 
 /// A holder may owe so much of the level.
 pub const ALLOWANCE_MS: u64 = 100;
@@ -62,7 +63,7 @@ pub fn idle_figures(terms: &Terms) -> [Figures; 4] {
 }
 
 impl Ledger {
-    pub fn advance(&mut self, now_ms: u64, terms: Terms) {
+    pub fn advance(&mut self, now_ms: u64, terms: Terms, fixes: Fixes) {
         let (venue, now) = (&mut self.venue, Period::at(now_ms));
         let (before_per_ms, per_ms) = (venue.terms.capacity_per_ms(), terms.capacity_per_ms());
         let served = per_ms * (now_ms - venue.now_ms).min(MEMORY_MS) as i64;
@@ -86,7 +87,7 @@ impl Ledger {
         let span_ms = (now_ms - venue.history.paid_until_ms()).min(MEMORY_MS);
         let debtors = self.debtors.iter().map(Vec::len).sum::<usize>() as i64;
         if span_ms >= LONGEST_WAIT_MS || per_ms * span_ms as i64 > debtors * UNIT / 4 {
-            self.pay(span_ms as i64);
+            self.pay(span_ms as i64, fixes);
         }
         self.venue.gives_credit = self.venue.arrears < per_ms * MOST_ARREARS_MS / 4 * 3;
         let figures = &self.venue.figures;
@@ -95,10 +96,13 @@ impl Ledger {
             let is_quiet = is_idle || row.counts.total() < quiet::most_cost(figures).into();
             (is_quiet && row.debt(figures) <= 0).then(|| if is_idle { 0 } else { quiet::note(row.seen, 0) })
         });
-        self.keys.forget(now_ms, |_, key| (now.since(key.seen) >= IDLE_PERIODS).then_some(0));
+        self.keys.forget(now_ms, |id, key| {
+            let owes = fixes.has(AdmissionFix::QuietKeyGoesAhead) && key.debt(&figures[id.class()]) > 0;
+            (now.since(key.seen) >= IDLE_PERIODS && !owes).then_some(0)
+        });
     }
 
-    fn pay(&mut self, span_ms: i64) {
+    fn pay(&mut self, span_ms: i64, fixes: Fixes) {
         let venue = &mut self.venue;
         let (per_ms, owed) = (venue.terms.capacity_per_ms(), venue.owed);
         venue.arrears = venue.arrears.clamp(-per_ms * MOST_SPARE_MS, per_ms * MOST_ARREARS_MS);
@@ -115,13 +119,13 @@ impl Ledger {
             (*floored / (per_ms * (FLOORED_MS / 100))).clamp(1, 100).max(venue.terms.budgets.0[class].into())
         });
         for class in Class::ALL {
-            self.pay_class(class, span_ms, left_by_others(percents, class, pot, owed));
+            self.pay_class(class, span_ms, left_by_others(percents, class, pot, owed), fixes);
         }
         let venue = &mut self.venue;
         venue.history.note_payment(venue.now_ms, venue.figures.map(|figures| figures.paid));
     }
 
-    fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount) {
+    fn pay_class(&mut self, class: Class, span_ms: i64, supply: Amount, fixes: Fixes) {
         let Self { venue, holders, scratch: debts, .. } = self;
         let (figures, debtors) = (&mut venue.figures[class as usize], &mut self.debtors[class as usize]);
         debts.clear();
@@ -135,6 +139,11 @@ impl Ledger {
         venue.drawn[class as usize] = (venue.drawn[class as usize].min(venue.arrears) - supply).max(0);
         let (each, allowance_ms) =
             (fill(supply - first, debts), allowance_ms(&venue.terms, venue.block_ms, class) as i64);
+        if fixes.has(AdmissionFix::ExactWeights) && debts.iter().any(|&(debt, _)| debt > each) {
+            // What does not divide among the weights is kept for the next payment.
+            let spent: Amount = debts.iter().map(|&(debt, weight)| debt.min(each) * weight).sum();
+            venue.quiet_owed[class as usize] -= supply - first - spent;
+        }
         figures.is_limiting = debts.iter().any(|&(debt, _)| debt >= figures.allowance);
         figures.budget_per_ms +=
             (supply / span_ms - figures.budget_per_ms) / BUDGET_MS * span_ms.min(BUDGET_MS);

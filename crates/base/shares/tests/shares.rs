@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use tidewater_shares::{Offer, Shares, Terms};
+use tidewater_shares::{Fixes, Offer, Shares, Terms};
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, SenderId, codec};
 
@@ -29,6 +29,7 @@ fn cancel(holder: u32) -> Offer {
         is_repeat: false,
         is_heavy: false,
         is_pull: false,
+        fixes: Fixes::ALL,
     }
 }
 
@@ -84,7 +85,7 @@ fn run(capacity: u32, flows: &[Flow]) -> Vec<Got> {
     let (mut shares, mut got) = (Shares::default(), vec![Got::default(); flows.len()]);
     let random = &mut Random::seed_from_u64(0);
     for (number, mut commit) in (0..).zip(commits) {
-        shares.advance(START_MS + number * COMMIT_MS, terms(capacity));
+        shares.advance(START_MS + number * COMMIT_MS, terms(capacity), Fixes::ALL);
         commit.shuffle(random);
         for (place, sent_ms, offer) in commit {
             match shares.judge(offer) {
@@ -153,7 +154,7 @@ fn other_classes_make_room_for_a_crowd_whose_floors_exceed_its_guarantee() {
 fn quiet_holders_have_no_rows_in_an_overload_and_still_use_capacity() {
     let (mut shares, mut quiet, mut flooded) = (Shares::default(), (10..600_000).cycle(), 0);
     for ms in (0..4_000).step_by(COMMIT_MS as usize) {
-        shares.advance(START_MS + ms, terms(500_000));
+        shares.advance(START_MS + ms, terms(500_000), Fixes::ALL);
         let mut runs = |holder| shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(holder) }).is_ok();
         assert!(quiet.by_ref().take(600).all(&mut runs));
         flooded += (0..1_000).filter(|_| runs(2) && ms >= 2_000).count();
@@ -167,7 +168,7 @@ fn quiet_holders_have_no_rows_in_an_overload_and_still_use_capacity() {
 fn arrears_of_other_classes_cut_no_quiet_holders_take() {
     let mut shares = Shares::default();
     for ms in (0..2_000).step_by(COMMIT_MS as usize) {
-        shares.advance(START_MS + ms, terms(100_000));
+        shares.advance(START_MS + ms, terms(100_000), Fixes::ALL);
         (0..400).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(2) }));
     }
     (0..15_000).for_each(|_| _ = shares.judge(Offer { stamp_ms: START_MS + 1_200, ..quote(3) }));
@@ -177,10 +178,10 @@ fn arrears_of_other_classes_cut_no_quiet_holders_take() {
 }
 
 #[test]
-fn pulls_take_nothing_from_their_holders_floor() {
+fn pulls_take_nothing_from_any_share() {
     let pulls = flow(Offer { is_pull: true, ..cancel(2) }, 20_000);
     let got = run(10_000, &[flow(cancel(2), 2_200), pulls, flow(cancel(3), 20_000)]);
-    assert_rates(&got, &[2_200, 2_800, 5_000]);
+    assert_rates(&got, &[2_200, 20_000, 7_800]);
     assert_eq!(got[0].refused, 0);
 }
 
@@ -232,6 +233,62 @@ fn a_runaway_agent_starves_neither_its_owner_nor_another_agent() {
     }
 }
 
+/// Eight holders have 250 a second each.
+#[test]
+fn a_key_within_its_part_waits_for_no_flood_of_any_size_and_its_holder_gains_nothing() {
+    let others = Vec::from_iter((3..10).map(|holder| flow(cancel(holder), 500)));
+    let agent = by_agent(cancel(2), 101);
+    for (floods, flood_cost) in [1, 2].into_iter().flat_map(|it| [1, 10, 64, 200].map(|cost| (it, cost))) {
+        for (key, cost, per_s) in [(cancel(2), 64, 1), (cancel(2), 10, 10), (agent, 1, 10), (agent, 50, 1)] {
+            let flood =
+                Flow { keys: floods, ..flow(by_agent(Offer { cost: flood_cost, ..cancel(2) }, 200), 500) };
+            let quiet = Flow { from_ms: 1_001, ..flow(Offer { cost, ..key }, per_s) };
+            let got = run(2_000, &[&[quiet, flood], &others[..]].concat());
+            let case = format!("{cost} beside {floods} of {flood_cost}: {got:?}");
+            assert_eq!(got[0].refused, 0, "{case}");
+            let beyond = 4.0 * (got[0].per_s + got[1].per_s - 250.0);
+            assert!(beyond.abs() < f64::from(50 + flood_cost.max(cost)), "{case}");
+        }
+    }
+}
+
+#[test]
+fn an_owners_bursts_ahead_of_its_agents_gain_nothing() {
+    for (share_per_s, keys) in [(40, 1), (40, 5_000), (1_000, 1), (1_000, 5_000)] {
+        let (mut shares, mut ran) = (Shares::default(), 0);
+        for ms in 0..12_000 {
+            let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
+            shares.advance(START_MS + ms, terms(5 * share_per_s), Fixes::ALL);
+            ran = if ms < 2_000 { 0 } else { ran };
+            for holder in (2..7).chain(2..7) {
+                let agent = by_agent(cancel(holder), 10_000 * holder + ms as u32 % keys);
+                ran += u32::from(shares.judge(at(agent)).is_ok() && holder == 2);
+            }
+            for _ in (0..share_per_s / 20).filter(|_| ms > 1_000 && ms % 105 == 0) {
+                assert_eq!(shares.judge(at(cancel(2))), Ok(()), "at {ms} ms");
+                ran += 1;
+            }
+        }
+        assert!(
+            ran.abs_diff(10 * share_per_s) < share_per_s / 4,
+            "{ran} at {share_per_s} a second, with {keys} keys"
+        );
+    }
+}
+
+/// Each message takes 10 s of its share, which is longer than the ledger keeps an idle key.
+#[test]
+fn an_owner_that_pauses_between_large_messages_gains_nothing() {
+    let (mut shares, mut ran) = (Shares::default(), 0);
+    for ms in (0..100_000).step_by(10) {
+        let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
+        shares.advance(START_MS + ms, terms(200), Fixes::ALL);
+        (2..12).for_each(|holder| _ = shares.judge(at(by_agent(cancel(holder), 100 + holder))));
+        ran += u32::from(ms % 4_500 == 4_000 && shares.judge(at(Offer { cost: 200, ..cancel(2) })).is_ok());
+    }
+    assert!((4..=6).contains(&ran), "{ran} ran, where half of its share pays for 5");
+}
+
 /// The agent's debt can run up while the venue still has room, far beyond the allowance that follows.
 #[test]
 fn an_owner_can_revoke_at_any_moment_after_its_agents_burst() {
@@ -239,7 +296,7 @@ fn an_owner_can_revoke_at_any_moment_after_its_agents_burst() {
     for (capacity, burst) in [(100, 4), (100, 16), (1_000, 40), (1_000, 200)] {
         let mut shares = Shares::default();
         for ms in (0..1_400).step_by(COMMIT_MS as usize) {
-            shares.advance(START_MS + ms, terms(capacity));
+            shares.advance(START_MS + ms, terms(capacity), Fixes::ALL);
             if ms == 1_000 {
                 (0..burst).for_each(|_| _ = shares.judge(by_agent(exit(2, ms), 100)));
             }
@@ -278,7 +335,7 @@ fn it_keeps_no_rows_far_from_the_capacity_and_forgets_them_after_an_overload() {
     let (mut shares, mut holders) = (Shares::default(), (0..600_000).cycle());
     let mut most_rows = |during_ms: Range<u64>, per_commit| {
         let commit = |ms| {
-            shares.advance(START_MS + ms, terms(2_000_000));
+            shares.advance(START_MS + ms, terms(2_000_000), Fixes::ALL);
             for holder in holders.by_ref().take(per_commit) {
                 _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..cancel(holder) });
             }
@@ -295,7 +352,7 @@ fn it_keeps_no_rows_far_from_the_capacity_and_forgets_them_after_an_overload() {
 /// This also drives every amount to its limits, where a sum that overflowed would stop every replica.
 #[test]
 fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
-    for seed in 0..200 {
+    for (seed, fixes) in (0..200).flat_map(|seed| [(seed, Fixes::ALL), (seed, Fixes::those(|_| false))]) {
         let random = &mut Random::seed_from_u64(seed);
         let mut pick = |values: &[u32]| *values.choose(random).unwrap();
         let (mut shares, mut twin, mut now_ms) = (Shares::default(), Shares::default(), seed % 2 * START_MS);
@@ -306,7 +363,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                 terms.capacity = pick(&[0, 1, 50, 1_000, 1_000, 2_000_000, u32::MAX]);
                 terms.stall_ms = pick(&[0, 880, u32::MAX]);
             }
-            [&mut shares, &mut twin].into_iter().for_each(|it| it.advance(now_ms, terms));
+            [&mut shares, &mut twin].into_iter().for_each(|it| it.advance(now_ms, terms, fixes));
             for _ in 0..pick(&[0, 3, 40]) {
                 let holder = pick(&[2, 2, 2, 3, 4, 5, 6]);
                 let offer = Offer {
@@ -319,6 +376,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
                     is_repeat: pick(&[0, 0, 1]) == 1,
                     is_heavy: pick(&[0, 1]) == 1,
                     is_pull: pick(&[0, 0, 0, 1]) == 1,
+                    fixes,
                     ..cancel(holder)
                 };
                 let extra = pick(&[0, 0, 0, 9, 32_767, if terms.capacity == u32::MAX { 1 << 26 } else { 0 }]);
@@ -341,7 +399,7 @@ fn one_that_is_read_back_agrees_with_the_original_whatever_it_is_given() {
 fn the_checksum_covers_every_byte() {
     let mut shares = Shares::default();
     for ms in 0..200 {
-        shares.advance(START_MS + ms, terms(100));
+        shares.advance(START_MS + ms, terms(100), Fixes::ALL);
         _ = shares.judge(Offer { stamp_ms: START_MS + ms, ..by_agent(cancel(2), 10 + ms as u32 % 2) });
     }
     let (bytes, checksum) = (codec::encode(&shares), shares.checksum());
@@ -359,7 +417,7 @@ fn a_copy_that_lay_unread_is_not_refused_for_those_that_overtook_it() {
     let mut shares = Shares::default();
     for ms in 0..3_400 {
         let at = |offer| Offer { stamp_ms: START_MS + ms, ..offer };
-        shares.advance(START_MS + ms, terms(1_000));
+        shares.advance(START_MS + ms, terms(1_000), Fixes::ALL);
         (0..10).for_each(|each| _ = shares.judge(at(quote(10 + (10 * ms as u32 + each) % 2_000))));
         if ms >= 3_200 && ms % 20 == 0 {
             _ = shares.judge(at(quote(2)));

@@ -5,6 +5,7 @@ use tidewater_types::{Class, HolderId, Micros, SenderId};
 
 use crate::Offer;
 use crate::curve::Curve;
+use crate::twins::Twins;
 
 /// The most of a peer's past that may arrive all at once and still count.
 const BUNCH_US: Micros = 50_000;
@@ -17,8 +18,24 @@ pub struct Usage {
     /// By class: what holders with no row offered in that time.
     pub quiet: [u64; 4],
     pub used: Vec<PackedUsed>,
-    /// What holders that the operator has restricted were passed.
-    pub restricted: Vec<(HolderId, u32)>,
+    /// What holders that the operator has restricted were passed. An item of no cost names the sender of the one before it.
+    /// Release 0.4.0 sends none of those, and charges nothing for them.
+    restricted: Vec<(u32, u32)>,
+}
+
+impl Usage {
+    pub fn is_empty(&self) -> bool {
+        self.quiet == [0; 4] && self.restricted.is_empty()
+    }
+
+    pub fn add_restricted(&mut self, offer: &Offer) {
+        self.restricted.extend([(offer.holder.0, offer.cost), (offer.sender.0, 0)]);
+    }
+
+    pub fn restricted(&self) -> impl Iterator<Item = (HolderId, Option<SenderId>, u32)> {
+        let copies = self.restricted.chunk_by(|_, next| next.1 == 0);
+        copies.map(|items| (HolderId(items[0].0), items.get(1).map(|it| SenderId(it.0)), items[0].1))
+    }
 }
 
 /// One sender's like copies in one class, by their list price.
@@ -30,20 +47,18 @@ pub struct Used {
     pub cost: u32,
     /// The longest that one [waited](Offer::waited_us).
     pub waited_ms: u16,
-    pub is_pull: bool,
     pub is_backlog: bool,
 }
 
 type PackedUsed = (HolderId, SenderId, u32, u16, u8);
+/// With this flag release 0.4.0 reports pulls, which are no demand.
+const PULLS: u8 = 4;
 
 impl Used {
     #[inline]
-    pub fn new(
-        &Offer { holder, sender, class, cost, is_pull, waited_us, .. }: &Offer,
-        is_backlog: bool,
-    ) -> Self {
+    pub fn new(&Offer { holder, sender, class, cost, waited_us, .. }: &Offer, is_backlog: bool) -> Self {
         let waited_ms = (waited_us / 1_000).try_into().unwrap_or(u16::MAX);
-        Self { holder, sender, class, cost, waited_ms, is_pull, is_backlog }
+        Self { holder, sender, class, cost, waited_ms, is_backlog }
     }
 
     #[inline]
@@ -52,13 +67,20 @@ impl Used {
     }
 
     pub fn pack(self) -> PackedUsed {
-        let flags = self.class as u8 | u8::from(self.is_pull) << 2 | u8::from(self.is_backlog) << 3;
+        let flags = self.class as u8 | u8::from(self.is_backlog) << 3;
         (self.holder, self.sender, self.cost, self.waited_ms, flags)
     }
 
-    pub fn unpack((holder, sender, cost, waited_ms, flags): PackedUsed) -> Self {
+    pub fn unpack((holder, sender, cost, waited_ms, flags): PackedUsed) -> Option<Self> {
         let class = Class::ALL[usize::from(flags & 3)];
-        Self { holder, sender, class, cost, waited_ms, is_pull: flags & 4 != 0, is_backlog: flags & 8 != 0 }
+        (flags & PULLS == 0).then_some(Self {
+            holder,
+            sender,
+            class,
+            cost,
+            waited_ms,
+            is_backlog: flags & 8 != 0,
+        })
     }
 }
 
@@ -87,6 +109,7 @@ pub struct Peer {
     /// How far the time that its reports cover has run ahead of ours.
     ahead_us: Micros,
     heard_us: Micros,
+    pub twins: Twins,
 }
 
 impl Peer {

@@ -63,9 +63,6 @@ impl Sending {
             [outlook.modest_per_s, outlook.floor_per_s].map(|it| it * f64::from(weight));
         let light_per_s = match self.suspect_until_us.saturating_sub(now_us) {
             _ if offer.class == Class::Exit => return false,
-            _ if offer.is_pull && outlook.is_overloaded => return true,
-            // Its holder is being throttled, and it is more work than its price.
-            _ if offer.is_pull => 0.0,
             _ if !is_limiting => modest_per_s.min(LIGHT_PER_S),
             left_us if left_us > SUSPECT_US - THROTTLED_US => return true,
             1.. => 0.0,

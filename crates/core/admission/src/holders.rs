@@ -1,6 +1,7 @@
 //! What each busy holder has lately offered in one class, and the verdict on a copy. A holder that is far below the level has
 //! no row, and counts only in a sum.
 
+use tidewater_policy::bucket::Bucket;
 use tidewater_shares::{Amount, Counts, UNIT};
 use tidewater_types::venue::Policy;
 use tidewater_types::{HolderId, Micros, REPLICAS, SenderId};
@@ -9,8 +10,9 @@ use crate::door::{self, Door};
 use crate::forecast::{LEAST_LEEWAY, Outlook};
 use crate::gossip::Used;
 use crate::heavy::Sending;
-use crate::meter::{Meter, Passed};
+use crate::meter::Meter;
 use crate::recent::Recent;
+use crate::relief::Relief;
 use crate::report::Busiest;
 use crate::window::{Pair, Periods, Weight, Windows};
 use crate::{Offer, seconds};
@@ -26,6 +28,8 @@ const BUSY_HOLDERS: f64 = 2_000.0;
 const BUSY_COST: f64 = 32.0;
 /// The engine may be unable to refuse copies that all come this late.
 const LATE_US: u32 = 60_000;
+/// A holder can save up its pulls for so long, since a maker requotes all its markets at once.
+const SAVED_PULLS_US: Micros = 1_000_000;
 
 #[derive(Default)]
 pub struct Holder {
@@ -37,12 +41,12 @@ pub struct Holder {
     is_in_crowd: Pair<bool>,
     /// For the engine's own test of the floor.
     counts: Counts,
-    /// In each window: the pulls among its demand, its longest wait at any replica, and the minted keys that it used.
-    pulls: Pair<u32>,
+    /// In each window: its longest wait at any replica, and the minted keys that it used.
     waited_ms: Pair<u32>,
     keys: Pair<u32>,
     /// What passed only because its minted key was starved.
-    relief: Passed,
+    relief: Relief,
+    pulls: Bucket,
 }
 
 impl Holder {
@@ -60,6 +64,18 @@ impl Holder {
         (leeway * level_per_s * f64::from(self.weight.units)).max(f64::MIN_POSITIVE)
     }
 
+    /// Passes a pull, or says how long it is until one may pass. Pulls use no share. Like the copies that the engine refuses, they
+    /// are little work, and each worker has as much room for them as all have for those.
+    #[inline]
+    pub fn pass_pull(&mut self, now_us: Micros, outlook: &Outlook) -> Result<(), f64> {
+        let per_s = (outlook.leeway - 1.0) / outlook.leeway * self.rate_per_s(now_us, outlook);
+        match self.pulls.ahead_us(now_us + SAVED_PULLS_US) {
+            0 => self.pulls.fill(now_us, 1, per_s.ceil() as u64),
+            wait_us => return Err(seconds(wait_us)),
+        }
+        Ok(())
+    }
+
     #[inline]
     fn is_within_floor(&self, now_us: Micros, offer: &Offer, outlook: &Outlook) -> bool {
         let per_s = self.floor_per_s(outlook);
@@ -71,7 +87,7 @@ impl Holder {
         // All of a backlog counts at its start, though it may have come at any time since. So it is tested at its end too.
         // That test does not see copies which waited for longer than it looks back.
         let most = 1.0 + per_s * seconds(1_000 * Micros::from(self.waited_ms.old) + 5 * HALF_US);
-        f64::from(self.meter.demand.old - self.pulls.old.min(self.meter.demand.old)) <= most
+        f64::from(self.meter.demand.old) <= most
             && self.counts.room(now_us.saturating_sub(self.meter.lasting_wait_us().into()) / 1_000, per_ms)
                 >= 0
     }
@@ -174,9 +190,7 @@ impl Holders {
         let epoch = windows.epoch();
         let catch_up = |holder: &mut Holder| match holder.meter.catch_up(epoch) {
             0 => {}
-            halves => [&mut holder.pulls, &mut holder.waited_ms, &mut holder.keys]
-                .into_iter()
-                .for_each(|it| it.shift(halves)),
+            halves => [&mut holder.waited_ms, &mut holder.keys].into_iter().for_each(|it| it.shift(halves)),
         };
         let holder = holders.entry(id, |holder| {
             holder.offered.shift(1);
@@ -219,19 +233,27 @@ impl Rows<'_> {
         holder.waited_ms.raise(used.waited_ms.into());
         holder.offered.add(used.cost);
         self.busiest.note(used.holder, holder.offered.young, used.cost);
-        if used.is_pull {
-            holder.pulls.add(used.demand());
-        } else {
-            let was_in = std::mem::replace(&mut holder.is_in_crowd, Pair { old: true, young: true });
-            for (crowd, was_in) in [(&mut self.crowd.old, was_in.old), (&mut self.crowd.young, was_in.young)]
-            {
-                if !was_in {
-                    crowd.weight += u64::from(holder.weight.units);
-                    crowd.sampled += u64::from(door::is_sampled(used.holder));
-                }
+        let was_in = std::mem::replace(&mut holder.is_in_crowd, Pair { old: true, young: true });
+        for (crowd, was_in) in [(&mut self.crowd.old, was_in.old), (&mut self.crowd.young, was_in.young)] {
+            if !was_in {
+                crowd.weight += u64::from(holder.weight.units);
+                crowd.sampled += u64::from(door::is_sampled(used.holder));
             }
-            holder.counts.add((now_us / 1_000).saturating_sub(used.waited_ms.into()), used.cost);
         }
+        holder.counts.add((now_us / 1_000).saturating_sub(used.waited_ms.into()), used.cost);
+    }
+
+    /// Another worker has passed so much that this one passed too.
+    #[inline]
+    pub fn note_twins(&mut self, cost: u32) {
+        self.holder.meter.twins.add(cost);
+        self.key.iter_mut().for_each(|key| key.twins.add(cost));
+    }
+
+    #[inline]
+    pub fn note_throttle(&mut self, now_us: Micros) {
+        self.holder.sending.note_throttle(now_us);
+        self.key.iter_mut().for_each(|key| key.is_flooding = true);
     }
 
     /// Counts a copy that this worker was offered, and returns it as the others would be told of it.
@@ -259,15 +281,15 @@ impl Rows<'_> {
         let keys_per_s =
             rate_per_s * if is_owner { RESERVED_PART } else { 1.0 / f64::from(holder.keys.old.max(1)) };
         let wait_s = holder.meter.wait_s(now_us, rate_per_s, window_s);
-        if wait_s > 0.0 && (offer.is_pull || !holder.is_within_floor(now_us, offer, outlook)) {
+        if wait_s > 0.0 && !holder.is_within_floor(now_us, offer, outlook) {
             // A key that has had less than its part passes, and the holder's busier keys make up for it.
-            let relief_per_s = RESERVED_PART * rate_per_s;
-            if self.key.as_mut().is_none_or(|key| key.wait_s(now_us, keys_per_s, window_s) > 0.0)
-                || !is_owner && holder.relief.wait_s(now_us, relief_per_s) > 0.0
+            let key = self.key.as_mut().ok_or(wait_s)?;
+            if key.wait_s(now_us, keys_per_s, window_s) > 0.0
+                || !is_owner
+                    && !holder.relief.take(now_us, RESERVED_PART * rate_per_s, offer.cost, !key.is_flooding)
             {
                 return Err(wait_s);
             }
-            holder.relief.add(now_us, relief_per_s, if is_owner { 0 } else { offer.cost });
         }
         let cost = if holder.meter.keeps_to(rate_per_s, window_s) { demand } else { offer.cost };
         holder.meter.pass(now_us, rate_per_s, cost);

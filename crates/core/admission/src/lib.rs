@@ -21,12 +21,14 @@ mod meter;
 mod offer;
 mod peers;
 mod recent;
+mod relief;
 mod report;
 mod restrictions;
 mod shedder;
 mod tally;
 mod throttled;
 mod transit;
+mod twins;
 mod window;
 
 use std::collections::BTreeMap;
@@ -48,11 +50,14 @@ use restrictions::Restrictions;
 pub use shedder::Shedder;
 use throttled::Throttled;
 pub use transit::Transit;
+pub use twins::Twin;
 
 /// A smaller share gets no ration.
 const LEAST_RATIONED_PER_S: f64 = 300.0;
 /// A class counts as limited for this long after a throttle, so that it outlasts the gap between pulses.
 const LIMITED_US: Micros = 300_000;
+/// What a large message that was then refused took of a rate is given back, but for this time's worth.
+const LEAST_RETRY_US: Micros = 100_000;
 
 /// How a passed message's holder is sending. A heavy one's messages may wait behind the light ones'.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -145,16 +150,17 @@ impl Admission {
     pub fn admit(&mut self, now_us: Micros, offer: Offer) -> Result<Admitted, Throttle> {
         self.wake(now_us);
         // What a restriction refuses is no demand, since no level would admit it.
-        let verdict = self
-            .restrictions
-            .check(now_us, offer.holder, offer.class)
-            .and_then(|()| self.judge(now_us, &offer));
-        if verdict.is_ok() && self.restrictions.charge(now_us, offer.holder, offer.class, offer.cost) {
-            self.outgoing.usage.restricted.push((offer.holder, offer.cost));
-        }
+        let verdict = self.restrictions.check(now_us, &offer).and_then(|is_restricted| {
+            let admitted = self.judge(now_us, &offer)?;
+            if is_restricted {
+                self.restrictions.charge(now_us, offer.holder, Some(offer.sender), offer.cost);
+                self.outgoing.usage.add_restricted(&offer);
+            }
+            Ok(admitted)
+        });
         // The operator's views add up all workers, so only the first that a copy was given to shows it.
         match verdict {
-            _ if offer.is_repeat => {}
+            _ if offer.is_repeat || offer.is_pull => {}
             Ok(_) => self.admitted_total[offer.class as usize].pass(offer.cost),
             Err(_) => self.show_throttled(now_us, offer.holder, offer.class, offer.cost),
         }
@@ -168,15 +174,19 @@ impl Admission {
             self.outgoing.usage.quiet[class] += u64::from(offer.cost);
             return Ok(Admitted::Light);
         }
+        if tidewater_shares::is_exempt(offer.sender, offer.class) {
+            return Ok(Admitted::Light);
+        }
         let outlook = &forecast.classes[class];
         let mut rows = self.holders[class].rows(offer.holder, offer.sender, &forecast.policy);
-        let demand = if offer.is_repeat { 0 } else { self.outgoing.count(now_us, &mut rows, offer) };
-        if outlook.is_overloaded
-            && let Err(wait_s) = rows.thin(now_us, offer, demand, outlook)
-        {
-            if !offer.is_pull {
-                rows.holder.sending.note_throttle(now_us);
-            }
+        let verdict = if offer.is_pull {
+            rows.holder.pass_pull(now_us, outlook)
+        } else {
+            let demand = if offer.is_repeat { 0 } else { self.outgoing.count(now_us, &mut rows, offer) };
+            if outlook.is_overloaded { rows.thin(now_us, offer, demand, outlook) } else { Ok(()) }
+        };
+        if let Err(wait_s) = verdict {
+            rows.note_throttle(now_us);
             let ration_per_s = ration_per_s(now_us, &rows, outlook);
             let weight = rows.holder.weight.units;
             let rate_per_s = (self.level_per_s(now_us, offer.class) * f64::from(weight)).max(1.0) as u32;
@@ -186,8 +196,14 @@ impl Admission {
                 ration_per_s,
             });
         }
-        let is_heavy =
-            rows.holder.sending.is_heavy(now_us, offer, rows.holder.weight.units, forecast, self.is_limiting);
+        let is_heavy = offer.is_pull
+            || rows.holder.sending.is_heavy(
+                now_us,
+                offer,
+                rows.holder.weight.units,
+                forecast,
+                self.is_limiting,
+            );
         Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
     }
 
@@ -199,7 +215,7 @@ impl Admission {
         let offer =
             Offer { waited_us: rows.holder.meter.last_wait_us, ..Offer::new(holder, sender, class, copies) };
         self.outgoing.count(now_us, &mut rows, &offer);
-        rows.holder.sending.note_throttle(now_us);
+        rows.note_throttle(now_us);
         let per_s = ration_per_s(now_us, &rows, &self.forecast.classes[class as usize]);
         self.show_throttled(now_us, holder, class, copies);
         Ration { sender, class, share_per_s: (self.share_per_s(now_us, holder, class) as u32).max(1), per_s }
@@ -213,7 +229,11 @@ impl Admission {
         // Large messages pass seldom, and one that came just too early must not cost its holder a whole turn.
         if cost > 1 {
             let per_s = row.rate_per_s(now_us, &self.forecast.classes[class as usize]) * row.meter.part();
-            row.meter.passed.open_within(now_us, per_s, f64::from(retry_after_ms.max(100)) / 1e3);
+            row.meter.passed.open_within(
+                now_us,
+                per_s,
+                seconds(LEAST_RETRY_US.max(1_000 * Micros::from(retry_after_ms))),
+            );
         }
         self.refusing[class as usize] =
             (now_us + LIMITED_US, f64::from(rate_per_s) / f64::from(row.weight.units));

@@ -9,7 +9,7 @@ use crate::seconds;
 use crate::window::Pair;
 
 /// How far ahead of its rate a flood may be passed. The engine allows 100 ms.
-const LEAD_S: f64 = 0.1;
+pub const LEAD_S: f64 = 0.1;
 /// How long a flood takes to be followed from one replica to another.
 const PART_US: f32 = 40_000.0;
 /// A copy that has waited this much less than one before it is part of a backlog.
@@ -63,6 +63,11 @@ pub struct Meter {
     /// How long the last had in each of the two half windows before this one.
     earlier_waits_us: Pair<u32>,
     pub passed: Passed,
+    /// What this worker passed, and the twins of that which others passed.
+    passed_here: Pair<u32>,
+    pub twins: Pair<u32>,
+    /// A copy has been refused since the last that passed.
+    pub is_flooding: bool,
 }
 
 impl Meter {
@@ -72,6 +77,8 @@ impl Meter {
         let halves = epoch.wrapping_sub(std::mem::replace(&mut self.epoch, epoch));
         if halves > 0 {
             self.demand.shift(halves);
+            self.passed_here.shift(halves);
+            self.twins.shift(halves);
             self.waited_us.shift(halves);
             self.earlier_waits_us.shift(halves);
             self.earlier_waits_us.young = if halves == 1 { self.last_wait_us } else { 0 };
@@ -107,10 +114,11 @@ impl Meter {
         f64::from(self.demand.old) <= rate_per_s * window_s
     }
 
-    /// The part of its copies that come to this worker.
+    /// This worker's part of the rate: that of the copies which come here, and the parts of the workers that pass the same keys.
     #[inline]
     pub fn part(&self) -> f64 {
-        f64::from((self.lately[1].max(1.0) / self.lately[0]).min(1.0))
+        let workers = 1.0 + self.twins.old as f32 / self.passed_here.old.max(1) as f32;
+        f64::from((workers * self.lately[1].max(1.0) / self.lately[0]).min(1.0))
     }
 
     /// How long it will be until a copy passes.
@@ -126,5 +134,7 @@ impl Meter {
     #[inline]
     pub fn pass(&mut self, now_us: Micros, rate_per_s: f64, cost: u32) {
         self.passed.add(now_us, rate_per_s * self.part(), cost);
+        self.passed_here.add(cost);
+        self.is_flooding = false;
     }
 }

@@ -9,8 +9,7 @@ pub struct Offer {
     pub class: Class,
     /// Its list price.
     pub cost: u32,
-    /// It is what the venue has left of a throttled mass quote. Its holder did not send it as a cancel, so it may
-    /// have a share of that class, but takes nothing from the floor of those who did.
+    /// It is what the venue has left of a throttled mass quote. It keeps that one's class here, and is no further demand.
     pub is_pull: bool,
     /// How long the venue may have kept it waiting. Copies that come together after that were not sent so.
     pub waited_us: u32,
@@ -26,9 +25,8 @@ impl Offer {
 
     #[inline]
     pub fn of(holder: HolderId, entry: &Entry, class: Class) -> Self {
-        Self {
-            is_pull: entry.action.is_pull(),
-            ..Self::new(holder, entry.sender, class, entry.action.cost())
-        }
+        let is_pull = entry.action.is_pull();
+        let class = if is_pull { Class::Make } else { class };
+        Self { is_pull, ..Self::new(holder, entry.sender, class, entry.action.cost()) }
     }
 }

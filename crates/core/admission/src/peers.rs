@@ -9,7 +9,7 @@ use crate::forecast::Outlook;
 use crate::gossip::{Demand, Usage, Used};
 use crate::holders::{Rows, Source};
 use crate::tally::Tally;
-use crate::{Admission, Offer, seconds};
+use crate::{Admission, Offer, Twin, seconds};
 
 /// The least time between two steps of the forecast. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
@@ -47,18 +47,22 @@ impl Outgoing {
 }
 
 impl Admission {
-    /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
+    /// What to tell the same shard on the other replicas, if anything. Call it once a pace, when all that has passed has been
+    /// sent in batches.
     pub fn take_usage(&mut self, now_us: Micros) -> Option<Bytes> {
         let Outgoing { usage, tally, reported_us, .. } = &mut self.outgoing;
         let span_us = now_us.saturating_sub(*reported_us);
-        if span_us < USAGE_US
-            || usage.quiet == [0; 4] && usage.restricted.is_empty() && tally.entries.is_empty()
-        {
+        if span_us < USAGE_US || usage.is_empty() && tally.entries.is_empty() {
             return None;
         }
         *reported_us = now_us;
-        let used = tally.entries.drain(..).map(Used::pack).collect();
-        Some(codec::encode(&Usage { span_us, used, ..mem::take(usage) }).into())
+        (usage.span_us, usage.used) = (span_us, tally.entries.drain(..).map(Used::pack).collect());
+        Some(codec::encode(&mem::take(usage)).into())
+    }
+
+    /// Takes a copy off the next report `from` a replica, whose batch has shown it.
+    pub fn note_twin(&mut self, from: ReplicaId, twin: Twin) {
+        self.peers.get_mut(from.index()).into_iter().for_each(|peer| peer.twins.add(twin));
     }
 
     /// Takes in another replica's [`take_usage`](Self::take_usage). Bytes that don't decode are ignored.
@@ -69,19 +73,28 @@ impl Admission {
         else {
             return;
         };
+        let mut twins = mem::take(&mut peer.twins);
         if !peer.is_timely(now_us, usage.span_us.min(longest_us)) {
             return;
         }
-        for (holder, cost) in usage.restricted {
-            self.restrictions.charge(now_us, holder, Class::Make, cost);
+        let mut restricted_twins = None;
+        for (holder, sender, mut cost) in usage.restricted() {
+            let twins = restricted_twins.get_or_insert_with(|| twins.clone());
+            for class in [Class::Make, Class::Take] {
+                cost -= sender.map_or(0, |sender| twins.take(sender, class, cost).cost);
+            }
+            self.restrictions.charge(now_us, holder, sender, cost);
         }
-        self.holders
-            .iter_mut()
-            .zip(usage.quiet)
-            .for_each(|(holders, quiet)| holders.windows.count_quiet(quiet));
-        for used in usage.used.into_iter().map(Used::unpack) {
-            let holders = &mut self.holders[used.class as usize];
-            holders.rows(used.holder, used.sender, &self.forecast.policy).count(now_us, &used, Source::Peer);
+        for mut used in usage.used.into_iter().filter_map(Used::unpack) {
+            let overlap = twins.take(used.sender, used.class, used.cost);
+            used.cost -= overlap.cost;
+            let mut rows =
+                self.holders[used.class as usize].rows(used.holder, used.sender, &self.forecast.policy);
+            rows.count(now_us, &used, Source::Peer);
+            rows.note_twins(overlap.own);
+        }
+        for (class, holders) in self.holders.iter_mut().enumerate() {
+            holders.windows.count_quiet(usage.quiet[class].saturating_sub(twins.left[class]));
         }
     }
 

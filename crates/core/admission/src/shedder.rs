@@ -9,7 +9,7 @@ use tidewater_policy::bucket::Bucket;
 use tidewater_types::peer::{Ration, Shed, Throttle};
 use tidewater_types::{Class, Key, Micros, SenderId};
 
-use crate::Offer;
+use crate::{LEAST_RETRY_US, Offer};
 
 /// Beyond this many senders and classes, further floods are refused by their workers.
 const MAX_RATIONS: usize = 4096;
@@ -53,8 +53,15 @@ pub struct Shedder {
 }
 
 impl Shedder {
-    /// Takes in a worker's throttle. A ration refuses nothing within the share, so it holds however late it comes.
+    /// Takes in a worker's or the engine's throttle. A ration refuses nothing within the share, so it holds however late it comes.
     pub fn throttled(&mut self, now_us: Micros, cause: Offer, key: Key, terms: Throttle) {
+        // Large messages pass seldom, and one that came just too early must not cost its sender a whole turn.
+        if cause.cost > 1
+            && let Some(ration) = self.rations.get_mut(&(cause.sender, cause.class))
+        {
+            let wait_us = (1_000 * Micros::from(terms.retry_after_ms)).max(LEAST_RETRY_US);
+            ration.passed.forgive_after(now_us + SAVED_US + wait_us);
+        }
         if terms.ration_per_s > 0 && !cause.is_pull && self.rations.len() < MAX_RATIONS {
             // The throttle shows that it has nothing saved.
             let mut passed = Bucket::default();
@@ -81,7 +88,7 @@ impl Shedder {
     }
 
     /// Refuses a copy beyond its sender's ration. Keys rise, so one that does not may be a retry of one that ran, here or
-    /// elsewhere. That uses no share, and goes to the worker. So does a pull, which must leave the ration to cancels.
+    /// elsewhere. That uses no share, and goes to the worker. So does a pull.
     #[inline]
     pub fn judge(&mut self, now_us: Micros, offer: Offer, key: Key) -> Result<(), Throttle> {
         let ration = self.rations.get_mut(&(offer.sender, offer.class));

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
-use hashbrown::HashTable;
+use hashbrown::hash_table::{Entry, HashTable};
 use tidewater_types::batch::Routed;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Key, SenderId, UnixMillis};
@@ -15,8 +15,6 @@ use tidewater_types::{Key, SenderId, UnixMillis};
 /// Keys are grouped by creation time, so the table in use stays in the cache and old ones go whole.
 const BUCKET_MS: u64 = 4;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
-/// The most that one look-up has to index, however many keys claim the same moment.
-const MAX_UNINDEXED: usize = 8_192;
 /// The low bits of a print, which come from the content but for its marks. The others name the sender and the key.
 const CONTENT_BITS: u32 = 24;
 /// The marks: see [`Removed`].
@@ -39,23 +37,8 @@ fn name(print: u64) -> u64 {
     print >> CONTENT_BITS ^ print >> CONTENT_BITS << CONTENT_BITS
 }
 
-/// Most entries come from other replicas, after the last fresh key of their moment has been looked up.
-/// So they are only listed, and indexed if a retry comes. A key has one print, that of its first content.
-#[derive(Default)]
-struct Bucket {
-    indexed: HashTable<u64>,
-    listed: Vec<u64>,
-}
-
-impl Bucket {
-    fn index(&mut self) {
-        self.indexed.reserve(self.listed.len(), |&held| name(held));
-        for print in self.listed.drain(..) {
-            let is_same_key = |&held: &u64| name(held) == name(print);
-            self.indexed.entry(name(print), is_same_key, |&held| name(held)).or_insert(print);
-        }
-    }
-}
+/// A key has one print, that of its first content.
+type Bucket = HashTable<u64>;
 
 pub struct DuplicateFilter {
     /// Unknown to clients, who could otherwise make every entry fall in one place of a table.
@@ -91,18 +74,19 @@ impl DuplicateFilter {
 
     pub fn turns_away(&mut self, key: Key, print: u64) -> bool {
         self.bucket(key).is_some_and(|bucket| {
-            bucket.index();
-            let held = bucket.indexed.find_mut(name(print), |&held| held & !MARKS == print);
+            let held = bucket.find_mut(name(print), |&held| held & !MARKS == print);
             held.map(|held| *held |= TURNED_AWAY).is_some()
         })
     }
 
+    /// If a batch holds that entry already, says whether this worker was the first to take it.
     #[inline]
-    pub fn insert(&mut self, key: Key, print: u64, is_own: bool) {
-        if let Some(bucket) = self.bucket(key) {
-            bucket.listed.push(print | if is_own { OWN } else { 0 });
-            if bucket.listed.len() == MAX_UNINDEXED {
-                bucket.index();
+    pub fn insert(&mut self, key: Key, print: u64, is_own: bool) -> Option<bool> {
+        match self.bucket(key)?.entry(name(print), |&held| name(held) == name(print), |&held| name(held)) {
+            Entry::Occupied(held) => (held.get() & !MARKS == print).then_some(held.get() & OWN != 0),
+            Entry::Vacant(place) => {
+                place.insert(print | if is_own { OWN } else { 0 });
+                None
             }
         }
     }
@@ -110,16 +94,14 @@ impl DuplicateFilter {
     pub fn remove(&mut self, sender: SenderId, key: Key) -> Removed {
         let wanted = name(self.print_of_key(sender, key));
         let Some(bucket) = self.bucket(key) else { return Removed::default() };
-        bucket.index();
-        let held =
-            bucket.indexed.find_entry(wanted, |&held| name(held) == wanted).map_or(0, |it| it.remove().0);
+        let held = bucket.find_entry(wanted, |&held| name(held) == wanted).map_or(0, |it| it.remove().0);
         Removed { is_own: held & OWN != 0, has_turned_away: held & TURNED_AWAY != 0 }
     }
 
     #[inline]
     fn bucket(&mut self, key: Key) -> Option<&mut Bucket> {
         let place = (key.created() / BUCKET_MS).wrapping_sub(self.first) as usize;
-        if self.buckets.get(place)?.listed.capacity() == 0 {
+        if self.buckets.get(place)?.capacity() == 0 {
             self.open(place);
         }
         self.buckets.get_mut(place)
@@ -128,8 +110,6 @@ impl DuplicateFilter {
     /// A table that had to grow would cost twice as much, so it begins at the size of the one before.
     #[cold]
     fn open(&mut self, place: usize) {
-        let room = self.buckets[place.saturating_sub(1)].indexed.len();
-        self.buckets[place] =
-            Bucket { indexed: HashTable::with_capacity(room), listed: Vec::with_capacity(1) };
+        self.buckets[place] = Bucket::with_capacity(self.buckets[place.saturating_sub(1)].len().max(1));
     }
 }

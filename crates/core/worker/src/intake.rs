@@ -1,6 +1,6 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
-use tidewater_admission::{Admission, Admitted, Offer};
+use tidewater_admission::{Admission, Admitted, Offer, Twin};
 use tidewater_policy::bucket::Bucket;
 use tidewater_policy::planted::Bug;
 use tidewater_types::attempt::Attempt;
@@ -97,7 +97,7 @@ impl Intake {
                     if copy.insist
                         && kind == LaneKind::Cancels
                         && !self.filter.turns_away(entry.key, print) => {}
-                Err(throttle) => return Err(Decline::Throttled(class, throttle)),
+                Err(throttle) => return Err(Decline::Throttled(offer.class, throttle)),
             }
         }
         self.filter.insert(entry.key, print, !copy.is_repeat);
@@ -109,7 +109,14 @@ impl Intake {
     pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
         for (key, entry) in entries(batch) {
             let print = self.filter.print(key, entry);
-            self.filter.insert(key, print, false);
+            if let Some(is_own) = self.filter.insert(key, print, false)
+                && let Ok(Routed { attempt, entry, .. }) = borsh::from_slice(entry)
+                && let Some(class) = entry.action.class()
+                && !(entry.action.is_pull() || attempt.is_some_and(|it| it.is_repeat))
+            {
+                let twin = Twin { sender: entry.sender, class, cost: entry.action.cost(), is_own };
+                self.admission.note_twin(batch.lane.replica, twin);
+            }
             self.delayed_retries.observe(now_us, print);
         }
     }

@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_admission::{Admission, Admitted, Offer, Shedder};
+use tidewater_admission::{Admission, Admitted, Offer, Shedder, Twin};
 use tidewater_types::peer::{Ration, Refused, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
@@ -30,6 +30,7 @@ pub type Worker = (ReplicaId, Shard);
 
 enum Note {
     Usage(ReplicaId, Bytes),
+    Twin(ReplicaId, Twin),
     Demand(Shard, Bytes),
     /// With whether the worker passed that copy itself.
     Refused(Refused, bool),
@@ -183,6 +184,10 @@ impl Cluster {
     fn judge(&mut self, (author, shard): Worker, entry: tidewater_shares::Offer) -> bool {
         self.ordered += 1;
         let Err(refused) = self.engine.judge(entry) else { return true };
+        let Refused { holder, sender, class, cost, key, rate_per_s, retry_after_ms, .. } = refused;
+        let throttle = Throttle { rate_per_s, retry_after_ms, ration_per_s: 0 };
+        let answer = Answer::Throttle(Offer::new(holder, sender, class, cost), key, throttle);
+        self.throttles.push_back((self.now_ms + self.throttle_age_us / 1_000, (author, shard), answer));
         let notes =
             ReplicaId::all().map(|replica| ((replica, shard), Note::Refused(refused, replica == author)));
         self.notes.entry(self.now_ms + 1).or_default().extend(notes);
@@ -207,6 +212,7 @@ impl Cluster {
             let worker = self.workers.get_mut(&to).unwrap();
             match note {
                 Note::Usage(from, bytes) => worker.apply_usage(now_us, from, &bytes),
+                Note::Twin(from, twin) => worker.note_twin(from, twin),
                 Note::Refused(refused, is_own) => worker.note_refused(now_us, &refused, is_own),
                 Note::Demand(from, bytes) => worker.apply_demand(now_us, from, &bytes),
             }
@@ -246,6 +252,31 @@ impl Cluster {
     /// Whether a copy runs. Unlike those of the streams, it is committed at once.
     pub fn admit(&mut self, to: Worker, offer: Offer) -> bool {
         self.pass(to, offer).is_some_and(|lane| self.judge(to, self.engine.entry(self.now_ms, offer, lane)))
+    }
+
+    /// Sends one key to several workers at once. Says how many passed it, and whether it ran.
+    pub fn admit_at_each(&mut self, workers: &[Worker], offer: Offer) -> (usize, bool) {
+        let passed = Vec::from_iter(workers.iter().filter_map(|&to| Some((to, self.pass(to, offer)?))));
+        for reader in ReplicaId::all() {
+            let way_ms =
+                |from| if from == reader { 0 } else { 1 + self.layout.round_trip_us(from, reader) / 2_000 };
+            let mut batches = Vec::from_iter(passed.iter().map(|&(author, _)| (way_ms(author.0), author)));
+            batches.sort();
+            for &(way_ms, (from, shard)) in batches.iter().skip(1) {
+                let twin = Twin {
+                    sender: offer.sender,
+                    class: offer.class,
+                    cost: offer.cost,
+                    is_own: batches[0].0 == 0,
+                };
+                self.notes
+                    .entry(self.now_ms + way_ms)
+                    .or_default()
+                    .push(((reader, shard), Note::Twin(from, twin)));
+            }
+        }
+        let first = passed.first().map(|&(to, lane)| (to, self.engine.entry(self.now_ms, offer, lane)));
+        (passed.len(), first.is_some_and(|(to, entry)| self.judge(to, entry)))
     }
 
     /// What a take that needs `extra` steps costs. It runs at once.

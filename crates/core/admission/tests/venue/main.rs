@@ -16,5 +16,7 @@ mod operator;
 mod others_share;
 mod random;
 mod record;
+mod restricted_keys;
 mod standard;
+mod twins;
 mod uneven_delay;

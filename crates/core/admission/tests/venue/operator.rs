@@ -75,6 +75,16 @@ fn a_restricted_holder_is_held_to_its_rate_at_all_replicas_together_and_can_stil
 }
 
 #[test]
+fn the_operators_cancels_and_exits_are_never_throttled() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(2..22, 8_000.0, [1.0, 1.0, 0.0, 0.0])]);
+    cluster.run_until(2_000);
+    for class in [Class::Exit, Class::Cancel] {
+        let offer = Offer::new(HolderId(SenderId::OPERATOR.0), SenderId::OPERATOR, class, 1);
+        assert!((0..500).all(|_| cluster.admit((ReplicaId(0), Shard(0)), offer)), "{class:?}");
+    }
+}
+
+#[test]
 fn a_copy_that_two_workers_refuse_is_shown_once() {
     let mut cluster = Cluster::new(CONTINENTAL, 1_000, &[]);
     let (holder, mut shown) = (HolderId(2), (0.0, 0.0));

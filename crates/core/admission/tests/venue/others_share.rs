@@ -1,8 +1,9 @@
 //! Ways in which one holder's traffic, its weight or the venue's own delay could take from another's share.
 
 use tidewater_admission::Offer;
+use tidewater_types::orders::Ladder;
 use tidewater_types::venue::Policy;
-use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+use tidewater_types::{AccountId, Action, Class, Entry, HolderId, Key, MarketId, ReplicaId, SenderId, Shard};
 
 use crate::cluster::{CONTINENTAL, Cluster, TOPOLOGIES, Worker};
 use crate::load::*;
@@ -13,6 +14,71 @@ fn cancel(holder: u32, cost: u32) -> Offer {
     Offer::new(HolderId(holder), SenderId(holder), Class::Cancel, cost)
 }
 
+fn pull(holder: u32) -> Offer {
+    let ladder =
+        Ladder { account: AccountId(0), market: MarketId(0), bids: vec![], asks: vec![], cancels_only: true };
+    let entry = Entry { sender: SenderId(holder), key: Key::default(), action: Action::Quote(ladder.into()) };
+    Offer::of(HolderId(holder), &entry, Class::Cancel)
+}
+
+#[test]
+fn a_flood_of_mass_quotes_leaves_cancels_their_budget_and_wastes_no_capacity() {
+    for (cost, cancels_per_s) in [(1, 1_200.0), (2, 1_200.0), (2, 3_000.0), (20, 100.0)] {
+        let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new([20], cancels_per_s, CANCELS)]);
+        let (mut quoted, mut pulled) = (0, 0);
+        for ms in (0..8_000).step_by(3) {
+            cluster.run_until(ms);
+            (quoted, pulled) = if ms < 3_000 { (0, 0) } else { (quoted, pulled) };
+            for maker in (30..50).step_by(2) {
+                match cluster.admit(HOME, Offer { class: Class::Make, ..cancel(maker, cost) }) {
+                    true => quoted += cost,
+                    false => pulled += u32::from(cluster.admit(HOME, pull(maker))),
+                }
+            }
+        }
+        let cancelled_per_s = cluster.record.admitted_per_s(20..21, Class::Cancel, 3_000..8_000);
+        assert!(
+            cancelled_per_s > 0.9 * f64::min(cancels_per_s, 1_286.0),
+            "{cancelled_per_s} cancels a second"
+        );
+        let in_all_per_s = cancelled_per_s + f64::from(quoted) / 5.0;
+        assert!((1_900.0..2_100.0).contains(&in_all_per_s), "{in_all_per_s} a second, at a cost of {cost}");
+        assert!((1_000..5_000).contains(&pulled), "{pulled} pulls in 5 s");
+    }
+}
+
+#[test]
+fn an_agents_large_messages_shut_out_no_other_key() {
+    for (flood_cost, sender, cost, every_ms) in
+        [(64, 20, 64, 1_100), (200, 20, 200, 2_100), (200, MINTED + 1, 1, 100), (200, MINTED + 1, 30, 700)]
+    {
+        let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(2..9, 3_500.0, CANCELS)]);
+        let mut spent = 0;
+        for ms in (0..20_000).step_by(20) {
+            cluster.run_until(ms);
+            let flood = Offer { sender: SenderId(MINTED), ..cancel(20, flood_cost) };
+            spent += flood_cost * u32::from(cluster.admit(HOME, flood) && ms >= 4_000);
+            if ms >= 4_000 && ms % every_ms == 0 {
+                let quiet = Offer { sender: SenderId(sender), ..cancel(20, cost) };
+                assert!(cluster.admit(HOME, quiet), "{sender}'s {cost} was throttled at {ms} ms");
+                spent += cost;
+            }
+        }
+        assert!((3_600..4_400).contains(&spent), "the holder got {spent}, where its share is 4,000");
+    }
+}
+
+#[test]
+fn a_sender_of_large_messages_gets_its_whole_share() {
+    let mut cluster = Cluster::new(CONTINENTAL, 3_000, &[Load::new(2..13, 6_600.0, CANCELS)]);
+    let mut spent = 0;
+    for ms in (0..23_000).step_by(100) {
+        cluster.run_until(ms);
+        spent += 200 * u32::from(cluster.admit(HOME, cancel(20, 200)) && ms >= 3_000);
+    }
+    assert!((4_600..=5_400).contains(&spent), "it got {spent}, where its share is 5,000");
+}
+
 #[test]
 fn pulls_of_throttled_quotes_take_nothing_from_the_floor_of_cancels() {
     // The two that cancel have a floor of 450 each, and the second is one of the makers.
@@ -21,7 +87,7 @@ fn pulls_of_throttled_quotes_take_nothing_from_the_floor_of_cancels() {
     for ms in 1_000..5_000 {
         cluster.run_until(ms);
         for maker in (30..40).step_by(2) {
-            pulled += u32::from(cluster.admit(HOME, Offer { is_pull: true, ..cancel(maker, 1) }));
+            pulled += u32::from(cluster.admit(HOME, pull(maker)));
         }
         for holder in [20, 30].into_iter().filter(|_| ms % 5 < 2) {
             assert!(cluster.admit(HOME, cancel(holder, 1)), "holder {holder} was throttled at {ms} ms");

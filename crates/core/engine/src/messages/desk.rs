@@ -11,6 +11,7 @@ use tidewater_types::{Class, Fate, GatewayId, Height, Key, Rejection, SenderId};
 use super::SealQueues;
 use crate::Engine;
 use crate::access::Access;
+use crate::block::Switches;
 use crate::block::name_of;
 use crate::books::{Priority, Ticks};
 use crate::clock::Clock;
@@ -24,6 +25,7 @@ pub struct Desk<'a> {
     pub clock: &'a Clock,
     /// Of the open block.
     pub height: Height,
+    pub switches: Switches,
     pub policy: &'a Policy,
     pub shares: &'a mut FairShares,
     pub keys: &'a mut Keys,
@@ -39,7 +41,19 @@ impl Engine {
     pub(crate) fn desk(&mut self) -> Desk<'_> {
         let Self { clock, block, policy, shares, keys, access, fences, books, queues, refusals, .. } = self;
         let (height, policy, ticks) = (block.height(), policy.get(), books.ticks());
-        Desk { clock, height, policy, shares, keys, access, fences, ticks, queues, refusals }
+        Desk {
+            clock,
+            height,
+            switches: block.switches(),
+            policy,
+            shares,
+            keys,
+            access,
+            fences,
+            ticks,
+            queues,
+            refusals,
+        }
     }
 }
 

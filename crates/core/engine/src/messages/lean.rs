@@ -155,6 +155,7 @@ impl Engine {
     ) -> usize {
         let Self { clock, block, policy, shares, keys, access, fences, queues, refusals, .. } = self;
         let (crew, height, mut unwritten, mut decided) = (&self.lean.crew, block.height(), entries, 0);
+        let switches = block.switches();
         let mut scribe = move |piece: &Piece| piece.write(&mut unwritten, block, notify);
         self.books.write_behind(
             (&mut self.accounts, &self.markets),
@@ -163,6 +164,7 @@ impl Engine {
                 let desk = Desk {
                     clock,
                     height,
+                    switches,
                     policy: policy.get(),
                     shares,
                     keys,

@@ -25,7 +25,7 @@ impl Engine {
         self.refusals.clear();
         let step_ms = time.saturating_sub(self.clock.now());
         self.clock.advance(time);
-        self.shares.advance(self.clock.now(), self.policy.get());
+        self.shares.advance(self.clock.now(), self.policy.get(), self.block.switches());
         self.books.follow_rules(&self.block);
         self.books.advance(self.clock.now());
         self.access.advance(self.clock.now());

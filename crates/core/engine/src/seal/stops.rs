@@ -60,7 +60,7 @@ impl Engine {
         tally.steps += STEPS_PER_STOP;
         let entry = (!order.reduce_only).then_some(Entry { sender, key, action: Action::Place(order) });
         let offer = entry.and_then(|entry| self.offer(&entry, Stamp::at(self.clock.now())));
-        let has_share = offer.is_none_or(|offer| self.shares.ledger.room(offer) > 0);
+        let has_share = offer.is_none_or(|offer| self.shares.ledger.has_share(offer));
         let before = self.block.meter.steps_total();
         (self.block.meter.steps, self.block.meter.room) = (0, u32::MAX);
         tally.has_traded |= self.trading().fire_stop(name, has_share);

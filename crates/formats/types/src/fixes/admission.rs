@@ -2,4 +2,16 @@
 
 fixes! {
     AdmissionFix:
+    /// Large weights neither round a floor up nor a payment down.
+    ExactWeights,
+    /// What runs while a large message is being paid off is owed too.
+    LargeDebtGrows,
+    /// The operator's cancels and exits are never refused.
+    OperatorIsExempt,
+    /// The pull of a throttled mass quote uses no share.
+    PullIsFree,
+    /// A key that keeps to its part waits for no other key's large message.
+    QuietKeyGoesAhead,
+    /// A stop that is not reduce-only fires by its holder's debt, and has no floor.
+    StopWaitsForShare,
 }

@@ -12,7 +12,7 @@ macro_rules! fixes {
         }
 
         impl $area {
-            pub(super) const ALL: &[Self] = &[$(Self::$name),*];
+            pub const ALL: &[Self] = &[$(Self::$name),*];
         }
     };
 }

@@ -1,1 +1,2 @@
-
+mod stop_waits_for_share;
+mod verdicts;
