@@ -11,6 +11,7 @@
 | Clients that kept a gateway a little behind kept every newcomer out | [door-kept-shut](door-kept-shut.md) |
 | A holder of few but very costly messages gets far more than its share, and no venue can prevent it | [few-costly-messages](few-costly-messages.md) |
 | A holder got its floor on top of its share | [floor-behind-a-large-message](floor-behind-a-large-message.md) |
+| Four breaches of the shares are still open | [four-open-breaches](four-open-breaches.md) |
 | A worker whose executor was frozen did not learn of new weights and `restrict` limits | [frozen-executor-hid-new-limits](frozen-executor-hid-new-limits.md) |
 | A venue that had found its capacity ran its machines with no slack, and gave healthy parts up as late | [full-machines-had-no-slack](full-machines-had-no-slack.md) |
 | The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](ladder-waited-behind-a-throttle.md) |
