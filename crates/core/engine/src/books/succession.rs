@@ -60,9 +60,10 @@ impl Trading<'_> {
         }
         // One of a pair must wait off the book, or a single take could fill both.
         if let Some((key, position)) = legacy.pair.filter(|_| !heir.is_stop) {
-            let is_tied = position == (heir.terms.account, heir.terms.market) && key != heir.name.key;
+            let pair = OrderRef { key, ..legacy.name };
+            let is_tied = position == (heir.terms.account, heir.terms.market) && pair != heir.name;
             if is_firing || is_tied && self.block.has(OrderFix::ReplacedStopEndsPair) {
-                self.end_linked(OrderRef { key, ..legacy.name }, position.0, Removal::PAIR);
+                self.end_linked(pair, position.0, Removal::PAIR);
             }
         }
     }

@@ -206,9 +206,9 @@ impl Exchange {
     }
 
     /// The pair that goes if the stop `old` is replaced by this plain order.
-    pub fn pair_ended_by(&self, old: OrderRef, key: Key, order: &Order) -> Option<OrderRef> {
+    pub fn pair_ended_by(&self, old: OrderRef, new: OrderRef, order: &Order) -> Option<OrderRef> {
         let stop = self.stop(old).filter(|it| position(&it.order) == position(order))?;
-        Some(stop.other(stop.trigger.pair?)).filter(|&pair| pair.key != key && self.stop(pair).is_none())
+        Some(stop.other(stop.trigger.pair?)).filter(|&pair| pair != new && self.stop(pair).is_none())
     }
 
     /// For an amendment that has inherited fills.
