@@ -36,6 +36,7 @@
 | A gateway stayed with the workers of a region that slowed by degrees | [slow-region-kept](slow-region-kept.md) |
 | On slow disks, a segment that was begun too early made messages late | [segment-begun-before-its-file](segment-begun-before-its-file.md) |
 | After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](stale-answers-after-a-power-cut.md) |
+| After a short cut had healed, the venue waited for TCP's backed-off timers | [stall-after-a-cut-healed](stall-after-a-cut-healed.md) |
 | After its disks had hung once, a quiet venue stayed stopped for half as long again | [stopped-after-disks-hung](stopped-after-disks-hung.md) |
 | A leader's worker that got SIGTERM stayed for 8 s, and then left under that leader | [stopping-worker-waited-for-its-leader](stopping-worker-waited-for-its-leader.md) |
 | While the venue's clock was steered, a take could be stamped later than the watermark behind it, and ran a block late | [take-stamped-past-its-watermark](take-stamped-past-its-watermark.md) |

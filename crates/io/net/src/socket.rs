@@ -1,12 +1,18 @@
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::os::fd::AsRawFd;
 use std::time::Duration;
 
 use mio::net::{TcpListener, TcpStream};
+use nix::libc;
 use socket2::{Domain, SockRef, Socket, TcpKeepalive, Type};
 
 /// How long a peer may leave data or probes unacknowledged before its link is dropped.
 pub(crate) const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+
+/// An option of Linux 6.15 and later, and the least that it can be.
+const TCP_RTO_MAX_MS: libc::c_int = 44;
+const LONGEST_RETRANSMISSION_MS: libc::c_int = 1_000;
 
 /// Listens with room for a storm of reconnections. A restarted node gets its port back at once.
 pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
@@ -34,5 +40,69 @@ pub fn network(address: IpAddr) -> IpAddr {
 pub(crate) fn detect_silence(socket: &TcpStream) -> io::Result<()> {
     let (socket, second) = (SockRef::from(socket), Duration::from_secs(1));
     socket.set_tcp_keepalive(&TcpKeepalive::new().with_time(2 * second).with_interval(second))?;
+    // An older kernel refuses, and its links are only slower to come back.
+    _ = limit_backoff(&socket);
     socket.set_tcp_user_timeout(Some(SILENCE_LIMIT))
+}
+
+/// TCP doubles its wait after each retransmission, so a link could stay silent after a cut for as long again.
+#[allow(unsafe_code)]
+fn limit_backoff(socket: &Socket) -> io::Result<()> {
+    let (limit_ms, length) = (LONGEST_RETRANSMISSION_MS, size_of::<libc::c_int>() as libc::socklen_t);
+    // SAFETY: the kernel reads `length` bytes of `limit_ms`, and only during the call.
+    let result = unsafe {
+        libc::setsockopt(
+            socket.as_raw_fd(),
+            libc::IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            (&raw const limit_ms).cast(),
+            length,
+        )
+    };
+    Ok(nix::errno::Errno::result(result).map(drop)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::path::Path;
+
+    use super::*;
+
+    #[allow(unsafe_code)]
+    fn tcp_info(socket: &TcpStream) -> libc::tcp_info {
+        let mut length = size_of::<libc::tcp_info>() as libc::socklen_t;
+        // SAFETY: it is all integers, and the kernel writes `length` bytes at most.
+        unsafe {
+            let mut info: libc::tcp_info = std::mem::zeroed();
+            let place = (&raw mut info).cast();
+            assert_eq!(
+                libc::getsockopt(
+                    socket.as_raw_fd(),
+                    libc::IPPROTO_TCP,
+                    libc::TCP_INFO,
+                    place,
+                    &raw mut length
+                ),
+                0
+            );
+            info
+        }
+    }
+
+    #[test]
+    fn a_link_that_is_cut_is_tried_every_second_wherever_the_kernel_allows() {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut near = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        detect_silence(&near).unwrap();
+        let (far, _) = listener.accept().unwrap();
+        let drop_all = socket2::SockFilter::new((libc::BPF_RET | libc::BPF_K) as u16, 0, 0, 0);
+        SockRef::from(&far).attach_filter(&[drop_all]).unwrap();
+        near.write_all(b"lost").unwrap();
+        while tcp_info(&near).tcpi_backoff < 3 && near.take_error().unwrap().is_none() {
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        let has_the_option = Path::new("/proc/sys/net/ipv4/tcp_rto_max_ms").exists();
+        assert_eq!(tcp_info(&near).tcpi_rto <= 1_000_000, has_the_option);
+    }
 }
