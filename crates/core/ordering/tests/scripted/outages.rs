@@ -77,8 +77,8 @@ fn the_last_four_freeze_and_wake_in_steps() {
         venue.pause(&cast[4..], true);
         venue.run(1_000 + offset_ms);
         let steps = [
-            (1, true, 400),
-            (2, true, 1_300),
+            (1, true, 1_615),
+            (2, true, 85),
             (1, false, 2_500),
             (0, true, 300),
             (2, false, 300),
