@@ -484,3 +484,21 @@ fn an_account_is_not_shown_until_a_new_executor_has_said_which_keys_have_ended()
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "TooOld")]
+fn known_issue_a_feed_calls_a_block_too_old_while_the_follower_that_may_keep_it_is_away() {
+    let (mut rig, follower) = (Rig::with_follower(Some(FollowerId(4))), NodeId::Follower(FollowerId(4)));
+    rig.gap = Height(1)..Height(10);
+    rig.faults.insert(follower, Fault::StuckAt(rig.height()));
+    rig.run_ms(150);
+    let topic = Topic::Trades(MarketId(0));
+    rig.send(CLIENT, Request::Subscribe { id: 1, asker: ALICE, topic, from: Some(Height(4)) });
+    rig.run_ms(50);
+    let replies = format!("{:?}", rig.take_replies());
+    assert!(!replies.contains("TooOld"), "{replies}");
+    rig.gap = Height(0)..Height(0);
+    rig.faults.remove(&follower);
+    rig.run_ms(1_000);
+    assert!(matches!(rig.take_replies()[..], [Reply::Feed { height: Height(4), .. }, ..]));
+}
