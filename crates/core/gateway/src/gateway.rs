@@ -222,7 +222,8 @@ impl Gateway {
                         self.queries.ask_after(
                             now.mono_us,
                             Question { waiter, asker, holder, generation, query },
-                            seen,
+                            // The client may know of any published block: from a feed, or by another connection.
+                            seen.and_block(self.venue.published()),
                         );
                     }
                     Err(error) => {

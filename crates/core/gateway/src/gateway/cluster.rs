@@ -44,6 +44,12 @@ impl Gateway {
         } else {
             Answer::Error(QueryError::Unavailable)
         };
+        // That node may be ahead of the one that is asked next.
+        if let Waiter::Client { connection, .. } = waiter
+            && let Some(height) = source.and_then(|node| Some(self.routes.executors_of(node)?.height(node)))
+        {
+            self.catch_up(connection, height);
+        }
         let (feeds, mut cx) = self.feeds(now);
         match waiter {
             Waiter::Client { connection, id } => cx.sessions.answer(connection, source, id, answer),

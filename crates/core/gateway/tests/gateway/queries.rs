@@ -226,6 +226,32 @@ fn a_query_reflects_the_outcomes_of_a_connection_that_closed_before_its_login() 
 }
 
 #[test]
+fn a_query_reflects_every_block_that_the_gateway_has_published() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    rig.faults.insert(NodeId::Follower(FollowerId(0)), Fault::BehindBy(1));
+    rig.run_ms(100);
+    let published = rig.gateway.published();
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    assert_eq!(rig.queried, []);
+    while rig.gateway.published() == published {
+        rig.run_ms(1);
+    }
+    assert_eq!(rig.queried, [(NodeId::Follower(FollowerId(0)), NEWEST)]);
+}
+
+#[test]
+fn a_query_does_not_go_to_a_node_that_is_behind_an_earlier_answer() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::BehindBy(1))));
+    rig.run_ms(100);
+    rig.sealing = false;
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    rig.faults.insert(NodeId::Follower(FollowerId(0)), Fault::Down);
+    rig.run_ms(10);
+    assert_a_query_waits_for_the_seal(&mut rig, CLIENT);
+}
+
+#[test]
 fn an_executor_that_may_have_restarted_must_show_that_it_has_the_outcomes_that_it_gave() {
     let mut rig = Rig::new();
     let (entry, fate) = in_the_open_block(&mut rig);
