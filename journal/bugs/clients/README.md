@@ -22,3 +22,10 @@
 | After a short network cut, subscriptions failed for good | [subscriptions-failed-after-a-cut](subscriptions-failed-after-a-cut.md) |
 | A client stayed with two gateways that had no blocks, while a third was well | [two-gateways-with-no-blocks](two-gateways-with-no-blocks.md) |
 | A subscription "from now" replayed the venue's whole past | [watch-from-now-replayed-the-past](watch-from-now-replayed-the-past.md) |
+| Orders outlived a dead maker despite cancel on disconnect | [orders-escaped-cancel-on-disconnect](orders-escaped-cancel-on-disconnect.md) |
+| A chain's cancel succeeded, and an order of the chain was filled | [chain-cancel-missed-an-order](chain-cancel-missed-an-order.md) |
+| A chain's cancel was `Refused` though it removed the order, or had run while the order rested | [chain-cancel-had-a-false-fate](chain-cancel-had-a-false-fate.md) |
+| After a failover, a client read a state from before its own confirmed write | [read-went-back-after-a-failover](read-went-back-after-a-failover.md) |
+| A connected maker's switch fired after one lost renewal | [live-makers-switch-fired](live-makers-switch-fired.md) |
+| With the relays or the store down, a client that read kept closing its trading connections | [failed-reads-closed-trading-connections](failed-reads-closed-trading-connections.md) |
+| With one region silent, a command said that no gateway was serving | [silent-region-used-up-the-patience](silent-region-used-up-the-patience.md) |

@@ -3,24 +3,27 @@
 //! A link waits for its predecessor's fate, since overtaking it would leave neither on the book. So the venue may
 //! never have heard of the link that a cancel names, while an earlier one rests. The cancel then takes those with it.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Mutex;
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Action, Effect, Key, Outcome, Rejection, SenderId};
+use tidewater_types::{Action, Effect, Fate, Key, Outcome, Rejection, SenderId};
 use tokio::sync::watch;
 
 use crate::Failure;
 use crate::link::lock;
 
-/// Links that are remembered after they have failed to replace their order. The oldest keys are forgotten first.
-const MOST_FAILED: usize = 1 << 16;
+/// How many failed links, and how many cancels of chains, are remembered. The oldest keys are forgotten first.
+const MOST_KEPT: usize = 1 << 16;
 
 #[derive(Default)]
 pub struct Chains {
     unsettled: HashMap<Key, Link>,
-    /// By the key of a link that placed nothing: the orders of its chain that may still rest.
-    failed: BTreeMap<Key, Vec<Key>>,
+    /// The links that are not known to have replaced their order.
+    failed: BTreeMap<Key, Failed>,
+    /// The fates of the cancels that had several parts. The venue knows only of the part that has the caller's key.
+    endings: BTreeMap<(Key, SenderId), Fate>,
 }
 
 struct Link {
@@ -28,6 +31,52 @@ struct Link {
     /// Its key may have been sent before this client had it.
     is_resent: bool,
     stage: watch::Sender<Stage>,
+    /// How many submissions of its key have no fate yet, and the most that the others did.
+    submissions: usize,
+    placed: Placed,
+}
+
+/// A failed link can be sent again, so what may rest before it is worked out only when it is cancelled.
+struct Failed {
+    predecessor: Key,
+    /// The order before its run of failed links, which must outlast the memory of those.
+    root: Key,
+    may_rest: bool,
+}
+
+/// Whether a submission placed its order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Placed {
+    No,
+    Perhaps,
+    Yes,
+}
+
+impl Placed {
+    pub fn by(fate: Result<&Outcome, &Failure>, is_stop: bool) -> Self {
+        match fate.map(|it| it.effect) {
+            Ok(Effect::Placed { .. }) => Self::Yes,
+            Ok(Effect::Done) if is_stop => Self::Yes,
+            Ok(Effect::Unknown(_)) | Err(Failure::Unknown | Failure::KeyReused) => Self::Perhaps,
+            _ => Self::No,
+        }
+    }
+}
+
+/// Keeps a link in its chain while it waits to be submitted: a caller that chose its key can cancel it already.
+pub struct Announced<'a>(&'a Mutex<Chains>, Key);
+
+impl<'a> Announced<'a> {
+    pub fn new(chains: &'a Mutex<Chains>, key: Key, predecessor: Key, is_resent: bool) -> Self {
+        lock(chains).add(key, Some(predecessor), is_resent);
+        Self(chains, key)
+    }
+}
+
+impl Drop for Announced<'_> {
+    fn drop(&mut self) {
+        lock(self.0).settle(self.1, Placed::No);
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -41,7 +90,7 @@ enum Stage {
 
 /// What a link waits for before its first copy.
 pub struct Turn {
-    predecessor: watch::Receiver<Stage>,
+    predecessor: Option<watch::Receiver<Stage>>,
     own: watch::Sender<Stage>,
 }
 
@@ -61,9 +110,11 @@ fn advance(stage: &watch::Sender<Stage>, from: Stage, to: Stage) -> bool {
 impl Turn {
     pub async fn wait(mut self, chains: &Mutex<Chains>) {
         let mut own = self.own.subscribe();
-        tokio::select! {
-            _ = self.predecessor.wait_for(|stage| *stage == Stage::Settled) => {}
-            _ = own.wait_for(|stage| *stage == Stage::Free) => {}
+        if let Some(predecessor) = &mut self.predecessor {
+            tokio::select! {
+                _ = predecessor.wait_for(|stage| *stage == Stage::Settled) => {}
+                _ = own.wait_for(|stage| *stage == Stage::Free) => {}
+            }
         }
         {
             // A cancel must see the chain stand still.
@@ -112,47 +163,53 @@ impl Chains {
     /// An order is about to be sent. Returns what it must wait for, if anything.
     pub fn add(&mut self, key: Key, predecessor: Option<Key>, is_resent: bool) -> Option<Turn> {
         let before = predecessor.and_then(|old| self.unsettled.get(&old)).map(|link| link.stage.subscribe());
-        let stage = watch::Sender::new(if before.is_some() { Stage::Waiting } else { Stage::Free });
-        self.unsettled.insert(key, Link { predecessor, is_resent, stage: stage.clone() });
-        before.map(|predecessor| Turn { predecessor, own: stage })
+        let link = self.unsettled.entry(key).or_insert_with(|| {
+            let stage = watch::Sender::new(if before.is_some() { Stage::Waiting } else { Stage::Free });
+            Link { predecessor, is_resent, stage, submissions: 0, placed: Placed::No }
+        });
+        link.submissions += 1;
+        let must_wait = *link.stage.borrow() != Stage::Free;
+        must_wait.then(|| Turn { predecessor: before, own: link.stage.clone() })
     }
 
-    pub fn settle(&mut self, key: Key, fate: Result<&Outcome, &Failure>, is_stop: bool) {
-        let Some(link) = self.unsettled.remove(&key) else { return };
+    /// One submission of `key` has its fate.
+    pub fn settle(&mut self, key: Key, placed: Placed) {
+        let Entry::Occupied(mut entry) = self.unsettled.entry(key) else { return };
+        let link = entry.get_mut();
+        (link.submissions, link.placed) = (link.submissions - 1, link.placed.max(placed));
+        if link.submissions > 0 {
+            return;
+        }
+        let link = entry.remove();
         link.stage.send_replace(Stage::Settled);
-        let Some(old) = link.predecessor else { return };
-        if !fate.is_ok_and(|it| {
-            matches!(it.effect, Effect::Placed { .. }) || is_stop && it.effect == Effect::Done
-        }) {
-            let mut left = self.failed.get(&old).cloned().unwrap_or_else(|| self.live_from(old));
-            let may_rest =
-                matches!(fate, Err(Failure::Unknown) | Ok(Outcome { effect: Effect::Unknown(_), .. }));
-            left.extend(may_rest.then_some(key));
-            self.failed.insert(key, left);
-            if self.failed.len() > MOST_FAILED {
-                self.failed.pop_first();
-            }
+        let Some(predecessor) = link.predecessor else { return };
+        let former = self.failed.remove(&key);
+        if link.placed != Placed::Yes {
+            let root = self.failed.get(&predecessor).map_or(predecessor, |it| it.root);
+            let may_rest = link.placed == Placed::Perhaps || former.is_some_and(|it| it.may_rest);
+            remember(&mut self.failed, key, Failed { predecessor, root, may_rest });
         }
     }
 
-    /// What may rest or be on its way, of the order `key` and those before it.
-    fn live_from(&self, key: Key) -> Vec<Key> {
-        let mut live = Vec::new();
-        for (key, link) in self.back_from(key) {
-            match link {
-                Some(link) if link.is_resent || *link.stage.borrow() == Stage::Free => live.push(key),
-                Some(_) => {}
-                None => live.extend(self.failed.get(&key).map_or(&[key][..], Vec::as_slice)),
-            }
-        }
-        live
+    /// The chain from `key` back to the last order that is known to have been placed. Callers choose keys, so it may be a loop.
+    fn back_from(&self, key: Key) -> impl Iterator<Item = Key> {
+        let mut visited = HashSet::new();
+        let before = |key: &Key| match self.unsettled.get(key) {
+            Some(link) => link.predecessor,
+            None => self.failed.get(key).map(|it| it.predecessor),
+        };
+        std::iter::successors(Some(key), before).take_while(move |&key| visited.insert(key))
     }
 
-    /// The chain from `key` back to the first order that has its fate. Callers choose keys, so it may be a loop.
-    fn back_from(&self, key: Key) -> impl Iterator<Item = (Key, Option<&Link>)> {
-        let find = |key| (key, self.unsettled.get(&key));
-        std::iter::successors(Some(find(key)), move |(_, link)| link.as_ref()?.predecessor.map(find))
-            .take(self.unsettled.len() + 1)
+    /// What may rest or be on its way, of the orders before `newest`.
+    fn live_before(&self, newest: Key) -> Vec<Key> {
+        let chain: Vec<Key> = self.back_from(newest).collect();
+        let may_be_live = |key: &Key| match self.unsettled.get(key) {
+            Some(link) => link.is_resent || *link.stage.borrow() == Stage::Free,
+            None => self.failed.get(key).is_none_or(|it| it.may_rest),
+        };
+        let root = chain.iter().rev().find_map(|key| self.failed.get(key)).map(|it| it.root);
+        chain[1..].iter().copied().filter(may_be_live).chain(root.filter(|it| !chain.contains(it))).collect()
     }
 
     /// A cancel names these orders. Holds the unsent links of their chains, and says what else to cancel.
@@ -161,11 +218,28 @@ impl Chains {
         let is_link =
             |it: &OrderRef| self.unsettled.contains_key(&it.key) || self.failed.contains_key(&it.key);
         for OrderRef { sender, key } in named.filter(is_link) {
-            let before = self.live_from(key).into_iter().filter(|&order| order != key);
-            earlier.orders.extend(before.map(|key| OrderRef { sender, key }));
-            let links = self.back_from(key).filter_map(|(_, link)| Some(&link?.stage));
+            earlier.orders.extend(self.live_before(key).into_iter().map(|key| OrderRef { sender, key }));
+            let links = self.back_from(key).filter_map(|key| Some(&self.unsettled.get(&key)?.stage));
             earlier.held.extend(links.filter(|stage| advance(stage, Stage::Waiting, Stage::Held)).cloned());
         }
         earlier
+    }
+
+    pub fn note_ending(&mut self, cancel: OrderRef, fate: Option<Fate>) {
+        match fate {
+            Some(fate) => remember(&mut self.endings, (cancel.key, cancel.sender), fate),
+            None => _ = self.endings.remove(&(cancel.key, cancel.sender)),
+        }
+    }
+
+    pub fn ending(&self, cancel: OrderRef) -> Option<Fate> {
+        self.endings.get(&(cancel.key, cancel.sender)).copied()
+    }
+}
+
+fn remember<K: Ord, V>(kept: &mut BTreeMap<K, V>, key: K, value: V) {
+    kept.insert(key, value);
+    if kept.len() > MOST_KEPT {
+        kept.pop_first();
     }
 }

@@ -1,16 +1,18 @@
 //! A client: the handle through which senders log in, and the limits that they share.
 
-use std::sync::{Arc, Mutex};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, Weak};
 
 use ed25519_dalek::SigningKey;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Class, Height, Key, UnixMillis};
+use tidewater_types::{Class, Height, Key, SenderId, UnixMillis};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 use tokio::time::Instant;
 
 use crate::backoff::Backoff;
 use crate::chains::Chains;
+use crate::disconnect::Switch;
 use crate::keeper::Keeper;
 use crate::link::{Link, lock};
 use crate::{Error, Options, Sender};
@@ -29,7 +31,18 @@ pub(crate) struct Shared {
     pub windows: [Arc<Semaphore>; Class::ALL.len() + 1],
     pub queries: Semaphore,
     pub chains: Mutex<Chains>,
+    /// The venue has one switch for each sender, however often it logs in.
+    switches: Mutex<HashMap<SenderId, Weak<Switch>>>,
     keeper: AbortHandle,
+}
+
+impl Shared {
+    fn switch_of(&self, sender: SenderId) -> Arc<Switch> {
+        let mut switches = lock(&self.switches);
+        let switch = switches.get(&sender).and_then(Weak::upgrade).unwrap_or_default();
+        switches.insert(sender, Arc::downgrade(&switch));
+        switch
+    }
 }
 
 impl Drop for Shared {
@@ -50,6 +63,7 @@ impl Client {
         let shared = Arc::new(Shared {
             windows,
             chains: Mutex::default(),
+            switches: Mutex::default(),
             queries: Semaphore::new(QUERIES_IN_FLIGHT),
             keeper,
         });
@@ -78,12 +92,12 @@ impl Client {
                 keys.order.push(identity.sender);
             }
         });
-        Ok(Sender::new(self.clone(), identity))
+        Ok(Sender::new(self.clone(), identity, self.shared.switch_of(identity.sender)))
     }
 
     /// Asks for public data, and follows it, with no login. The venue refuses its messages.
     pub fn public(&self) -> Sender {
-        Sender::new(self.clone(), Identity::PUBLIC)
+        Sender::new(self.clone(), Identity::PUBLIC, Arc::default())
     }
 
     /// The venue's time, whatever the local clock says.
@@ -104,14 +118,19 @@ impl Client {
         clock.key_at(now)
     }
 
-    /// The newest block that the gateway has published. It waits for a gateway that knows of one.
+    /// The newest block that the gateway has published. It waits for a gateway that knows of one, and never goes back.
     pub async fn height(&self) -> Result<Height, Error> {
         let ping = async {
             let mut backoff = Backoff::new();
             loop {
-                match self.link.connection(None).await.ping().await {
+                let connection = self.link.connection(None).await;
+                match connection.ping().await {
                     Some((Height(0), _)) => backoff.wait().await,
-                    Some((height, _)) => return Ok(height),
+                    Some((height, _)) => {
+                        let mut told = lock(&self.link.told);
+                        told.note_sealed(&connection, height);
+                        return Ok(told.sealed);
+                    }
                     None => {}
                 }
             }

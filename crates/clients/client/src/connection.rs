@@ -46,6 +46,8 @@ struct State {
     /// When bytes last came, if they left a reply incomplete.
     arriving: Option<Instant>,
     newest_outcome: Option<(Height, Instant)>,
+    /// The newest block that the node which answers its queries has shown.
+    sealed: Height,
     /// Bounded by the client's windows, since each frame has a caller that waits for its reply.
     frames: Vec<u8>,
     /// Each with the details that have come ahead of its reply.
@@ -202,6 +204,14 @@ impl Connection {
     /// The block of the newest outcome that came this way, and when it came.
     pub fn newest_outcome(&self) -> Option<(Height, Instant)> {
         self.state().newest_outcome
+    }
+
+    pub fn sealed(&self) -> Height {
+        self.state().sealed
+    }
+
+    pub fn note_sealed(&self, height: Height) {
+        self.state().sealed = height;
     }
 
     pub async fn login(&self, key: &SigningKey) -> Option<Result<Identity, String>> {

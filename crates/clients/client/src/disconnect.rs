@@ -6,12 +6,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_types::{Action, Class, Effect, Key, Outcome, Refusal, TimeInForce, UnixMillis};
+use futures_util::StreamExt;
+use futures_util::stream::FuturesUnordered;
+use tidewater_types::{Action, Class, Effect, Entry, Key, Outcome, Refusal, TimeInForce, UnixMillis};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
 use tokio::time::{self, MissedTickBehavior};
 
-use crate::fate::may_pass;
+use crate::fate::{Tracker, may_pass};
 use crate::{Failure, Sender};
 
 const LEAST_TIMEOUT: Duration = Duration::from_millis(100);
@@ -21,7 +23,7 @@ const RENEWALS_PER_TIMEOUT: u32 = 4;
 /// Keys from before this time may be sent. With no switch, all may. An error is the last renewal's, which no retry cures.
 type Covers = Arc<watch::Sender<Result<UnixMillis, Refusal>>>;
 
-/// What the clones of a sender share.
+/// What the clones and logins of a sender share.
 pub(crate) struct Switch {
     covers: Covers,
     /// At most one, which ends when this is dropped.
@@ -44,7 +46,7 @@ pub(crate) fn may_rest(action: &Action) -> bool {
 
 impl Sender {
     /// Has the venue cancel this sender's orders once it has not heard from this client for `timeout`: because the
-    /// program, its network or all of its gateways have failed, or the last clone of this sender was dropped.
+    /// program, its network or all of its gateways have failed, or the last clone or login of this sender was dropped.
     ///
     /// It uses the sender's dead-man switch, so set that nowhere else. While the switch is not known to be set, an order that
     /// may rest waits, and is refused after the client's patience. If this fails as unavailable, it is in force all the same.
@@ -55,9 +57,7 @@ impl Sender {
         let mut renewer = self.switch.renewer.lock().await;
         renewer.shutdown().await;
         _ = self.switch.covers.send_replace(Ok(0));
-        // Not a clone, which would keep itself alive.
-        let twin = Self::new(self.client().clone(), self.identity());
-        renewer.spawn(twin.renew(timeout, self.switch.covers.clone()));
+        renewer.spawn(self.without_switch().renew(timeout, self.switch.covers.clone()));
         drop(renewer);
         self.covered_key(None).await.map(drop)
     }
@@ -77,21 +77,46 @@ impl Sender {
         self.execute(Action::DeadMan { at: None }).await
     }
 
+    /// Each renewal leaves on time, whatever became of the others: the venue keeps the one with the greatest key. One is
+    /// dropped once the time that it would set has passed.
     async fn renew(self, timeout: Duration, covers: Covers) {
         let mut turns = time::interval(timeout / RENEWALS_PER_TIMEOUT);
         turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
-            turns.tick().await;
-            // Keys may run a little ahead of the venue's clock.
-            let key = self.client().fresh_key();
-            let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
-            let pending = self.submit_under(key, Action::DeadMan { at: Some(at) }).await;
-            _ = covers.send_replace(match pending.await {
-                Ok(Outcome { effect: Effect::Done, .. }) => Ok(at),
-                Err(Failure::Refused(refusal)) if !may_pass(&refusal) => Err(refusal),
-                _ => continue,
-            });
+        let (mut in_flight, mut decided) = (FuturesUnordered::new(), 0);
+        for number in 1_u64.. {
+            tokio::select! {
+                biased;
+                Some((renewal, at, fate)) = in_flight.next() => {
+                    let word = match fate {
+                        Ok(Ok((Outcome { effect: Effect::Done, .. }, _))) => Ok(at),
+                        Ok(Err(Failure::Refused(refusal))) if !may_pass(&refusal) => Err(refusal),
+                        _ => continue,
+                    };
+                    if renewal > decided {
+                        decided = renewal;
+                        _ = covers.send_replace(word);
+                    }
+                }
+                _ = turns.tick() => {
+                    // Keys may run a little ahead of the venue's clock.
+                    let key = self.client().fresh_key();
+                    let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;
+                    for tracker in self.send_renewal(key, at, !in_flight.is_empty()) {
+                        in_flight.push(async move { (number, at, time::timeout(timeout, tracker.settle()).await) });
+                    }
+                }
+            }
         }
+    }
+
+    /// While an earlier one `is_late`, it goes to both gateways: the first may take longer to admit a fault than the switch has.
+    fn send_renewal(&self, key: Key, at: UnixMillis, is_late: bool) -> Vec<Tracker> {
+        let link = &self.client().link;
+        let current = link.current(Some(self.id()));
+        let other = current.as_ref().filter(|_| is_late).and_then(|it| link.seek_other_than(it));
+        let entry = Entry { sender: self.id(), key, action: Action::DeadMan { at: Some(at) } };
+        let ways = [current].into_iter().chain(other.filter(|it| it.has(self.id())).map(Some));
+        ways.map(|way| Tracker::new(self.clone(), entry.clone(), false, None).start_at(way)).collect()
     }
 
     /// The `given` key or a fresh one, once the switch covers it. It waits for as long as the client's patience.

@@ -52,12 +52,10 @@ pub struct Tracker {
 }
 
 impl Tracker {
-    /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
-    pub fn start(sender: Sender, entry: Entry, in_doubt: bool, turn: Option<Turn>) -> Self {
+    pub fn new(sender: Sender, entry: Entry, in_doubt: bool, turn: Option<Turn>) -> Self {
         let (client, now) = (sender.client(), Instant::now());
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);
-        let connection = client.link.current(Some(entry.sender));
         lock(&client.link.judgement).pair.sent();
         let mut tracker = Self {
             in_doubt,
@@ -75,10 +73,29 @@ impl Tracker {
         if borsh::object_length(&tracker.entry).is_ok_and(|n| n + SUBMIT_HEADER_BYTES > MAX_REQUEST_BYTES) {
             // The gateway would close the connection, on every other message too.
             tracker.last_refusal = Refusal::Invalid(format!("the message is over {MAX_REQUEST_BYTES} bytes"));
-        } else if tracker.turn.is_none() && tracker.sender.pause_for(&tracker.entry.action).is_none() {
-            tracker.in_flight = connection.and_then(|connection| tracker.send(connection));
         }
         tracker
+    }
+
+    /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
+    pub fn start(self) -> Self {
+        let connection = self.sender.client().link.current(Some(self.entry.sender));
+        self.start_at(connection)
+    }
+
+    pub fn start_at(mut self, connection: Option<Arc<Connection>>) -> Self {
+        if may_pass(&self.last_refusal)
+            && self.turn.is_none()
+            && self.sender.pause_for(&self.entry.action).is_none()
+        {
+            self.in_flight = connection.and_then(|connection| self.send(connection));
+        }
+        self
+    }
+
+    /// Sends no copy. A key that may have been sent before is still looked up.
+    pub fn withhold(self, why: Refusal) -> Self {
+        Self { last_refusal: why, retry_until: Instant::now(), turn: None, ..self }
     }
 
     pub async fn settle(mut self) -> Result<Explained, Failure> {
@@ -99,6 +116,7 @@ impl Tracker {
             match verdict {
                 Verdict::Outcome { outcome, .. } => {
                     self.sender.client().link.ran(&self.entry, outcome.effect, copy.sent.elapsed());
+                    lock(&self.sender.client().link.told).note(&copy.connection, outcome.height);
                     self.leave_doubted_for(&copy.connection);
                     return Ok((outcome, copy.details));
                 }
@@ -232,7 +250,7 @@ impl Tracker {
     async fn look_up(&self) -> Result<Outcome, Failure> {
         let mut backoff = Backoff::new();
         loop {
-            match self.sender.fate(self.entry.key).await {
+            match self.sender.look_up(self.entry.key).await {
                 Ok(Fate::Ran { content, .. } | Fate::Committed { content })
                     if content != self.entry.action.fingerprint() =>
                 {

@@ -194,9 +194,13 @@ impl Keeper {
         let is_beside = |gateway| first.is_some_and(|first| self.share_a_region(first, gateway));
         let any_will_do = Instant::now() < self.troubled_until;
         let choices = (0..self.gateways.len()).filter(|&gateway| Some(gateway) != first);
+        let failure = |gateway: usize| self.gateways[gateway].1.filter(|at| at.elapsed() < SHUNNED);
         let rank = |&gateway: &usize| {
-            let failed = self.gateways[gateway].1.filter(|at| at.elapsed() < SHUNNED);
-            (any_will_do && failed.is_some(), is_beside(gateway), failed)
+            // A silent region would otherwise cost a timeout for each of its gateways.
+            let is_suspect = gateway >= self.link.options.preferred
+                && (0..self.gateways.len())
+                    .any(|it| failure(it).is_some() && self.share_a_region(it, gateway));
+            (any_will_do && failure(gateway).is_some(), is_beside(gateway), failure(gateway), is_suspect)
         };
         let gateway = choices.min_by_key(rank).or(first).expect("a client has a gateway");
         let (link, endpoint, ready) =

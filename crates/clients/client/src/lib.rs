@@ -4,12 +4,14 @@
 //! [`Sender`]s log in on it. Each message is retried under the same key until it has exactly one
 //! fate: an [`Outcome`](tidewater_types::Outcome) or a [`Failure`].
 
+mod asking;
 mod backoff;
 mod chains;
 mod client;
 mod clock;
 mod connection;
 mod disconnect;
+mod ending;
 mod error;
 mod fate;
 mod keeper;
@@ -22,6 +24,7 @@ mod resting;
 mod sender;
 mod session;
 mod subscription;
+mod told;
 mod watch;
 mod wire;
 

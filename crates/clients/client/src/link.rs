@@ -15,6 +15,7 @@ use crate::backoff::Backoff;
 use crate::clock::Clock;
 use crate::connection::Connection;
 use crate::resting::Resting;
+use crate::told::Told;
 use crate::watch::Watch;
 use crate::{Error, Options};
 
@@ -68,6 +69,7 @@ pub struct Link {
     pub has_one_address: bool,
     pub route: watch::Sender<Route>,
     pub clock: Mutex<Clock>,
+    pub told: Mutex<Told>,
     /// Every connection logs these in.
     pub keys: watch::Sender<Keys>,
     pub judgement: Mutex<Judgement>,
@@ -84,6 +86,7 @@ impl Link {
             options,
             route: watch::Sender::new(Route { trouble: "still connecting".into(), ..Route::default() }),
             clock: Mutex::default(),
+            told: Mutex::default(),
             keys: watch::Sender::default(),
             judgement: Mutex::new(Judgement {
                 pair,
@@ -160,7 +163,7 @@ impl Link {
         Ok(())
     }
 
-    fn seek_other_than(&self, doubted: &Arc<Connection>) -> Option<Arc<Connection>> {
+    pub fn seek_other_than(&self, doubted: &Arc<Connection>) -> Option<Arc<Connection>> {
         lock(&self.judgement).has_doubted = true;
         self.review.notify_one();
         self.route.borrow().other_than(doubted)
@@ -194,6 +197,21 @@ impl Link {
             newest > current.newest_outcome() && newest.is_some_and(|(_, at)| at.elapsed() < CATCH_UP)
         };
         second.filter(is_ahead).unwrap_or(current)
+    }
+
+    /// `connection` has called a read unavailable. It may lack only the store or its relays, so it keeps the client's
+    /// messages. A spare that cannot read either makes way for a third gateway.
+    pub fn could_not_read(&self, connection: &Arc<Connection>) {
+        if self.current(None).is_some_and(|current| !Arc::ptr_eq(&current, connection)) {
+            connection.unavailable.notify_one();
+        }
+        self.seek_other_than(connection);
+    }
+
+    /// Where else to try a read that `failed` could not serve.
+    pub fn instead_of(&self, failed: Option<&Arc<Connection>>, sender: SenderId) -> Option<Arc<Connection>> {
+        let other = self.route.borrow().other_than(failed?)?;
+        self.carries(&other, Some(sender)).then_some(other)
     }
 
     /// Gives `work` the client's patience, and then says what was wrong.

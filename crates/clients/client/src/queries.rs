@@ -1,8 +1,7 @@
 //! Questions to the venue, asked again until some gateway answers.
 
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::block::{Block, BlockHeader, Fill};
-use tidewater_types::client::{Reply, Request};
+use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef};
 use tidewater_types::detail::Detail;
 use tidewater_types::fees::FeeRates;
 use tidewater_types::label::LabelledOrder;
@@ -10,14 +9,14 @@ use tidewater_types::margin::MarginView;
 use tidewater_types::operators::{OperatorKeyView, Proposal};
 use tidewater_types::query::{
     AccountSummary, AccountView, Answer, BookView, FullAccount, FullMarket, FullOpenOrder, MarketView,
-    OpenOrder, Query, QueryError,
+    OpenOrder, Query,
 };
 use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::stops::WaitingStop;
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
 
-use crate::backoff::Backoff;
+use crate::link::lock;
 use crate::{Error, Sender};
 
 /// Asks a query, and takes the value out of the one kind of answer that fits it.
@@ -33,34 +32,17 @@ macro_rules! ask {
 pub(crate) use ask;
 
 impl Sender {
-    /// Asks any query. The result is never [`Answer::Error`].
-    pub async fn query(&self, query: Query) -> Result<Answer, Error> {
-        let link = &self.client().link;
-        let asking = async {
-            let _room = self.client().shared.queries.acquire().await;
-            let mut backoff = Backoff::new();
-            loop {
-                let connection = link.reader(self.id()).await;
-                let request = |id| Request::Query { id, asker: self.id(), query: query.clone() };
-                let Some(reply) = connection.call(request) else { continue };
-                match reply.await.map(|(reply, _)| reply) {
-                    Ok(Reply::Answer { answer: Answer::Error(error), .. }) => match error {
-                        QueryError::Busy => {}
-                        QueryError::Unavailable => connection.unavailable.notify_one(),
-                        _ => return Err(error.into()),
-                    },
-                    Ok(Reply::Answer { answer, .. }) => return Ok(answer),
-                    Ok(_) => return Err(Error::WrongAnswer),
-                    Err(_connection_ended) => {}
-                }
-                backoff.wait().await;
-            }
-        };
-        link.patiently(asking).await
+    /// What the venue knows of one of this sender's keys. This client's cancel of a chain is `Committed` while an earlier
+    /// order is still being cancelled, and `TooOld` if that had to be given up.
+    pub async fn fate(&self, key: Key) -> Result<Fate, Error> {
+        let ending = lock(&self.client().shared.chains).ending(OrderRef { sender: self.id(), key });
+        match ending {
+            Some(fate) => Ok(fate),
+            None => self.look_up(key).await,
+        }
     }
 
-    /// What the venue knows of one of this sender's keys.
-    pub async fn fate(&self, key: Key) -> Result<Fate, Error> {
+    pub(crate) async fn look_up(&self, key: Key) -> Result<Fate, Error> {
         ask!(self, Query::Fate { key }, Answer::Fate(fate) => fate)
     }
 

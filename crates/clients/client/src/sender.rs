@@ -6,17 +6,15 @@ use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
 use futures_util::FutureExt;
-use futures_util::future::{BoxFuture, join_all};
-use tidewater_types::block::OrderRef;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::backoff::Backoff;
-use crate::chains::{cancel_of, cancelled, is_gone};
+use crate::chains::{Announced, Placed, cancelled};
 use crate::disconnect::{Switch, may_rest};
-use crate::fate::{Explained, Tracker, may_pass};
+use crate::ending::end_chains;
+use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
 
@@ -29,8 +27,13 @@ pub struct Sender {
 }
 
 impl Sender {
-    pub(crate) fn new(client: Client, identity: Identity) -> Self {
-        Self { client, identity, pauses: Arc::default(), switch: Arc::default() }
+    pub(crate) fn new(client: Client, identity: Identity, switch: Arc<Switch>) -> Self {
+        Self { client, identity, pauses: Arc::default(), switch }
+    }
+
+    /// A clone for work in the background, which must not keep the switch renewed.
+    pub(crate) fn without_switch(&self) -> Self {
+        Self { switch: Arc::default(), ..self.clone() }
     }
 
     pub fn id(&self) -> SenderId {
@@ -96,75 +99,43 @@ impl Sender {
     }
 
     async fn start(&self, key: Option<Key>, is_resent: bool, action: Action) -> Pending {
-        let needs_cover = !is_resent && may_rest(&action);
+        let (shared, old) = (self.client.shared.clone(), action.predecessor().map(|old| old.key()));
+        let _announced =
+            key.zip(old).map(|(key, old)| Announced::new(&self.client.shared.chains, key, old, is_resent));
         let window = action.class().map_or(Class::ALL.len(), |class| class as usize);
-        let room = self.client.shared.windows[window].clone().acquire_owned().await;
+        let room = shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
         let any_key = || key.unwrap_or_else(|| self.client.fresh_key());
-        let key = match if needs_cover { self.covered_key(key).await } else { Ok(any_key()) } {
-            Ok(key) => key,
-            Err(why) => {
-                return Pending { key: any_key(), task: tokio::spawn(async { Err(Failure::Refused(why)) }) };
-            }
-        };
-        let shared = self.client.shared.clone();
+        let covered = if may_rest(&action) { self.covered_key(key).await } else { Ok(any_key()) };
+        let key = covered.as_ref().map_or_else(|_| any_key(), |&key| key);
         let is_stop = action.stop().is_some();
-        let (is_order, old) =
-            (action.order().is_some() || is_stop, action.predecessor().map(|old| old.key()));
+        let is_order = action.order().is_some() || is_stop;
         let (turn, earlier) = {
             let mut chains = lock(&shared.chains);
             let turn = if is_order { chains.add(key, old, is_resent) } else { None };
             (turn, chains.cancel(cancelled(self.id(), &action)))
         };
-        let tracker = Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, is_resent, turn);
-        let others =
-            (!earlier.orders.is_empty()).then(|| (self.clone(), self.cancel_each(earlier.orders.clone())));
+        let entry = Entry { sender: self.id(), key, action };
+        if !earlier.orders.is_empty() {
+            let ending = end_chains(self, entry, is_resent, earlier);
+            return Pending { key, task: tokio::spawn(ending.inspect(move |_| drop(room))) };
+        }
+        let tracker = Tracker::new(self.clone(), entry, is_resent, turn);
+        let tracker = match covered {
+            Ok(_) => tracker.start(),
+            Err(why) => tracker.withhold(why),
+        };
         let task = tokio::spawn(async move {
             let _room = room;
-            let fate = match others {
-                None => tracker.settle().await,
-                Some((sender, others)) => match tokio::join!(tracker.settle(), others) {
-                    (Ok(done), left) => sender.outlast(left).await.map(|()| done),
-                    (failure, _) => failure,
-                },
-            };
+            let fate = tracker.settle().await;
             drop(earlier);
             if is_order {
-                lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome), is_stop);
+                lock(&shared.chains)
+                    .settle(key, Placed::by(fate.as_ref().map(|(outcome, _)| outcome), is_stop));
             }
             fate
         });
         Pending { key, task }
-    }
-
-    /// Sends a cancel of each order at once. The result is those that may still rest.
-    fn cancel_each(&self, orders: Vec<OrderRef>) -> BoxFuture<'static, Vec<Left>> {
-        let cancel = |name| {
-            let (key, action) = (self.client.fresh_key(), cancel_of(self.id(), name));
-            let tracker = Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, false, None);
-            async move {
-                match tracker.settle().await {
-                    Ok((outcome, _)) => (!is_gone(&outcome)).then_some(Left { name, may_pass: false }),
-                    Err(Failure::Refused(refusal)) => Some(Left { name, may_pass: may_pass(&refusal) }),
-                    Err(_) => Some(Left { name, may_pass: true }),
-                }
-            }
-        };
-        join_all(orders.into_iter().map(cancel)).map(|left| left.into_iter().flatten().collect()).boxed()
-    }
-
-    /// A cancel is not reported as done while an earlier order of its chain may rest. Once it has run, those orders'
-    /// cancels are made again under new keys, for as long as the client's patience.
-    async fn outlast(&self, mut left: Vec<Left>) -> Result<(), Failure> {
-        let (mut backoff, give_up) = (Backoff::new(), Instant::now() + self.client.link.options.patience);
-        while !left.is_empty() {
-            if Instant::now() >= give_up || left.iter().any(|it| !it.may_pass) {
-                return Err(Failure::Unknown);
-            }
-            backoff.wait().await;
-            left = self.cancel_each(left.iter().map(|it| it.name).collect()).await;
-        }
-        Ok(())
     }
 
     pub(crate) fn pause(&self, class: Class, pause: Pause) {
@@ -178,13 +149,6 @@ impl Sender {
         }
         lock(&self.pauses)[action.class()? as usize].clone().filter(|pause| pause.until > Instant::now())
     }
-}
-
-/// An order whose cancel has failed.
-struct Left {
-    name: OrderRef,
-    /// A cancel under a new key may fare better.
-    may_pass: bool,
 }
 
 /// After a throttle, the sender sends nothing in that class for as long as the venue asked.

@@ -1,12 +1,16 @@
 //! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
 
+use std::sync::Arc;
+
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::QueryError;
 use tidewater_types::{Height, UnixMillis};
 use tokio::time::{Instant, sleep_until};
 
+use crate::asking::Setback;
 use crate::backoff::Backoff;
-use crate::connection::Feed;
+use crate::connection::{Connection, Feed};
+use crate::link::lock;
 use crate::{Error, Sender};
 
 pub struct Subscription {
@@ -15,6 +19,8 @@ pub struct Subscription {
     /// The first block not delivered yet. `None` while a book waits for its snapshot.
     cursor: Option<Height>,
     feed: Option<Feed>,
+    /// The connection that has just called it unavailable.
+    failed: Option<Arc<Connection>>,
     /// It has run, or has lost a connection, whose subscriptions may count against the limit for a while yet.
     is_resuming: bool,
     backoff: Backoff,
@@ -36,6 +42,7 @@ impl Sender {
             topic,
             cursor,
             feed: None,
+            failed: None,
             is_resuming: false,
             backoff: Backoff::new(),
             resume_at: Instant::now(),
@@ -85,8 +92,18 @@ impl Subscription {
                 self.feed = self.open().await;
                 continue;
             };
-            match feed.replies.recv().await {
+            let reply = feed.replies.recv().await;
+            let (link, failed) = (&self.sender.client().link, self.failed.take());
+            match reply {
                 Some(Reply::Feed { height, update, .. }) => {
+                    // Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
+                    if let Some((failed, current)) = failed.zip(link.current(None))
+                        && Arc::ptr_eq(&failed, &current)
+                        && !Arc::ptr_eq(&failed, &feed.connection)
+                    {
+                        failed.unavailable.notify_one();
+                    }
+                    lock(&link.told).note_sealed(&feed.connection, height);
                     self.cursor = Some(Height(height.0 + 1));
                     (self.backoff, self.is_resuming) = (Backoff::new(), true);
                     return Ok((height, update));
@@ -96,10 +113,12 @@ impl Subscription {
                         self.cursor = self.cursor.map(|cursor| cursor.max(next));
                         if reason == QueryError::Unavailable {
                             self.is_resuming = true;
-                            feed.connection.unavailable.notify_one();
+                            link.could_not_read(self.failed.insert(feed.connection.clone()));
                         }
                     }
-                    QueryError::TooOld if matches!(self.topic, Topic::Book(_)) => self.cursor = None,
+                    QueryError::TooOld if matches!(self.topic, Topic::Book(_) | Topic::Depth(_)) => {
+                        self.cursor = None
+                    }
                     QueryError::TooManySubscriptions if self.is_resuming => {}
                     _ => return Err(reason.into()),
                 },
@@ -110,9 +129,23 @@ impl Subscription {
         }
     }
 
-    async fn open(&self) -> Option<Feed> {
+    async fn open(&mut self) -> Option<Feed> {
         let (asker, topic, from) = (self.sender.id(), self.topic, self.cursor);
-        let connection = self.sender.client().link.connection(Some(asker)).await;
-        connection.subscribe(|id| Request::Subscribe { id, asker, topic, from })
+        let client = self.sender.client();
+        let (told, mut backoff) = (lock(&client.link.told).clone(), Backoff::new());
+        loop {
+            let connection = match client.link.instead_of(self.failed.as_ref(), asker) {
+                Some(other) => other,
+                None => client.link.connection(Some(asker)).await,
+            };
+            // A snapshot is of the gateway's present, which must not be this client's past.
+            let due = if from.is_none() { told.due_from(&connection) } else { Height(0) };
+            match self.sender.catch_up(&connection, due).await {
+                Err(Setback::Passing) => {}
+                Err(Setback::Unavailable) => client.link.could_not_read(self.failed.insert(connection)),
+                _ => return connection.subscribe(|id| Request::Subscribe { id, asker, topic, from }),
+            }
+            backoff.wait().await;
+        }
     }
 }

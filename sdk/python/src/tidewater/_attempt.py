@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
+from functools import partial
 
 from . import _wire as wire
 from ._connection import Connection, Request
@@ -65,13 +66,15 @@ class Attempt:
         link.unanswered.remove(self)
         if link.second and link.carries(link.second, self._request["sender"]):
             self._on_second()
-            link.second.call(self._request, self._until_s).add_done_callback(self._answered)
+            reply = link.second.call(self._request, self._until_s)
+            reply.add_done_callback(partial(self._answered, link.second))
 
-    def _answered(self, second: asyncio.Future[wire.Reply | None]) -> None:
+    def _answered(self, connection: Connection, second: asyncio.Future[wire.Reply | None]) -> None:
         copy = second.result()
         if self.done():
             return
         if isinstance(copy, wire.Copy) and copy.verdict.outcome:
+            self._connection = connection
             self.set_result(copy)
             return
         self._backoff = self._backoff or Backoff()

@@ -28,6 +28,8 @@ class Client:
             tasks=set(),
             chains=Chains(),
         )
+        self._senders: dict[tuple[int, int], Sender] = {}
+        """The venue has one switch for each sender, however often it logs in."""
 
     async def connect(self) -> Self:
         """Connects to the first gateway that answers. After a failure, it may be called again."""
@@ -65,7 +67,8 @@ class Client:
     async def login(self, key: SigningKey) -> Sender:
         """Logs a sender in, now and on every later connection."""
         reply = await self._link.login(key)
-        return Sender(self._link, self._shared, reply.sender, reply.holder)
+        sender = Sender(self._link, self._shared, reply.sender, reply.holder)
+        return self._senders.setdefault((reply.sender, reply.holder), sender)
 
     def public(self) -> Reader:
         """Asks for market data, and follows it, with no login."""

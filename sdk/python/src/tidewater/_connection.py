@@ -49,6 +49,8 @@ class Connection:
         """When a request was last answered. A feed does not show that the gateway reads."""
         self.newest_outcome = (0, 0.0)
         """The block of the newest outcome that came this way, and when it came."""
+        self.sealed = 0
+        """The newest block that the node which answers its queries has shown."""
         self.senders: set[int] = set()
         self.lacks_logins = asyncio.Event()
         self.unavailable = asyncio.Event()

@@ -13,13 +13,14 @@ from uuid import UUID
 import msgspec
 
 from . import _wire as wire
+from ._asking import Setback, catch_up
 from ._attempt import Attempt
-from ._chains import ChainLink, Chains, cancel_of, cancelled, is_gone
+from ._chains import Chains, cancelled
 from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, CancelAll, OrderName, Place, Quote, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
     Expired,
     Failure,
@@ -34,6 +35,7 @@ from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
 
 _NEVER_SENT = Problem("unavailable", "no gateway could be reached")
 _NO_TURN = Problem("invalid", "the order that it replaces had no fate in time")
+_BEHIND = Problem("unavailable", "the gateway is behind what this client has been told")
 _WORTH_RETRYING = ("throttled", "unavailable", "key_in_future")
 _IN_DOUBT = wire.Verdict("in_doubt")
 # The most that a submit adds to its action's JSON.
@@ -82,10 +84,16 @@ class Tracker:
         used_key: UUID | None = None,
         window: asyncio.Semaphore | None = None,
         fresh_key: UUID | None = None,
+        *,
+        withheld: Problem | None = None,
+        via: Connection | None = None,
+        worth_s: float | None = None,
     ) -> None:
         """Sends the first copy at once if it can, so that messages leave in the order of their keys.
 
-        The caller has taken room in `window`, which is given back with the fate."""
+        The caller has taken room in `window`, which is given back with the fate. Of a key that is
+        `withheld` no copy is sent, but a used one is still looked up. The first copy goes `via` that
+        connection. A message that is of `worth_s` for so long is not sent after that, and never looked up."""
         self.key = used_key or fresh_key or link.clock.fresh_key()
         self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
@@ -95,8 +103,8 @@ class Tracker:
         self._window = window
         self._is_ladder = isinstance(action, Quote)
         old = action.old if isinstance(action, (Replace, Amend)) else None
-        self._cancels = cancelled(reader.id, action)
-        self._removes = [old] if old else [it.key for it in self._cancels if it.sender == reader.id]
+        self.cancels = cancelled(reader.id, action)
+        self._removes = [old] if old else [it.key for it in self.cancels if it.sender == reader.id]
         self._removes_all = isinstance(action, CancelAll) and action == CancelAll()
         self._doubted: tuple[Connection, float] | None = None
         """The gateway that called the last copy in doubt, and when."""
@@ -109,64 +117,35 @@ class Tracker:
         self._is_order = False
         if isinstance(action, (Place, Replace, Amend)):
             self._is_order = True
-            chain_link = ChainLink(old, self._key_was_used, self.fate, bool(action.order.trigger))
-            shared.chains.add(self.key, chain_link)
-            self._turn = chain_link.turn
+            self._turn = shared.chains.add(self.key, action, self._key_was_used)
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
+        self._wants_look_up = worth_s is None
+        if worth_s is not None:
+            self._deadline_s = min(self._deadline_s, now_s + worth_s)
+            self._retry_until_s = min(self._retry_until_s, self._deadline_s)
         self._first: _Copy | None = None
         self._sent_s = now_s
+        self._told = link.told
+        self._went_behind = False
+        """The last copy went to a gateway that had not shown all that was told before this message."""
         self._is_too_long = len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES
         link.pair.sent()
         if self._is_too_long:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
-        elif (connection := link.current(reader.id)) and self._pause() is None and not self._turn:
+        elif withheld:
+            self._last_refusal, self._retry_until_s, self._turn = withheld, now_s, None
+        elif (connection := via or link.current(reader.id)) and self._pause() is None and not self._turn:
             self._send(connection, now_s, self._first_answered)
             return
         self._proceed()
-
-    def with_earlier_orders(self) -> asyncio.Future[Outcome | Failure]:
-        """Cancels what comes before a cancel's orders in their chains. Returns the fate to report."""
-        orders, held = self._shared.chains.cancel(self._cancels)
-        if not orders and not held:
-            return self.fate
-        others = {self._cancel(name).fate: name for name in orders}
-        reported: asyncio.Future[Outcome | Failure] = self._loop.create_future()
-
-        def report(task: asyncio.Task[Outcome | Failure]) -> None:
-            self._shared.tasks.discard(task)
-            for chain_link in held:
-                chain_link.release()
-            reported.set_result(FateUnknown(self.key) if task.cancelled() else task.result())
-
-        self._shared.tasks.add(task := asyncio.create_task(self._outlast(others)))
-        task.add_done_callback(report)
-        return reported
-
-    def _cancel(self, name: OrderName) -> "Tracker":
-        return Tracker(self._link, self._reader, self._shared, self._pauses, cancel_of(self._reader.id, name))
-
-    async def _outlast(self, others: dict[asyncio.Future[Outcome | Failure], OrderName]) -> Outcome | Failure:
-        """A cancel is not reported as done while an earlier order of its chain may rest. Once it has run,
-        those orders' cancels are made again under new keys, for as long as the client's patience."""
-        await asyncio.wait([self.fate, *others])
-        backoff, give_up_s = Backoff(), self._loop.time() + self._link.options.patience_s
-        while isinstance(self.fate.result(), Outcome):
-            left = [fate for fate in others if not is_gone(fate.result())]
-            if not left:
-                break
-            if self._loop.time() >= give_up_s or not all(may_pass(fate.result()) for fate in left):
-                return FateUnknown(self.key)
-            await asyncio.sleep(backoff.next_wait_s())
-            others = {self._cancel(others[fate]).fate: others[fate] for fate in left}
-            await asyncio.wait(others)
-        return self.fate.result()
 
     def _send(
         self, connection: Connection, now_s: float, on_reply: Callable[[Connection, wire.Reply | None], None]
     ) -> None:
         self._sent_s, is_cancel = now_s, self._class in ("cancel", "exit")
+        self._went_behind = self._told.is_ahead_of(connection)
         attempt = Attempt(
             self._link,
             connection,
@@ -186,6 +165,7 @@ class Tracker:
         """Nearly every first copy gets an outcome, so only the rest cost a task."""
         verdict = _verdict_of(reply)
         if verdict.outcome and not verdict.outcome.lacks_details(verdict.duplicate):
+            self._link.hear(connection, verdict.outcome.height)
             self._report(verdict.outcome)
         else:
             self._first = (connection, reply)
@@ -237,6 +217,8 @@ class Tracker:
         while copy := await self._next_copy(due_s):
             connection, reply = copy
             verdict = _verdict_of(reply)
+            if verdict.outcome:
+                self._link.hear(connection, verdict.outcome.height)
             if fate := self._fate_of(verdict):
                 self._leave_doubted_for(connection)
                 return fate
@@ -255,8 +237,16 @@ class Tracker:
                 due_s += wait_s
             elif verdict.error.code == "unavailable":
                 connection.unavailable.set()
+            elif verdict.error.code == "invalid" and self._went_behind:
+                # It may not know of a market that this client has seen listed.
+                self._last_refusal = _BEHIND
+                with contextlib.suppress(Setback, QueryFailed):
+                    await catch_up(connection, self._reader.id, self._told)
+                due_s = self._loop.time() + backoff.next_wait_s()
         if not self._in_doubt:
             return Refused(self.key, self._last_refusal)
+        if not self._wants_look_up:
+            return FateUnknown(self.key)
         try:
             give_up_s = max(self._deadline_s, self._loop.time()) + self._link.options.patience_s
             async with asyncio.timeout_at(give_up_s):
@@ -318,7 +308,7 @@ class Tracker:
         backoff = Backoff()
         while True:
             try:
-                match await self._reader.fate(self.key):
+                match await self._reader._look_up(self.key):
                     case Ran(outcome) if not self._key_was_used:
                         return outcome
                     case Ran():

@@ -141,13 +141,17 @@ class Keeper:
         """Takes the gateway that comes first among those that have not failed lately. A second is sought in
         another region, unless the first is in trouble and any will do."""
         first = self._slots[0].gateway if self._slots else None
+        shunned = [it for it, failed_s in self._failed_s.items() if now_s < failed_s + _SHUNNED_S]
+        preferred = self._gateways[: self._options.preferred]
 
-        def rank(gateway: str) -> tuple[bool, bool, float]:
+        def rank(gateway: str) -> tuple[bool, bool, float, bool]:
             failed_s = self._failed_s.get(gateway, -math.inf)
-            is_shunned = now_s < failed_s + _SHUNNED_S
+            is_shunned = gateway in shunned
             is_beside = first is not None and self._share_a_region(first, gateway)
             any_will_do = now_s < self._troubled_until_s
-            return any_will_do and is_shunned, is_beside, failed_s if is_shunned else -math.inf
+            # A silent region would otherwise cost a timeout for each of its gateways.
+            is_suspect = gateway not in preferred and any(self._share_a_region(it, gateway) for it in shunned)
+            return any_will_do and is_shunned, is_beside, failed_s if is_shunned else -math.inf, is_suspect
 
         slot = _Slot(min([it for it in self._gateways if it != first] or self._gateways, key=rank), now_s)
         slot.task = asyncio.create_task(session.run(self._link, slot.gateway, partial(self._opened, slot)))

@@ -12,6 +12,7 @@ from ._options import Options
 from ._pair import Pair
 from ._resting import Resting
 from ._time import Backoff, Clock
+from ._told import Told
 from ._unanswered import Unanswered
 from .errors import LoginFailed, Unreachable
 
@@ -28,6 +29,7 @@ class Link:
         """It may still lead to several gateways, through a load balancer or through DNS."""
         self.tls = options.tls_context()
         self.clock = Clock()
+        self.told = Told()
         self.pair = Pair(options.silence_s)
         self.first: Connection | None = None
         self.second: Connection | None = None
@@ -51,6 +53,10 @@ class Link:
         """Wakes those who wait for a connection."""
         self._changed.set()
         self._changed = asyncio.Event()
+
+    def hear(self, source: Connection, height: int, *, is_sealed: bool = False) -> None:
+        """The program is being given something of block `height`, which its later reads must reflect."""
+        self.told = self.told.and_block(source, height, is_sealed)
 
     def carries(self, connection: Connection, sender: int | None) -> bool:
         """A sender whose key has been retired is left for the gateway to refuse."""
@@ -93,7 +99,7 @@ class Link:
             return "a restore has given a key the number of another"
         return None
 
-    def _seek_other_than(self, doubted: Connection) -> Connection | None:
+    def seek_other_than(self, doubted: Connection) -> Connection | None:
         self.has_doubted = True
         self.review.set()
         return next(
@@ -102,19 +108,31 @@ class Link:
 
     def may_leave(self, ailing: Connection) -> bool:
         """Leaving puts the copies in flight in doubt, so a lone address must first lead elsewhere."""
-        return not self.has_one_address or self._seek_other_than(ailing) is not None
+        return not self.has_one_address or self.seek_other_than(ailing) is not None
 
     async def other_than(self, doubted: Connection, sender: int) -> Connection | None:
         """Another connection, if one can be had soon. The `doubted` one may be cut off from the workers."""
         with suppress(TimeoutError):
             async with asyncio.timeout(min(_LONGEST_DETOUR_S, self.options.silence_s)):
                 while not self.closed:
-                    if other := self._seek_other_than(doubted):
+                    if other := self.seek_other_than(doubted):
                         return None if await self.log_in(other, sender) or other.closed else other
                     if self.has_one_address:
                         break
                     await self._changed.wait()
         return None
+
+    def could_not_read(self, connection: Connection) -> None:
+        """It has called a read unavailable. It may lack only the store or its relays, so it keeps the
+        client's messages. A spare that cannot read either makes way for a third gateway."""
+        if self.current() not in (None, connection):
+            connection.unavailable.set()
+        self.seek_other_than(connection)
+
+    def instead_of(self, failed: Connection | None, sender: int) -> Connection | None:
+        """Where else to try a read that `failed` could not serve."""
+        others = (it for it in (self.first, self.second) if failed and it and it is not failed)
+        return next((it for it in others if self.carries(it, sender)), None)
 
     async def reader(self, sender: int) -> Connection:
         """The connection for a query: the second, if that has just given this client's newest outcome."""
@@ -155,7 +173,8 @@ class Link:
         backoff = Backoff()
         async with self.patiently():
             while True:
-                pong = await (await self.connection()).call({"type": "ping"})
+                pong = await (connection := await self.connection()).call({"type": "ping"})
                 if isinstance(pong, wire.Pong) and pong.height > 0:
-                    return pong.height
+                    self.hear(connection, pong.height, is_sealed=True)
+                    return self.told.sealed
                 await asyncio.sleep(backoff.next_wait_s())

@@ -6,11 +6,13 @@ from uuid import UUID
 
 from . import _wire as wire
 from . import past, streams, views
+from ._asking import Setback, Unavailable, ask_in_order
+from ._connection import Connection
 from ._link import Link
 from ._subscription import Subscription
 from ._time import Backoff
 from .actions import FeeRates, PerClass
-from .errors import QueryFailed, TidewaterError
+from .errors import TidewaterError
 from .market import Candle, FundingRateRow, Interval, Period, Ticker, TradeRow
 from .outcomes import Details, Fate
 
@@ -33,6 +35,9 @@ class Reader:
 
     async def fate(self, key: UUID) -> Fate:
         """What the venue knows of one of this sender's keys."""
+        return await self._look_up(key)
+
+    async def _look_up(self, key: UUID) -> Fate:
         return _present((await self._ask("fate", key=key)).fate)
 
     async def details(self, key: UUID) -> Details:
@@ -221,17 +226,16 @@ class Reader:
         return await Subscription.open(self._link, self.id, self.header, topic, start)
 
     async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
-        request = {"type": "query", "sender": self.id, "query": {"type": kind, **fields}}
-        backoff = Backoff()
-        async with self._link.patiently(), self._queries:
+        # What it is told meanwhile does not count, or a busy client's gateway might never catch up.
+        link, told, backoff = self._link, self._link.told, Backoff()
+        failed: Connection | None = None
+        async with link.patiently(), self._queries:
             while True:
-                connection = await self._link.reader(self.id)
-                if isinstance(reply := await connection.call(request), wire.Answer):
-                    problem = reply.answer.error
-                    if problem is None:
-                        return reply.answer
-                    if problem.code == "unavailable":
-                        connection.unavailable.set()
-                    elif problem.code != "busy":
-                        raise QueryFailed(problem)
+                connection = link.instead_of(failed, self.id) or await link.reader(self.id)
+                try:
+                    return await ask_in_order(link, connection, self.id, {"type": kind, **fields}, told)
+                except Unavailable:
+                    link.could_not_read(failed := connection)
+                except Setback:
+                    pass
                 await asyncio.sleep(backoff.next_wait_s())

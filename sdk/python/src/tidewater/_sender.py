@@ -3,16 +3,19 @@
 import asyncio
 from collections import deque
 from collections.abc import Generator, Iterable
+from functools import partial
 from typing import Any
 from uuid import UUID
 
+from ._connection import Connection
 from ._disconnect import Switch, may_rest
+from ._ending import Ending
 from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, DeadMan, traffic_class
+from .actions import Action, Amend, DeadMan, Replace, traffic_class
 from .errors import Failure, Refused, Unreachable
-from .outcomes import Outcome, Problem
+from .outcomes import Fate, Outcome, Problem
 
 _SENT_TOGETHER = 128
 _NOT_COVERED = Problem("unavailable", "the venue has not confirmed the switch that cancels on disconnect")
@@ -78,21 +81,46 @@ class Sender(Reader):
         ran then, its fate is that first outcome."""
         if key is not None and not isinstance(key, UUID):
             raise TypeError(f"a key is a UUID, not a {type(key).__name__}")
+        if key is None or not isinstance(action, Replace | Amend):
+            return await self._start(action, key)
+        # A caller that chose the key can cancel it while it waits.
+        self._shared.chains.add(key, action, is_resent=True)
+        try:
+            return await self._start(action, key)
+        finally:
+            self._shared.chains.settle(key, None)
+
+    async def _start(self, action: Action, key: UUID | None) -> Pending:
         window = self._shared.windows[traffic_class(action)]
         await window.acquire()
         try:
             # The key is made after the wait, which would otherwise use up its lifetime.
-            fresh = None
-            if self._switch and key is None and may_rest(action):
-                fresh = await self._covered_key()
-            if isinstance(fresh, Problem):
-                window.release()
-                return self._refuse(fresh)
-            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key, window, fresh)
+            covered = await self._covered_key(key) if self._switch and may_rest(action) else None
+            fresh, withheld = (None, covered) if isinstance(covered, Problem) else (covered, None)
+            tracker = Tracker(
+                self._link, self, self._shared, self._pauses, action, key, window, fresh, withheld=withheld
+            )
         except BaseException:
             window.release()
             raise
-        return Pending(tracker.key, tracker.with_earlier_orders())
+        earlier, held = self._shared.chains.cancel(tracker.cancels)
+        if not earlier and not held:
+            return Pending(tracker.key, tracker.fate)
+        ending = Ending(self._link, self._shared, self.id, self._send, action, tracker, earlier, held)
+        return Pending(tracker.key, ending.fate)
+
+    def _send(
+        self, action: Action, key: UUID | None, via: Connection | None = None, worth_s: float | None = None
+    ) -> Tracker:
+        """Sends a message of the client's own, which waits for no window."""
+        return Tracker(
+            self._link, self, self._shared, self._pauses, action, fresh_key=key, via=via, worth_s=worth_s
+        )
+
+    async def fate(self, key: UUID) -> Fate:
+        """What the venue knows of one of this sender's keys. This client's cancel of a chain is `Committed`
+        while an earlier order is still being cancelled, and `TooOld` if that had to be given up."""
+        return self._shared.chains.ending(self.id, key) or await self._look_up(key)
 
     async def cancel_on_disconnect(self, timeout_s: float) -> None:
         """Has the venue cancel this sender's orders once it has not heard from this client for so long:
@@ -103,11 +131,7 @@ class Sender(Reader):
         `Unreachable`, it is in force all the same."""
         if not 0.1 <= timeout_s <= 86_400:
             raise ValueError("the timeout must be from 0.1 s to a day")
-
-        async def send(action: Action) -> Outcome | Failure:
-            return await (await self.submit(action)).fate()
-
-        self._set_switch(Switch(self._link.clock, timeout_s, send))
+        self._set_switch(Switch(self._link, self.id, timeout_s, partial(self._send, worth_s=timeout_s)))
         if (covered := await self._covered_key()) is _NOT_COVERED:
             raise Unreachable(_NOT_COVERED.message)
         if isinstance(covered, Problem):
@@ -126,18 +150,13 @@ class Sender(Reader):
             self._shared.tasks.add(switch.renewer)
             switch.renewer.add_done_callback(self._shared.tasks.discard)
 
-    async def _covered_key(self) -> UUID | Problem:
+    async def _covered_key(self, given: UUID | None = None) -> UUID | Problem:
         try:
             async with asyncio.timeout(self._link.options.patience_s):
                 while switch := self._switch:
-                    key = await switch.covered_key()
+                    key = await switch.covered_key(given)
                     if switch is self._switch:
                         return key
         except TimeoutError:
             return _NOT_COVERED
-        return self._link.clock.fresh_key()
-
-    def _refuse(self, problem: Problem) -> Pending:
-        key, fate = self._link.clock.fresh_key(), asyncio.get_running_loop().create_future()
-        fate.set_result(Refused(key, problem))
-        return Pending(key, fate)
+        return given or self._link.clock.fresh_key()

@@ -6,9 +6,11 @@ from collections.abc import Awaitable, Callable
 from typing import Any, Generic, Self, TypeAlias, TypeVar, cast
 
 from . import _wire as wire
+from ._asking import Setback, Unavailable, catch_up
 from ._connection import Connection, Feed
 from ._link import Link
 from ._time import Backoff
+from ._told import Told
 from .errors import QueryFailed
 from .views import Header
 
@@ -47,6 +49,8 @@ class Subscription(Generic[U]):
         self._is_book = topic["type"] in ("book", "depth")
         self._stream: tuple[Connection, int, Feed] | None = None
         self._closed = False
+        self._failed: Connection | None = None
+        """The connection that has just called it unavailable."""
         self._is_resuming = False
         """It has run, or has lost a connection, whose subscriptions may still count against the limit."""
         # Kept here, or a caller that keeps cancelling its wait would keep restarting the back-off.
@@ -61,7 +65,7 @@ class Subscription(Generic[U]):
             # "Now" is pinned here: a connection may end before the first update tells us where we are.
             self.cursor = await _present(link, read_header) + 1
         async with link.patiently():
-            self._subscribe(await link.connection(sender))
+            await self._subscribe()
         return self
 
     def close(self) -> None:
@@ -82,13 +86,18 @@ class Subscription(Generic[U]):
             if self._stream is None:
                 if (wait_s := self._resume_at_s - time.monotonic()) > 0:
                     await asyncio.sleep(wait_s)
-                self._subscribe(await self._link.connection(self._sender))
+                await self._subscribe()
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()
             if not isinstance(reply, wire.FeedEnded) or reply.error.code == "unavailable":
                 self._is_resuming = True
+            failed, self._failed = self._failed, None
             if isinstance(reply, wire.Feed):
+                # Feeds do not stay on a spare, so one that serves what the first cannot takes its place.
+                if failed and failed is self._link.current() and failed is not connection:
+                    failed.unavailable.set()
+                self._link.hear(connection, reply.height, is_sealed=True)
                 self.cursor, self._backoff = reply.height + 1, Backoff()
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
@@ -107,9 +116,26 @@ class Subscription(Generic[U]):
         elif self.cursor is not None and ended.next is not None:
             self.cursor = max(self.cursor, ended.next)
         if ended.error.code == "unavailable":
-            connection.unavailable.set()
+            self._could_not_read(connection)
 
-    def _subscribe(self, connection: Connection) -> None:
+    def _could_not_read(self, connection: Connection) -> None:
+        self._failed = connection
+        self._link.could_not_read(connection)
+
+    async def _subscribe(self) -> None:
+        # A snapshot is of the gateway's present, which must not be this client's past.
+        told, backoff = self._link.told if self.cursor is None else Told(), Backoff()
+        while True:
+            other = self._link.instead_of(self._failed, self._sender)
+            connection = other or await self._link.connection(self._sender)
+            try:
+                await catch_up(connection, self._sender, told)
+                break
+            except Unavailable:
+                self._could_not_read(connection)
+            except Setback:
+                pass
+            await asyncio.sleep(backoff.next_wait_s())
         if not self._closed:
             self._stream = (connection, *connection.subscribe({**self._request, "from": self.cursor}))
 

@@ -20,7 +20,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption,
 from websockets import ConnectionClosed
 from websockets.asyncio.server import ServerConnection, serve
 
-from tidewater import Client, Options, Sender, SigningKey
+from tidewater import CancelAll, Client, Options, Sender, SigningKey
 
 HEIGHT = 100
 Json = dict[str, Any]
@@ -129,6 +129,15 @@ class Venue:
     async def login_alone(self) -> tuple[Sender, Peer]:
         """With one gateway, which then gets every copy."""
         return await self.login(gateways=self.options.gateways[:1])
+
+    async def login_at_both(self) -> tuple[Sender, Peer, Peer]:
+        """A sender that has had an outcome from the open block, and its two connections."""
+        sender, first = await self.login()
+        ran = {"type": "outcome", "outcome": {"height": HEIGHT + 1, "effect": {"type": "done"}}}
+        await asyncio.gather(sender.execute(CancelAll()), first.judge(ran))
+        second = await self.peers.get()
+        await asyncio.sleep(0.1)
+        return sender, first, second
 
     async def login(self, **changes: Any) -> tuple[Sender, Peer]:
         self.client = await self.stack.enter_async_context(

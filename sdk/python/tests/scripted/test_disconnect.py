@@ -55,3 +55,32 @@ async def test_a_lasting_refusal_of_the_switch_is_raised_with_its_cause(tmp_path
         for attempt in (arming, sender.execute(QUOTE)):
             with pytest.raises(tw.Refused, match="not this key"):
                 await attempt
+
+
+@pytest.mark.parametrize("has_own_key", [True, False])
+async def test_the_switch_holds_back_a_saved_key_and_a_second_logins_order(
+    tmp_path: Path, has_own_key: bool
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+        renewal = await peer.request("submit")
+        placer = sender if has_own_key else await venue.client.login(tw.SigningKey.generate())
+        placing = asyncio.create_task(
+            placer.submit(QUOTE, key=venue.client.fresh_key() if has_own_key else None)
+        )
+        await asyncio.sleep(0.1)
+        assert peer.requests.empty()
+        await peer.reply("copy", id=renewal["id"], verdict=DONE)
+        assert (await peer.judge(DONE))["action"]["type"] == "place"
+        await asyncio.gather(arming, placing)
+
+
+async def test_a_late_renewal_is_followed_on_time_and_at_both_gateways(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await venue.login_at_both()
+        await asyncio.gather(sender.cancel_on_disconnect(1), first.judge(DONE))
+        lost = await first.request("submit")
+        async with asyncio.timeout(0.7):
+            following, spare = await first.request("submit"), await second.request("submit")
+        assert lost["key"] < following["key"] == spare["key"]

@@ -185,3 +185,14 @@ def test_late_replies_never_turn_keys_back(ahead_ms: int, late_ms: int, round_tr
     before = clock.fresh_key()
     clock.observe(2, venue_ms - late_ms, round_trip_s)
     assert clock.fresh_key() > before
+
+
+async def test_after_a_gateway_has_failed_another_region_is_dialled_next(tmp_path: Path) -> None:
+    rude = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.1", 0)
+    async with rude, two_gateways(tmp_path) as venue:
+        gateways = [f"127.0.0.1:{rude.sockets[0].getsockname()[1]}", *venue.options.gateways]
+        for _ in range(10):
+            _, peer = await venue.login(
+                gateways=gateways, regions=dict(zip(gateways, (0, 0, 1), strict=True))
+            )
+            assert peer.gateway == 1

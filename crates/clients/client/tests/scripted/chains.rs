@@ -1,20 +1,22 @@
 //! Orders that replace one another, and the cancels of them.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use tidewater_client::{Failure, Pending, Sender, SigningKey};
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::{
-    Action, Effect, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size, TimeInForce,
+    Action, Effect, Fate, Key, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size,
+    TimeInForce,
 };
 
 use crate::feeds::FOR_EVER;
-use crate::gateway::Venue;
+use crate::gateway::{Peer, Venue};
 use crate::{DONE, RAN};
 
-async fn chain_of_three(sender: &Sender) -> [Pending; 3] {
-    let order = Order {
+fn bid() -> Order {
+    Order {
         account: Default::default(),
         market: MarketId(0),
         side: Side::Buy,
@@ -23,7 +25,11 @@ async fn chain_of_three(sender: &Sender) -> [Pending; 3] {
         self_trade: Default::default(),
         price: Price(1),
         size: Size(1),
-    };
+    }
+}
+
+async fn chain_of_three(sender: &Sender) -> [Pending; 3] {
+    let order = bid();
     let first = sender.submit(Action::Place(order)).await;
     let second = sender.submit(Action::Replace { old: first.key(), order }).await;
     let third = sender.submit(Action::Replace { old: second.key(), order }).await;
@@ -123,7 +129,7 @@ async fn a_cancel_is_not_done_while_an_order_that_its_chain_failed_to_replace_ma
 async fn a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel() {
     for failure in [Verdict::Refused(crate::throttled(2_500)), Verdict::Expired] {
         let mut venue = Venue::of(1, 0).await;
-        venue.options.retry_for = std::time::Duration::from_secs(2);
+        venue.options.retry_for = Duration::from_secs(2);
         let (sender, mut peer) = venue.login().await;
         let [first, _, third] = chain_of_three(&sender).await;
         let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
@@ -136,4 +142,105 @@ async fn a_cancel_outlasts_the_failure_of_an_earlier_orders_cancel() {
         assert_eq!(fate, Ok(DONE));
         assert!(again.is_ok_and(|again| again.action == failed.action && again.key != failed.key));
     }
+}
+
+const RESTING: Key = Key([7; 16]);
+const PLACED: Verdict = Verdict::Outcome {
+    outcome: Outcome {
+        effect: Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) },
+        ..DONE
+    },
+    duplicate: false,
+};
+
+fn replacing(old: Key) -> Action {
+    Action::Replace { old, order: bid() }
+}
+
+async fn assert_cancel_takes(sender: &Sender, peer: &mut Peer, named: Key, earlier: Key) {
+    let mut cancel = sender.submit(Action::Cancel { order: named }).await;
+    peer.judge(RAN).await;
+    tokio::select! {
+        other = peer.judge(RAN) => assert_eq!(other.action, Action::Cancel { order: earlier }),
+        _ = &mut cancel => panic!("nothing else was cancelled"),
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_finds_a_refused_link_that_was_sent_again_and_placed() {
+    for is_resent_last in [false, true] {
+        let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+        let [second, third] = [(); 2].map(|()| sender.client().fresh_key());
+        let mut steps = [(second, RESTING, refused()), (second, RESTING, PLACED), (third, second, refused())];
+        steps.swap(1, 1 + usize::from(is_resent_last));
+        for (key, old, verdict) in steps {
+            _ = tokio::join!(sender.submit_under(key, replacing(old)).await, peer.judge(verdict));
+        }
+        assert_cancel_takes(&sender, &mut peer, third, second).await;
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_finds_the_order_before_a_link_that_the_switch_holds_back() {
+    for is_refused in [false, true] {
+        let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+        let verdict = if is_refused { refused() } else { Verdict::Ack };
+        let arming = Box::pin(sender.cancel_on_disconnect(Duration::from_secs(3_600)));
+        assert!(futures_util::poll!(arming).is_pending());
+        peer.judge(verdict).await;
+        let key = sender.client().fresh_key();
+        let mut link = Box::pin(sender.submit_under(key, replacing(RESTING)));
+        if is_refused {
+            link.as_mut().await.await.unwrap_err();
+        } else {
+            assert!(futures_util::poll!(&mut link).is_pending());
+        }
+        assert_cancel_takes(&sender, &mut peer, key, RESTING).await;
+    }
+}
+
+/// The cancel of a link that failed to replace its order, from a client that soon gives up.
+async fn hasty_cancel() -> (Sender, Peer, Pending) {
+    let mut venue = Venue::of(1, 0).await;
+    (venue.options.retry_for, venue.options.patience) = (Duration::ZERO, Duration::from_secs(1));
+    let (sender, mut peer) = venue.login().await;
+    let (_, link) = tokio::join!(sender.execute(replacing(RESTING)), peer.judge(refused()));
+    let cancel = sender.submit(Action::Cancel { order: link.key }).await;
+    (sender, peer, cancel)
+}
+
+const NOT_NOW: Verdict = Verdict::Refused(Refusal::KeyInFuture);
+
+#[tokio::test]
+async fn a_chains_cancel_is_refused_only_if_no_part_of_it_ran() {
+    let (_sender, mut peer, cancel) = hasty_cancel().await;
+    peer.judge(NOT_NOW).await;
+    peer.judge(NOT_NOW).await;
+    assert_eq!(cancel.await, Err(Failure::Refused(Refusal::KeyInFuture)));
+
+    let (_sender, mut peer, cancel) = hasty_cancel().await;
+    let named = peer.judge(NOT_NOW).await;
+    peer.judge(RAN).await;
+    let again = tokio::spawn(async move { (peer.judge(RAN).await, peer) });
+    assert_eq!(cancel.await, Ok(DONE));
+    assert_eq!(again.await.unwrap().0, named);
+}
+
+#[tokio::test]
+async fn a_chains_cancel_that_was_unknown_goes_on_and_has_not_run_until_its_order_is_gone() {
+    let (sender, mut peer, mut cancel) = hasty_cancel().await;
+    let named = peer.judge(RAN).await;
+    loop {
+        tokio::select! {
+            _ = peer.judge(NOT_NOW) => {}
+            fate = &mut cancel => break assert_eq!(fate, Err(Failure::Unknown)),
+        }
+    }
+    let content = named.action.fingerprint();
+    assert_eq!(sender.fate(named.key).await, Ok(Fate::Committed { content }));
+    assert_eq!(peer.judge(RAN).await.action, Action::Cancel { order: RESTING });
+    while sender.fate(named.key).await == Ok(Fate::Committed { content }) {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    assert_eq!(sender.fate(named.key).await, Ok(Fate::Ran { content, outcome: DONE }));
 }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tidewater_client::{Failure, Sender};
+use tidewater_client::{Failure, Sender, SigningKey};
 use tidewater_types::orders::Ladder;
 use tidewater_types::*;
 
@@ -79,4 +79,30 @@ async fn a_lasting_refusal_of_the_switch_is_reported_with_its_cause() {
     assert_eq!(tokio::join!(sender.cancel_on_disconnect(HOUR), refusing).0, Err(why.clone()));
     assert_eq!(sender.renewal_refused().await, why);
     assert_eq!(sender.execute(quote()).await, Err(Failure::Refused(why)));
+}
+
+#[tokio::test]
+async fn the_switch_holds_back_a_saved_key_and_a_second_logins_order() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let at = arm(&sender, &mut peer).await;
+    let twin = sender.client().login(SigningKey::from_bytes(&[1; 32])).await.unwrap();
+    let waits = [
+        futures_util::poll!(Box::pin(sender.resubmit(Key::new(at, 0), quote()))).is_pending(),
+        futures_util::poll!(Box::pin(twin.submit_under(Key::new(at, 1), quote()))).is_pending(),
+        futures_util::poll!(Box::pin(twin.resubmit(Key::new(at - 1, 0), quote()))).is_pending(),
+    ];
+    assert_eq!(waits, [true, true, false]);
+}
+
+#[tokio::test]
+async fn a_late_renewal_is_followed_on_time_and_at_both_gateways() {
+    let (sender, mut first, mut second) = crate::second::resting(&mut Venue::new(0).await).await;
+    second.pinged().await;
+    let (armed, set) = tokio::join!(sender.cancel_on_disconnect(Duration::from_secs(1)), first.judge(RAN));
+    assert_eq!(armed, Ok(()));
+    let (_, lost) = first.copy().await;
+    let both = async { tokio::join!(first.copy(), second.copy()) };
+    let ((_, next), (_, spare)) = tokio::time::timeout(Duration::from_millis(700), both).await.unwrap();
+    assert!(set.key < lost.key && lost.key < next.key);
+    assert_eq!(next, spare);
 }

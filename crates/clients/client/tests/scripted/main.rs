@@ -6,6 +6,7 @@ mod disconnect;
 mod feeds;
 mod gateway;
 mod later;
+mod reads;
 mod second;
 mod time;
 
@@ -343,4 +344,15 @@ async fn the_first_key_has_the_venues_time_though_the_hello_came_before_any_bloc
     let (sender, mut peer) = venue.login().await;
     let _pending = sender.submit(CANCEL).await;
     assert!(peer.judge(RAN).await.key.created() > local_ms() + 1_800_000);
+}
+
+#[tokio::test]
+async fn after_a_gateway_has_failed_another_region_is_dialled_next() {
+    let mut venue = Venue::of(8, 0).await;
+    venue.options.gateways[0].server_name = "another".into();
+    let addresses = venue.options.gateways.iter().map(|gateway| gateway.address.clone());
+    venue.options.regions = addresses.zip([0, 0, 0, 0, 0, 0, 0, 1]).collect();
+    for _ in 0..4 {
+        assert_eq!(venue.login().await.1.gateway, 7);
+    }
 }

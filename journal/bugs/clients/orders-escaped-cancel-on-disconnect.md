@@ -1,0 +1,12 @@
+# Orders outlived a dead maker despite cancel on disconnect
+
+- **Found by:** an independent test of the SDKs, by a model that had not written them.
+- **How it showed:** A Python maker passed its own fresh keys, or sent through a second login of its key. Replies
+  stopped for 3 s and it was killed. Over 30 orders that it sent after the switch fired stayed, and were filled.
+- **Cause:** Any given key counted as a retry, and was not checked against the confirmed switch. Rust's `resubmit` did
+  the same. And the switch belonged to one `Sender` object, while the venue has one for each sender.
+- **Fix:** Every order that may rest is checked, whoever made its key. All logins of a sender on a client share the
+  switch. A saved key that cannot be sent is looked up, since it may have run before.
+- **Cost:** A saved key waits while the switch is unconfirmed. Two clients of one key still share the venue's one
+  switch.
+- **Test:** `the_switch_holds_back_a_saved_key_and_a_second_logins_order`, in both SDKs' scripted tests.

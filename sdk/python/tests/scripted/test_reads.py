@@ -1,0 +1,113 @@
+"""Reads that move between gateways."""
+
+import asyncio
+from pathlib import Path
+from uuid import UUID
+
+import pytest
+from gateway import HEIGHT, Json, Peer, two_gateways
+
+import tidewater as tw
+
+RAN: Json = {"type": "outcome", "outcome": {"height": HEIGHT + 1, "effect": {"type": "done"}}}
+UNAVAILABLE: Json = {"code": "unavailable", "message": "no"}
+NO_MARKETS: Json = {"type": "markets", "markets": []}
+NO_TRADES: Json = {"type": "trades", "market": "A", "trades": []}
+CANCEL = tw.Cancel(UUID(int=9))
+
+
+async def answer(peer: Peer, body: Json) -> None:
+    await peer.reply("answer", id=(await peer.request("query"))["id"], answer=body)
+
+
+async def is_asked_nothing_before(peer: Peer, height: int) -> None:
+    peer.height = height - 1
+    await asyncio.sleep(0.2)
+    assert peer.requests.empty()
+    peer.height = height
+
+
+async def reads_only_from(sender: tw.Sender, peer: Peer, height: int) -> None:
+    asking = asyncio.create_task(sender.markets())
+    await is_asked_nothing_before(peer, height)
+    await answer(peer, NO_MARKETS)
+    assert await asking == {}
+
+
+async def test_a_query_waits_for_the_block_of_an_outcome_but_a_final_fate_does_not(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await venue.login_at_both()
+        await first.socket.close()
+        looking = asyncio.create_task(sender.fate(UUID(int=1)))
+        await second.answer_look_up({"type": "never_ran"})
+        assert await looking == tw.outcomes.NeverRan()
+        await reads_only_from(sender, second, HEIGHT + 1)
+
+
+async def test_a_query_waits_for_what_a_feed_or_an_answer_showed(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        with await sender.watch_trades("A", HEIGHT) as trades:
+            await peer.reply("feed", id=(await peer.request("subscribe"))["id"], height=110, update=NO_TRADES)
+            await anext(trades)
+        # The answer from block 110 may have shown a part of the next.
+        for height in (110, 111):
+            await peer.socket.close()
+            await reads_only_from(sender, peer := await venue.peers.get(), height)
+
+
+async def test_a_snapshot_waits_for_the_block_of_an_outcome(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await venue.login_at_both()
+        await first.socket.close()
+        await asyncio.sleep(0.05)
+        opening = asyncio.create_task(sender.watch_book("A"))
+        await is_asked_nothing_before(second, HEIGHT + 1)
+        assert (await second.request("subscribe"))["from"] is None
+        await opening
+
+
+async def test_only_a_gateway_that_has_caught_up_can_call_a_message_invalid(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await venue.login_at_both()
+        await first.socket.close()
+        await asyncio.sleep(0.05)
+        pending = await sender.submit(CANCEL)
+        for second.height in (HEIGHT, HEIGHT + 1, HEIGHT + 1):
+            assert not pending.done()
+            await second.judge({"type": "refused", "error": {"code": "invalid", "message": "no market"}})
+            await asyncio.sleep(0.01)
+        with pytest.raises(tw.Refused, match="no market"):
+            await pending
+
+
+async def test_an_unavailable_query_goes_elsewhere_and_messages_keep_their_connection(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(5):
+        sender, first, second = await venue.login_at_both()
+        second.height = HEIGHT + 1
+        asking = asyncio.create_task(sender.markets())
+        await answer(first, {"type": "error", "error": UNAVAILABLE})
+        await answer(second, NO_MARKETS)
+        assert await asking == {}
+        pending = await sender.submit(CANCEL)
+        assert (await first.judge(RAN))["key"] == str(pending.key)
+
+
+@pytest.mark.parametrize("other_serves", [False, True])
+async def test_a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_it(
+    tmp_path: Path, other_serves: bool
+) -> None:
+    async with two_gateways(tmp_path) as venue, asyncio.timeout(5):
+        sender, first, second = await venue.login_at_both()
+        reading = asyncio.ensure_future(anext(await sender.watch_trades("A", HEIGHT)))
+        await first.reply(
+            "feed_ended", id=(await first.request("subscribe"))["id"], next=None, error=UNAVAILABLE
+        )
+        asked = await second.request("subscribe")
+        if other_serves:
+            await second.reply("feed", id=asked["id"], height=HEIGHT, update=NO_TRADES)
+            await first.socket.wait_closed()
+        else:
+            await second.reply("feed_ended", id=asked["id"], next=None, error=UNAVAILABLE)
+            assert (await first.request("subscribe"))["from"] == HEIGHT
+        reading.cancel()
