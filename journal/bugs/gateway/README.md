@@ -36,3 +36,4 @@
 | One trader's read ended all seven primaries | [one-read-ends-every-primary](one-read-ends-every-primary.md) |
 | A replaced key was shown its account's later blocks | [replaced-key-is-shown-later-blocks](replaced-key-is-shown-later-blocks.md) |
 | Forty unread WebSockets held 3.2 GB of a gateway | [unread-websockets-fill-the-gateway](unread-websockets-fill-the-gateway.md) |
+| The JSON history hid a rejected order's terms | [rejected-order-is-null-in-json](rejected-order-is-null-in-json.md) |

@@ -56,3 +56,5 @@
 | An expired proposal was paid while the clock was unconfirmed | [payments-on-an-unconfirmed-clock](payments-on-an-unconfirmed-clock.md) |
 | A gateway that nobody marked private took the operator's key | [unmarked-gateway-is-private](unmarked-gateway-is-private.md) |
 | `status --ok-to-stop` cleared three kinds of stop that ended trading | [ok-to-stop-ends-trading](ok-to-stop-ends-trading.md) |
+| A carriage return in a reference let one wire be credited twice | [unseen-character-in-a-reference](unseen-character-in-a-reference.md) |
+| The reader and named keys were refused `WorkingOrders` | [reader-cannot-read-working-orders](reader-cannot-read-working-orders.md) |

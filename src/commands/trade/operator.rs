@@ -10,6 +10,7 @@ mod named_keys;
 mod oracles;
 mod order_trail;
 pub mod past;
+mod reference;
 mod sheet;
 mod signers;
 mod trace;
@@ -41,7 +42,7 @@ pub enum Command {
         #[arg(long, default_value = "0")]
         deposit: String,
         /// Your own name for the deposit, which is credited only once [default: from the owner and the amount]
-        #[arg(long)]
+        #[arg(long, value_parser = reference::parse)]
         reference: Option<String>,
     },
     /// Put money in an account
@@ -49,7 +50,7 @@ pub enum Command {
         account: u32,
         amount: String,
         /// Your own name for it, such as the bank's. It is credited only once, and can be reversed
-        #[arg(long)]
+        #[arg(long, value_parser = reference::parse)]
         reference: String,
     },
     #[command(flatten)]
@@ -62,7 +63,7 @@ pub enum Command {
     FundInsurance {
         amount: String,
         /// Your own name for it, such as the bank's. It is credited only once
-        #[arg(long)]
+        #[arg(long, value_parser = reference::parse)]
         reference: String,
     },
     /// List a market

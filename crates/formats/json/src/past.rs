@@ -218,7 +218,11 @@ impl OrderRow {
             OrderStatus::Rejected(reason) => OrderState::Rejected { reason: reason.into() },
         };
         let (order, filled) = match (catalog.spec(item.order.market), item.status) {
-            (Err(_), OrderStatus::Rejected(_)) => (None, "0".into()),
+            (Err(_), OrderStatus::Rejected(reason))
+                if catalog.is_current || reason == tidewater_types::Rejection::UnknownMarket =>
+            {
+                (None, "0".into())
+            }
             (spec, _) => {
                 let order = Order::describe_with(&item.order, trigger, label, catalog)?;
                 (Some(Order { expires_ms, ..order }), spec?.format_lots(item.filled.0))

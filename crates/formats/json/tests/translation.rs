@@ -96,6 +96,31 @@ fn a_rejected_action_is_left_out_only_once_its_market_is_known_not_to_exist() {
 }
 
 #[test]
+fn a_rejected_orders_terms_are_left_out_only_once_its_market_is_known_not_to_exist() {
+    use wire::query::past::{OrderStatus, Page, PastAnswer, PastOrder, Row};
+    let Ok(client::Request::Submit { entry, .. }) = resolve(&place()) else { panic!("no order") };
+    let wire::Action::Place(order) = entry.action else { panic!("no plain order") };
+    let (name, status) = (
+        wire::block::OrderRef { sender: entry.sender, key: entry.key },
+        OrderStatus::Rejected(wire::Rejection::Margin),
+    );
+    let row = Row {
+        cursor: Default::default(),
+        time: 0,
+        item: PastOrder { name, order, filled: wire::Size(0), status },
+    };
+    let answer = wire::query::Answer::Past(PastAnswer::Orders(Page {
+        rows: vec![row],
+        more: false,
+        incomplete: false,
+    }));
+    let (reply, mut stale) = (client::Reply::Answer { id: 1, answer }, Catalog::default());
+    assert!(tidewater_json::Reply::describe(&reply, None, &stale).unwrap_err().is_unknown_market());
+    stale.is_current = true;
+    assert!(tidewater_json::Reply::describe(&reply, None, &stale).is_ok());
+}
+
+#[test]
 fn a_mistake_in_an_order_is_named() {
     let cases = [
         ("price", json!("100.25"), "tick, 0.5"),

@@ -55,7 +55,7 @@ pub enum Command {
     PayFees {
         amount: String,
         /// Your own name for the payment. It is made only once
-        #[arg(long)]
+        #[arg(long, value_parser = super::reference::parse)]
         reference: String,
         /// Move them to the insurance fund instead
         #[arg(long)]

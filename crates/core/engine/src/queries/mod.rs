@@ -218,7 +218,6 @@ impl Engine {
     /// Those that have ended their old orders, and that nothing has stopped. Anybody's may name the account, so only its
     /// owner's and agents' count. Whoever sees a take can pull its quotes first, so only the owner sees another holder's.
     fn queued_replaces(&self, asker: SenderId, account: AccountId) -> Result<Vec<LabelledOrder>, QueryError> {
-        self.access.senders().check(asker).map_err(|_| QueryError::Forbidden)?;
         let is_owner = self.accounts.owner(account).is_ok_and(|owner| owner == asker);
         let is_shown = |sender: SenderId| {
             let is_trusted =

@@ -189,3 +189,11 @@ fn one_keys_proposals_leave_room_for_anothers() {
     assert_eq!(run(&mut venue, ann, credit(500, "a")), Err(OutOfRange));
     assert_eq!(run(&mut venue, bob, credit(500, "a")), Err(AwaitsApproval));
 }
+
+#[test]
+fn the_reader_and_named_keys_get_the_operators_answer_about_working_orders() {
+    let (venue, [ann, _]) = with_two_keys();
+    let ask =
+        |asker| venue.engine.query(asker, &query::Query::WorkingOrders { account: ACCOUNT, after: None });
+    assert_eq!([ask(ann), ask(SenderId::READER)], [ask(ROOT), ask(ROOT)]);
+}

@@ -1,0 +1,14 @@
+# A carriage return in a reference let one wire be credited twice
+
+**Found by** an independent test of the operator's tools, by a model that had not written them.
+
+**How it showed.** A shell loop paid deposits from a file with Windows line ends. `payment` then knew no such reference,
+and the same deposit by hand was paid again.
+
+**Cause.** The command line passed the text on as it was.
+
+**Fix.** Commands that pay refuse a reference with a control character, or a space at either end. Trimming would have
+paid again what 0.4.0 had paid under the untrimmed text. `reverse` and `payment` take any text, so those payments stay
+in reach. The APIs still compare bytes, and nothing normalises accents.
+
+**Test.** `no_payment_takes_a_reference_with_an_unseen_character` in the command line.
