@@ -14,6 +14,10 @@ follows 0.1 below. The first price at which the long is not sound, 98.8, comes a
 Now let 98.8 and 98.4 be wrong, with a maker that quotes by the same source, and let 99.2 return at 1.6 s. The prices were wrong for 0.8 s,
 so it must not be sold. Until 1.6 s the engine has had the same messages in both cases.
 
+An independent reading agreed, on one premise: nobody else pays for a sale below the bankruptcy price. At 1.8 s the fall has stood for a
+second, and a sale to the bid of 97.9 lacks only 500. If the winner paid that in cash, it would keep its position. That was refused, since a
+friend's low bid could then take winners' money. The option of acting where the book agrees has no figures yet.
+
 ## The options
 
 | option | a slip | a slide |

@@ -76,7 +76,7 @@ async fn rates_become(floods: &[Flood; 3], rates_per_s: [f64; 3]) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_operator_changes_weights_budgets_and_capacity_under_load() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     venue.operate(Operation::SetCapacity { per_second: 140 }).await;
     let take = order(ALICE, Side::Buy, 49_000, TimeInForce::ImmediateOrCancel);
     let floods = [
@@ -108,7 +108,7 @@ async fn run_unthrottled(venue: &Venue, key: &SigningKey, action: Action) -> Eff
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_flooding_agent_can_get_flat_and_its_owner_can_revoke_it() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let (owner, key) = (venue.login("alice", 0).await, SigningKey::from_bytes(&[7; 32]));
     let minted = owner.execute(keys::mint(&key, owner.id())).await.unwrap().effect;
     let Effect::Registered { sender: agent } = minted else { panic!("{minted:?}") };
@@ -147,7 +147,7 @@ async fn a_cancel_kills_an_order_that_comes_blocks_later_through_another_region(
 
 #[tokio::test(flavor = "multi_thread")]
 async fn costly_messages_are_throttled_by_their_cost_and_their_sender_can_see_that() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     venue.operate(Operation::SetCapacity { per_second: 20_000 }).await;
     let (alice, bob) = (venue.login("alice", 0).await, venue.login("bob", 0).await);
     for _ in 0..50 {

@@ -110,9 +110,9 @@ async fn an_operator() {
     assert_says(ok("operator open-account carol --deposit 100.5"), "opened account 2");
     assert_says(run(venue.path(), "operator open-account carol --deposit 100.50", 1), "reference");
     ok("operator fund-insurance 1 --reference first");
-    for line in ["deposit 2 1", "fund-insurance 1"] {
+    for (line, answer) in [("deposit 2 1", "has not been made"), ("fund-insurance 1", "no money moved")] {
         assert_says(run(venue.path(), &format!("operator {line}"), 2), "--reference");
-        assert_says(run(venue.path(), &format!("operator {line} --reference first"), 1), "no money moved");
+        assert_says(run(venue.path(), &format!("operator {line} --reference first"), 1), answer);
     }
     ok("operator deposit 2 0.000001 --reference second");
     assert_says(ok("account --as carol --account 2"), "100.500001");

@@ -124,7 +124,7 @@ async fn every_fate_is_true_and_a_stream_has_no_gap_as_gateways_are_killed_and_f
 
 #[tokio::test]
 async fn a_gateway_that_is_told_to_stop_answers_every_request_first() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let (mut http, alice) = (Http::login(&venue, "alice").await, venue.login("alice", 0).await);
     let gateway = NodeId::Gateway(GatewayId(0));
     venue.cluster.terminate(Target::Gateway(ReplicaId(0))).unwrap();

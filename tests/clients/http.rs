@@ -103,7 +103,7 @@ async fn retries_are_duplicates(http: &mut Http) -> bool {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_retry_of_a_take_that_was_cut_before_any_fill_says_so() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let own_asks = (0..4_000).map(|_| order(ALICE, Side::Sell, 50_001, TimeInForce::PostOnly));
     assert!(venue.login("alice", 0).await.execute_all(own_asks).await.iter().all(Result::is_ok));
     venue.operate(Operation::SetCapacity { per_second: 200 }).await;
@@ -127,7 +127,7 @@ async fn the_retry_of_a_take_that_was_cut_before_any_fill_says_so() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_throttle_is_a_429_with_retry_after() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     venue.operate(Operation::SetCapacity { per_second: 20 }).await;
     let mut connections = join_all((0..32).map(|_| Http::login(&venue, "alice"))).await;
     let mut throttled = None;

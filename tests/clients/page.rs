@@ -17,7 +17,7 @@ use crate::support::{ALICE, MARK, Venue, order};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let ok = |line: &str| run(venue.path(), line, 0);
     // No oracle prices this one.
     venue.operate(Operation::ListMarket(Venue::market("ETH-PERP"))).await;
@@ -118,7 +118,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn the_page_lists_old_trades_and_follows_its_cluster_file() {
-    let venue = Venue::start().await;
+    let venue = Venue::start_for_faults().await;
     let ok = |line: &str| run(venue.path(), line, 0);
     ok("place buy 0.3 BTC-PERP 49990");
     ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");

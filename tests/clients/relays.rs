@@ -22,7 +22,7 @@ async fn source(venue: &Venue, node: NodeId) -> NodeId {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_book_has_no_gap_when_its_relay_is_killed() {
-    let venue = Venue::start_with(Options { relays: 4, ..Options::default() }).await;
+    let venue = Venue::start_as_given(Options { relays: 4, ..Options::default() }).await;
     let alice = venue.login("alice", 0).await;
     let mut book = alice.subscribe(Topic::Book(MarketId(0)), None).await.unwrap();
     assert!(matches!(book.next().await.unwrap().1, Update::BookSnapshot(view) if view.bids.is_empty()));

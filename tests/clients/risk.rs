@@ -94,5 +94,5 @@ async fn the_operator_adds_oracles_and_the_mark_is_their_median() {
     catch_up(&venue.operator).await;
     assert_eq!(venue.operator.markets().await.unwrap()[1].mark, Price(10_100));
     ok("operator remove-oracle second");
-    run(venue.path(), "operator price M 5 --as second", 1);
+    assert!(run(venue.path(), "operator price M 5 --as second", 2).contains("login failed"));
 }

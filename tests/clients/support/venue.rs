@@ -34,17 +34,20 @@ impl Venue {
         Self::start_with(Default::default()).await
     }
 
-    /// One that calls a pause of a second an outage, as any real one does. The others outlast 30 s.
+    /// One that calls a pause of a second an outage, and sizes its shares by that, as any real one does. The others outlast 30 s.
     pub async fn start_for_faults() -> Self {
-        let variables = vec![(OUTLAST_STALLS.0, "1000")];
-        Self::start_with(tidewater_cluster::Options { variables, ..Default::default() }).await
+        Self::start_as_given(Default::default()).await
     }
 
     pub async fn start_with(options: tidewater_cluster::Options) -> Self {
+        let variables = [&[OUTLAST_STALLS], &options.variables[..]].concat();
+        Self::start_as_given(tidewater_cluster::Options { variables, ..options }).await
+    }
+
+    pub async fn start_as_given(options: tidewater_cluster::Options) -> Self {
         let (turn, folder) = (room_for_a_venue(), tempfile::tempdir().unwrap());
         let executable = options.executable.or(Some(env!("CARGO_BIN_EXE_tidewater").into()));
-        let variables = [&[OUTLAST_STALLS], &options.variables[..]].concat();
-        let options = tidewater_cluster::Options { executable, variables, ..options };
+        let options = tidewater_cluster::Options { executable, ..options };
         keep_clear_of_the_hour();
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
         cluster.wait_ready(Duration::from_secs(120)).unwrap();
