@@ -8,6 +8,7 @@
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bad-sector-stopped-each-start.md) |
 | With four left, one bad sector stopped the venue until a person came | [bad-sector-with-four-left](bad-sector-with-four-left.md) |
 | A certificate could be that of another message with the same key | [certificate-of-a-reused-key](certificate-of-a-reused-key.md) |
+| Clients of a region that was cut off one way often waited for over 250 ms | [clients-left-a-half-cut-region-late](clients-left-a-half-cut-region-late.md) |
 | `fault-kill-all` breaks `stalled`, since loading and replaying take about a second | [cold-start-takes-a-second](cold-start-takes-a-second.md) |
 | A cold or forced start could undo committed trades | [cold-start-forks](../../cold-start-forks.md) |
 | A cold start waited for a snapshot that only a seal would bring | [cold-start-waits-for-a-seal](cold-start-waits-for-a-seal.md) |

@@ -50,6 +50,13 @@ impl Ailments {
         self.served_us = now_us;
     }
 
+    /// No copy is waiting. That clears no doubt, since its clients may only have gone elsewhere, and would come back.
+    pub fn note_idle(&mut self, now_us: Micros, patience_us: Micros) {
+        if self.cut_off_us.is_empty() || now_us < self.served_us + patience_us {
+            self.served_us = now_us;
+        }
+    }
+
     /// Whether a replica is cut off, and this gateway seems to be on its side of the cut. That replica's own blocks
     /// show nothing, since it may still be running old commits. Where only what leaves is lost, blocks go on coming,
     /// and copies wait for longer than `patience_us`.

@@ -155,7 +155,8 @@ class Pair:
             self._beaten(now_s)
         elif self._is_behind() and not self.diverted:
             first.due_s = now_s
-        elif self._was_late and took_s < prompt_s:
+        elif (self._was_late and took_s < prompt_s) or first.ails:
+            # In a partition both ail, until the side with the quorum has made a block.
             first.due_s = min(first.due_s, now_s + _COMPARING_S / 4)
 
     def next(self) -> tuple[float, Step]:

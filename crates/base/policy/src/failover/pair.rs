@@ -264,7 +264,8 @@ impl Pair {
             } else if self.is_behind() && !self.diverted {
                 // The first gateway's height is the older reading, so it gets a chance to show a newer one.
                 self.first.due_us = now_us;
-            } else if self.was_late && took_us < prompt_us {
+            } else if self.was_late && took_us < prompt_us || self.first.ails {
+                // In a partition both ail, until the side with the quorum has made a block.
                 self.first.due_us = self.first.due_us.min(now_us + COMPARING_US / 4);
             }
         }

@@ -297,7 +297,7 @@ impl Machine for Gateway {
         }
         self.review_routes(now, out);
         if self.copies.len() == 0 {
-            self.ailments.served(now_us);
+            self.ailments.note_idle(now_us, self.venue.patience_us);
         }
         self.sessions.dismiss_silent(now_us);
         self.refuse_withheld(now);
