@@ -29,3 +29,4 @@
 | A connected maker's switch fired after one lost renewal | [live-makers-switch-fired](live-makers-switch-fired.md) |
 | With the relays or the store down, a client that read kept closing its trading connections | [failed-reads-closed-trading-connections](failed-reads-closed-trading-connections.md) |
 | With one region silent, a command said that no gateway was serving | [silent-region-used-up-the-patience](silent-region-used-up-the-patience.md) |
+| A burst of public reads failed at a healthy venue | [busy-header-threw-an-answer-away](busy-header-threw-an-answer-away.md) |

@@ -35,3 +35,4 @@
 | A take, or a second sweep, cleared a large sweep's dead orders all at once | [sweeps-cleared-at-once](sweeps-cleared-at-once.md) |
 | A dead-man switch removed a reduce-only stop that had fired and rested | [switch-removed-a-fired-stop](switch-removed-a-fired-stop.md) |
 | A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](waiting-take-loses-its-key.md) |
+| A market stop that only closed was rejected whole | [closing-market-stop-was-rejected](closing-market-stop-was-rejected.md) |

@@ -67,3 +67,4 @@
 | One signed order ran twice if a resend differed in an unsigned field | [unsigned-field-ran-an-order-twice](unsigned-field-ran-an-order-twice.md) |
 | After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](upgrade-changed-a-coins-unit.md) |
 | A close that was larger than its position was `canceled`, with a remainder | [whole-close-was-canceled](whole-close-was-canceled.md) |
+| A stop was answered with a cloid that it did not have | [reply-named-a-dropped-cloid](reply-named-a-dropped-cloid.md) |

@@ -68,7 +68,7 @@ impl Sender {
             }
         };
         let as_of = match AsOf::of(&answer) {
-            AsOf::Unstated if !is_record => AsOf::Open(open_after(self.sealed_at(connection).await?)),
+            AsOf::Unstated if !is_record => AsOf::Open(open_after(self.sealed_by_now(connection).await?)),
             stated => stated,
         };
         match as_of {
@@ -83,6 +83,19 @@ impl Sender {
     pub(crate) async fn catch_up(&self, connection: &Connection, due: Height) -> Result<(), Setback> {
         let has_it = connection.sealed() >= due || self.sealed_at(connection).await? >= due;
         has_it.then_some(()).ok_or(Setback::Passing)
+    }
+
+    /// Dates an answer that has just come. It waits out `Busy`, since the answer would otherwise be asked for again.
+    async fn sealed_by_now(&self, connection: &Connection) -> Result<Height, Setback> {
+        let (mut backoff, before) = (Backoff::new(), connection.sealed());
+        // A header that another query gets meanwhile is as good.
+        while connection.sealed() == before {
+            match self.sealed_at(connection).await {
+                Err(Setback::Passing) if !connection.is_closed() => backoff.wait().await,
+                result => return result,
+            }
+        }
+        Ok(connection.sealed())
     }
 
     /// A pong would not do: queries may go to a follower, which has a height of its own.

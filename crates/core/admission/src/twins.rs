@@ -1,8 +1,8 @@
 //! Counts a key once, though several workers pass it.
 //!
 //! A client may send one key to several gateways at once. Each worker then passes its copy, and reports it, before it can know of
-//! the others. Those copies are *twins*. A worker's batches travel ahead of its report, so whoever reads the report has already
-//! met the twins among them, and takes those off.
+//! the others. Those copies are *twins*. Whoever reads a worker's report takes off the twins that it has met in the batches
+//! which came ahead of that report.
 
 use foldhash::fast::FixedState;
 use hashbrown::HashMap;

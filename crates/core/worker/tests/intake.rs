@@ -8,7 +8,7 @@ use tidewater_types::peer::{
     Decline, LaneProgress, Message, Progress, Refused, Submission, ToGateway, ToWorker,
 };
 use tidewater_types::stamp::Stamp;
-use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::venue::{Budgets, Layout, Policy};
 use tidewater_types::*;
 use tidewater_worker::Worker;
 
@@ -81,10 +81,14 @@ fn receive(worker: &mut Worker, parent: Tip) -> Tip {
 }
 
 fn submit(worker: &mut Worker, entry: Entry) -> Option<Decline> {
+    submit_at(NOW, worker, entry)
+}
+
+fn submit_at(now: Now, worker: &mut Worker, entry: Entry) -> Option<Decline> {
     let copy = Submission {
         ticket: 0,
         serial: 0,
-        holder: HolderId(2),
+        holder: HolderId(entry.sender.0),
         insist: false,
         is_repeat: false,
         is_trial: false,
@@ -93,11 +97,9 @@ fn submit(worker: &mut Worker, entry: Entry) -> Option<Decline> {
         entry,
         signatory: None,
     };
-    let out = give(
-        worker,
-        NodeId::Gateway(GatewayId(0)),
-        ToWorker::Submit { copies: vec![copy], watermark: None, sent_us: 0 },
-    );
+    let (sent_us, mut out) = (now.mono_us - NOW.mono_us, Outbox::default());
+    let submit = ToWorker::Submit { copies: vec![copy], watermark: None, sent_us };
+    worker.handle_message(now, NodeId::Gateway(GatewayId(0)), submit.into(), &mut out);
     match &out.0[..] {
         [] => None,
         [Command::Send(_, Message::Gateway(ToGateway::Declined(it)))] => Some(it[0].1),
@@ -162,6 +164,79 @@ fn a_restarted_worker_admits_nothing_until_it_knows_the_operators_limits() {
     tell(worker, PEERS_WORKER, true);
     assert!(is_throttled(worker, 2));
     assert_eq!(submit(worker, cancel(3)), None);
+}
+
+/// Three workers, with the links between them.
+struct Shards(Vec<Worker>);
+
+impl Shards {
+    fn new(capacity: u32) -> Self {
+        let open = |replica| {
+            let layout =
+                Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
+            let mut worker =
+                Worker::open(replica, Shard(0), layout, Incarnation(1), FakeDisk::default().handle())
+                    .unwrap();
+            for peer in ReplicaId::all().filter(|&peer| peer != replica) {
+                worker.handle_link(NOW, NodeId::Worker(peer, Shard(0)), true, &mut Outbox::default());
+            }
+            give(
+                &mut worker,
+                NodeId::Executor(replica),
+                ToWorker::Policy(Policy { capacity, budgets: Budgets([1, 63, 1, 35]), ..Policy::default() }),
+            );
+            give(&mut worker, NodeId::Executor(replica), ToWorker::Restrictions(Vec::new()));
+            worker
+        };
+        Self(ReplicaId::all().take(3).map(open).collect())
+    }
+
+    fn poll(&mut self, now: Now) {
+        for (place, replica) in ReplicaId::all().take(3).enumerate() {
+            let (mut progress, mut out) = (first_committed(false), Outbox::default());
+            progress.lanes.truncate(3);
+            progress.lanes.iter_mut().for_each(|listed| listed.lane.replica = replica);
+            self.0[place].handle_message(
+                now,
+                NodeId::Primary(replica),
+                ToWorker::Progress(progress.into()).into(),
+                &mut out,
+            );
+            self.0[place].poll(now, &mut out).unwrap();
+            for command in out.0 {
+                let Command::Multicast(_, message @ Message::Worker(_)) = command else { continue };
+                for (_, peer) in self.0.iter_mut().enumerate().filter(|it| it.0 != place) {
+                    peer.handle_message(
+                        now,
+                        NodeId::Worker(replica, Shard(0)),
+                        message.clone(),
+                        &mut Outbox::default(),
+                    );
+                }
+            }
+        }
+    }
+}
+
+/// Its floors are 630 cancels and 350 takes a second.
+#[test]
+#[should_panic(expected = "Throttle")]
+fn known_issue_a_key_that_reaches_three_workers_at_once_uses_its_share_once() {
+    let mut shards = Shards::new(2_000);
+    for ms in 0..1_000 {
+        let now = Now { mono_us: NOW.mono_us + 1_000 * ms, ..NOW };
+        shards.poll(now);
+        for number in 10 * ms..10 * ms + 10 {
+            let flood = if number % 2 == 0 { cancel(number) } else { take(number) };
+            submit_at(now, &mut shards.0[number as usize % 3], Entry { sender: SenderId(3), ..flood });
+        }
+        let burst = (0..9).map(|it| cancel(2 * ms + it)).chain((9..14).map(|it| take(2 * ms + it)));
+        for entry in burst.filter(|_| ms % 15 == 14) {
+            for worker in &mut shards.0 {
+                assert_eq!(submit_at(now, worker, entry.clone()), None, "at {ms} ms");
+            }
+        }
+    }
 }
 
 #[test]

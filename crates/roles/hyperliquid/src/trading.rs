@@ -148,7 +148,12 @@ impl<'a> Trader<'a> {
         let forms =
             ties.forms().into_iter().map(|ties| self.action(asked, ties)).collect::<Result<Vec<_>>>()?;
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, &forms).await?, asked).await
+        let mut status = self.status(self.signed.send(keys, &forms).await?, asked).await?;
+        // No cancel by the shared cloid would reach this stop.
+        if let (Status::Resting { cloid, .. }, Some(Action::PlaceStop(stop))) = (&mut status, forms.first()) {
+            cloid.take_if(|_| stop.0.label.is_none());
+        }
+        Ok(status)
     }
 
     async fn status(

@@ -1,10 +1,12 @@
 """One attempt at a query, at a gateway that must not be behind what the client has been told."""
 
+import asyncio
 from typing import Any
 
 from . import _wire as wire
 from ._connection import Connection
 from ._link import Link
+from ._time import Backoff
 from ._told import Told
 from .errors import QueryFailed
 from .outcomes import Committed, Ran, Unseen
@@ -17,6 +19,10 @@ _NEWEST_HEADER = {"type": "header", "height": None}
 
 class Setback(Exception):
     """Another attempt may be answered."""
+
+
+class _Busy(Setback):
+    """The same connection will take it later."""
 
 
 class Unavailable(Setback):
@@ -41,7 +47,7 @@ async def ask_in_order(
     elif isinstance(answer.fate, Ran):
         link.hear(connection, answer.fate.outcome.height)
     elif not is_record and query["type"] not in _STATELESS:
-        link.hear(connection, await _sealed_at(connection, sender) + 1)
+        link.hear(connection, await _sealed_by_now(connection, sender) + 1)
     return answer
 
 
@@ -58,6 +64,18 @@ def _is_final(answer: wire.AnswerBody) -> bool:
     return not isinstance(answer.fate, Unseen | Committed)
 
 
+async def _sealed_by_now(connection: Connection, sender: int) -> int:
+    """Dates an answer that has just come. It waits out `busy`, or the answer would be asked for again."""
+    backoff, before = Backoff(), connection.sealed
+    # A header that another query gets meanwhile is as good.
+    while connection.sealed == before:
+        try:
+            return await _sealed_at(connection, sender)
+        except _Busy:
+            await asyncio.sleep(backoff.next_wait_s())
+    return connection.sealed
+
+
 async def _sealed_at(connection: Connection, sender: int) -> int:
     """A pong would not do: queries may go to a follower, which has a height of its own."""
     answer = await _ask_at(connection, sender, _NEWEST_HEADER)
@@ -72,5 +90,5 @@ async def _ask_at(connection: Connection, sender: int, query: dict[str, Any]) ->
     if not isinstance(reply, wire.Answer):
         raise Setback
     if (problem := reply.answer.error) and problem.code in ("busy", "unavailable"):
-        raise Setback if problem.code == "busy" else Unavailable
+        raise _Busy if problem.code == "busy" else Unavailable
     return reply.answer

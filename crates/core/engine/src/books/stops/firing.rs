@@ -159,6 +159,13 @@ impl Trading<'_> {
             if order.reduce_only {
                 order.size = self.allowed_size(name.sender, &order);
                 order.price = self.allowed_limit(name.sender, &order, stake);
+            } else if is_market
+                && u64::from(size.0) <= self.closable_by(&order)
+                && self.block.has(OrderFix::LimitIsKept)
+            {
+                // Like any market order that only closes, it takes what its margin allows.
+                let position = self.books.stakes.slab[stake].position;
+                order.price = self.accounts.affordable_limit(self.markets, &order, position, order.price);
             }
             is_held_back = order.size < size
                 || (order.price != own_limit || is_too_large) && self.block.has(OrderFix::HeldBackStopWaits);

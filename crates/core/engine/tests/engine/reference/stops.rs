@@ -478,6 +478,8 @@ impl Reference {
                     i128::from(lots).min(1.max(most.0 / exchange.market(order.market).lot())) as u32;
             }
             order.price = exchange.allowed_limit(name, order);
+        } else if is_market && exchange.closable(&order) >= lots.into() {
+            order.price = Price(exchange.afforded(&order, order.price.0.into()) as u32);
         }
         let is_too_large = trigger.whole_position && exchange.closable(&order) > lots.into();
         let is_piece = order.size.0 < lots || order.price != own_limit || is_too_large;

@@ -6,7 +6,7 @@ use crate::desk::A;
 use crate::venue::{DOLLAR, Venue, order, post_only};
 
 /// Ann's isolated long of 10 cannot pay for a sale at 90. Bob bids for 5 at 100, and for `far` lots at 90.
-fn sell(time_in_force: TimeInForce, lots: u32, far: u32) -> Effect {
+fn with_bids(far: u32) -> (Venue, (SenderId, AccountId)) {
     let mut venue = Venue::new();
     let [ann, bob] = [(); 2].map(|()| venue.open(1_000_000 * DOLLAR));
     venue.seal();
@@ -16,6 +16,11 @@ fn sell(time_in_force: TimeInForce, lots: u32, far: u32) -> Effect {
     for (lots, cents) in [(5, 10_000), (far, 9_000)] {
         venue.send(bob.0, Action::Place(post_only(bob.1, Side::Buy, lots, cents)));
     }
+    (venue, ann)
+}
+
+fn sell(time_in_force: TimeInForce, lots: u32, far: u32) -> Effect {
+    let (mut venue, ann) = with_bids(far);
     let price = if time_in_force == Market { 1_000 } else { 9_000 };
     venue.run(ann.0, Action::Place(Order { time_in_force, ..order(ann.1, Side::Sell, lots, price) }))
 }
@@ -37,4 +42,17 @@ fn a_far_limit_is_no_fault_if_it_changes_nothing_or_a_market_order_only_closes()
             Effect::Placed { market: A, filled: Size(5), resting: Size(0) }
         );
     }
+}
+
+#[test]
+fn a_market_stop_that_only_closes_takes_what_it_can() {
+    let (mut venue, ann) = with_bids(100);
+    let exit = Order { time_in_force: Market, ..order(ann.1, Side::Sell, 10, 1_000) };
+    let stop = stops::Stop::new(exit, stops::Trigger::stop(Price(9_995)));
+    assert_eq!(venue.run(ann.0, stop.into()), Effect::Done);
+    for _ in 0..3 {
+        venue.wait(1_000);
+        venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_990))]));
+    }
+    assert_eq!(venue.lots(ann, A), 5);
 }

@@ -1,0 +1,12 @@
+# A stop was answered with a cloid that it did not have
+
+**Found by** an independent test of an earlier fix, by a model that had not written it. No release had the bug.
+
+**How it showed.** In a group with one cloid, `cancelByCloid` said `success`, and a stop that had been answered with
+that cloid then sold the position.
+
+**Cause.** Only one order of such a group keeps the cloid, but the reply echoed it for all.
+
+**Fix.** The reply gives a stop no cloid unless it has it.
+
+**Test.** The tester's script alone. The project has no test of it yet.
