@@ -117,6 +117,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | How long a restart takes | [catching-up](catching-up.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |
+| Fixing the rules of a venue that trades | [rules-5](rules-5.md) |
 | Freezing old rules by copy | [frozen-rules](frozen-rules.md) |
 | Upgrading while the venue trades | [live-upgrade](live-upgrade.md) |
 
@@ -163,6 +164,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What the last check of 0.4.0 found, and what it did not finish | [last-check](last-check.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
 | Whether eased checks were rightly eased | [loosened-checks](loosened-checks.md) |
+| Whether the tests that changed with rules 5 are as strict | [changed-tests](changed-tests.md) |
 | Tests of real processes that do not depend on luck | [tests-without-luck](tests-without-luck.md) |
 | Putting three of them back, and two blunt ambushes | [checks-put-back](checks-put-back.md) |
 | What belongs in the manual | [short-manual](short-manual.md) |

@@ -1,0 +1,31 @@
+# Rules 5: one engine, with named switches
+
+## The problem
+
+Independent tests of 0.4.0 found about fifty bugs whose fixes change what a block does. That release had promised that the next
+would install while the venue trades. So new nodes must make 0.4.0's blocks, bugs and all, until `finalize`.
+
+## The options
+
+| option | for | against |
+|---|---|---|
+| A frozen copy, as for earlier rules | Any new layout | Those copies only replay. This one would have to serve clients, and is over 20,000 lines |
+| **A switch for each fix** | One engine, and queries are fixed at once | A forgotten switch forks a mixed venue |
+
+The guard is recordings of 0.4.0's engine: its own tests, and each fix's test. One test replays them under rules 4. Another turns each
+switch on alone, and fails if no recording notices. They caught one forgotten switch: the purpose of a payment was stored under rules 4 too.
+`tests/live_upgrade` takes a trading venue from 0.4.0's own binary forward, back, forward and through `finalize`, all by SIGKILL.
+
+## The cost
+
+`tidewater bench workloads/signal-burst.toml`, on one 32-core AMD EPYC, with the two builds in turn. The new one is 7a5fe18f, which has
+all but a few small fixes. These are in-share cancels in bursts. No fix was timed by itself.
+
+| run | 0.4.0: p50, p99, ms | stolen | rules 5: p50, p99, ms | stolen |
+|---|---|---|---|---|
+| 1 | 32.7, 47.9 | 1.2% | 31.4, 40.0 | 0.3% |
+| 2 | 28.0, 34.5 | 0.04% | 30.4, 38.2 | 0.4% |
+| 3 | 34.3, 55.4 | 3.4% | 33.6, 43.5 | 0.06% |
+
+The medians favour the new build only because the host took more from the old. Against 0.4.0's quiet run, p99 is 4 to 9 ms worse. The
+cause was not sought. `retry-storm` and `lagging-worker` exited 0 in three runs each.
