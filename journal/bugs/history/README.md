@@ -79,3 +79,9 @@
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](verify-while-discarding.md) |
 | The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](withdrawals-loop.md) |
 | A worker took every batch, whether or not its disk could | [worker-took-every-batch](worker-took-every-batch.md) |
+| While the store was down, one visitor's feeds kept traders' from catching up | [old-feed-held-up-others](old-feed-held-up-others.md) |
+| While the store was down, a feed from an old block neither began nor ended | [old-feed-never-ended](old-feed-never-ended.md) |
+| A block that an archive follower kept was called too old, also once that was back | [kept-block-was-too-old](kept-block-was-too-old.md) |
+| A feed went on after `FeedEnded` for its id | [ended-feed-went-on](ended-feed-went-on.md) |
+| A `depth` feed's second update ignored its interval | [depth-came-early](depth-came-early.md) |
+| A node that was cut off called a good cursor undone | [stale-node-called-a-cursor-undone](stale-node-called-a-cursor-undone.md) |

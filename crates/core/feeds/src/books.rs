@@ -6,7 +6,8 @@ use tidewater_types::client::Topic;
 use tidewater_types::query::{Answer, BookView, QueryError};
 use tidewater_types::{Height, MarketId, Micros, Price, Side};
 
-use crate::cache::{BlockCache, RETRY_US};
+use crate::cache::BlockCache;
+use crate::fetches::RETRY_US;
 use crate::{News, Want};
 
 const LOADS_AT_ONCE: usize = 16;

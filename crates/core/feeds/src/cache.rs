@@ -13,6 +13,7 @@ use tidewater_types::peer::{Edition, ToExecutor};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{Height, Micros, NodeId};
 
+use crate::fetches::{Fetches, Party, RETRY_US};
 use crate::topics::Topics;
 use crate::{Body, Index, Want};
 
@@ -22,13 +23,13 @@ const MAX_BYTES: usize = 32 << 20;
 const PINNED_BYTES: usize = 512 << 20;
 /// A stream starts at most this many blocks back, since the newest wait behind them.
 const REACH_BLOCKS: u64 = 512;
-const MAX_FETCHES: usize = 16;
 const MAX_INDEX_JOBS: usize = 4;
 /// Blocks after the one that a reader waits for, which are asked for with it.
 const READ_AHEAD: u64 = 8;
 /// History costs the replica disk reads, and this thread decryption.
 const FETCH_BYTES_PER_US: usize = 100;
-pub const RETRY_US: Micros = 20_000;
+/// A block that is gone may be put back, so that is believed for no longer.
+const MISSING_US: Micros = 1_000_000;
 
 /// How much of a block a topic needs.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,19 +82,6 @@ impl CachedBlock {
 }
 
 #[derive(Default)]
-struct Fetches {
-    heights: BTreeSet<Height>,
-    /// Nothing is asked for before this time.
-    rest_until_us: Micros,
-}
-
-impl Fetches {
-    fn begin(&mut self, now_us: Micros, height: Height) -> bool {
-        now_us >= self.rest_until_us && self.heights.len() < MAX_FETCHES && self.heights.insert(height)
-    }
-}
-
-#[derive(Default)]
 pub struct BlockCache {
     pub(crate) topics: Topics,
     pub(crate) wants: Vec<Want>,
@@ -121,6 +109,7 @@ pub struct BlockCache {
     indexing: BTreeSet<Height>,
     /// Blocks that the reader has said it lacks. Its history may have gaps, so it may have earlier ones.
     missing: BTreeSet<Height>,
+    missing_until_us: Micros,
     /// The reader has yet to get this block back. A stream starts after it, and it is fetched until it comes.
     awaited: Height,
 }
@@ -243,13 +232,12 @@ impl BlockCache {
         source: Option<NodeId>,
         answer: Answer,
     ) {
-        let fetches = if edition.is_some() { &mut self.bodies } else { &mut self.headers };
-        fetches.heights.remove(&height);
+        let mut has_failed = false;
         match (source, answer, edition) {
             (Some(source), Answer::Header(header), _) => self.put_header(source, header),
             (Some(source), Answer::Block(block), Some(edition)) => {
-                fetches.rest_until_us =
-                    fetches.rest_until_us.max(now_us) + (block.body.len() / FETCH_BYTES_PER_US) as u64;
+                self.bodies.rest_until_us =
+                    self.bodies.rest_until_us.max(now_us) + (block.body.len() / FETCH_BYTES_PER_US) as u64;
                 self.put_block(source, block, edition);
             }
             (_, Answer::Error(QueryError::TooOld | QueryError::EpochEnded), _) => self.note_missing(height),
@@ -259,8 +247,9 @@ impl BlockCache {
             {
                 self.note_missing(height);
             }
-            _ => fetches.rest_until_us = now_us + RETRY_US,
+            _ => has_failed = true,
         }
+        if edition.is_some() { &mut self.bodies } else { &mut self.headers }.end(now_us, height, has_failed);
     }
 
     /// Moves, starts or stops the stream of new blocks.
@@ -283,10 +272,11 @@ impl BlockCache {
             self.broken_off = Some(next);
         }
         self.broken_off.take_if(|_| !wanted);
-        if reader != self.reader {
-            self.reader = reader;
+        if reader != self.reader || now_us >= self.missing_until_us || self.missing.is_empty() {
+            (self.reader, self.missing_until_us) = (reader, now_us + MISSING_US);
             self.missing.clear();
         }
+        [&mut self.headers, &mut self.bodies].into_iter().for_each(|it| it.poll(now_us));
         if let Some(reader) = reader
             && wanted
             && published > Height(0)
@@ -313,21 +303,53 @@ impl BlockCache {
         start.unwrap_or(Height(self.published.0 + 1))
     }
 
+    fn fetches(&self, topic: Topic) -> &Fetches {
+        if Need::of(topic) == Need::Header { &self.headers } else { &self.bodies }
+    }
+
+    pub fn is_fetching(&self, height: Height, topic: Topic) -> bool {
+        self.fetches(topic).is_under_way(height)
+    }
+
+    /// Whether a try to get that block has just failed.
+    pub fn has_failed(&self, height: Height, topic: Topic) -> bool {
+        self.fetches(topic).has_failed(height)
+    }
+
+    /// Whether a reader of `topic` needs no further fetch for that block.
+    pub fn is_coming(&self, height: Height, topic: Topic) -> bool {
+        let has_body = || self.blocks.get(&height).is_some_and(|it| it.has_body_for(topic, &self.topics));
+        self.is_fetching(height, topic)
+            || Need::of(topic) != Need::Header && (self.will_stream(height) || has_body())
+    }
+
+    fn will_stream(&self, height: Height) -> bool {
+        self.stream.or(self.broken_off).is_some_and(|next| height >= next)
+    }
+
     /// Sets about getting a published block that a reader of `topic` waits for, and a few after it.
     pub fn want(&mut self, now_us: Micros, first: Height, topic: Topic) {
+        self.want_for(now_us, first, topic, None);
+    }
+
+    /// The same out of a `party`'s room for fetches, if it reads the past.
+    pub fn want_for(&mut self, now_us: Micros, first: Height, topic: Topic, party: Option<Party>) {
         for height in (first.0..=self.published.0.min(first.0.saturating_add(READ_AHEAD))).map(Height) {
             match self.blocks.get(&height) {
                 Some(block) if block.is_fit_for(topic, &self.topics) => {}
                 _ if Need::of(topic) == Need::Header => {
-                    self.wants.extend(self.headers.begin(now_us, height).then_some(Want::Header(height)));
+                    self.wants
+                        .extend(self.headers.begin(now_us, height, party).then_some(Want::Header(height)));
                 }
                 Some(block) if block.has_body_for(topic, &self.topics) => {
                     if self.indexing.len() < MAX_INDEX_JOBS && self.indexing.insert(height) {
                         self.jobs.extend(block.body.clone());
                     }
                 }
-                _ if self.stream.or(self.broken_off).is_some_and(|next| height >= next) => {}
-                _ => self.wants.extend(self.bodies.begin(now_us, height).then_some(Want::Block(height))),
+                _ if self.will_stream(height) => {}
+                _ => {
+                    self.wants.extend(self.bodies.begin(now_us, height, party).then_some(Want::Block(height)))
+                }
             }
         }
     }

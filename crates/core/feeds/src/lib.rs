@@ -17,6 +17,7 @@
 
 mod books;
 mod cache;
+mod fetches;
 mod index;
 mod relay;
 mod supply;

@@ -30,9 +30,9 @@ pub enum Want {
 
 impl Want {
     /// Who asks what. Books and tickers each have a holder of their own at the executor, so that no crowd of anonymous
-    /// queries holds them up.
+    /// queries holds them up. So have blocks and headers, so that no feed holds up the operator's own queries.
     pub fn query(self) -> (Identity, Query) {
-        let operator = Identity { sender: SenderId::OPERATOR, holder: HolderId(SenderId::OPERATOR.0) };
+        let operator = Identity { sender: SenderId::OPERATOR, holder: HolderId(SenderId::PUBLIC.0 - 2) };
         let public = |holder| Identity { sender: SenderId::PUBLIC, holder: HolderId(holder) };
         match self {
             Self::Header(height) => (operator, Query::Header { height: Some(height) }),

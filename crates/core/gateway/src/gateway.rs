@@ -232,6 +232,8 @@ impl Gateway {
                 }
             }
             Request::Subscribe { id, asker, topic, from } => {
+                // A refusal too says that nothing more comes under this id.
+                self.feeds.unsubscribe(connection, id, &mut self.queries);
                 let subscribed =
                     self.allow(now, connection, asker, topic.is_public(), None).and_then(|login| {
                         let (holder, generation) = (login.identity.holder, login.generation);

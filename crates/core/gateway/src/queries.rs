@@ -54,6 +54,7 @@ struct Asked {
     lacking: Option<(NodeId, NodeId)>,
     /// An answer that lacked blocks, and its node. It is given if no node has a better.
     partial: Option<Box<(Answer, NodeId)>>,
+    is_gone_at_the_follower: bool,
     losses: Losses,
 }
 
@@ -111,14 +112,15 @@ fn lacks_blocks(query: &Query, answer: &Answer) -> bool {
     }
 }
 
-/// Whether `answer` holds however far behind its source is.
+/// Whether `answer` holds however far behind its source is. `EpochEnded` does not: to a node that is far behind, or in an
+/// epoch that has ended, a good cursor looks like one of another history.
 pub fn is_final(query: &Query, answer: &Answer) -> bool {
     match answer {
         Answer::Fate(fate) | Answer::Admin(AdminAnswer::Fate(fate)) => *fate != Fate::Unseen,
         Answer::Header(_) => *query != Query::Header { height: None },
         Answer::Block(_) | Answer::Details(_) => true,
         Answer::Past(PastAnswer::Certificate(_) | PastAnswer::Certificates(_)) => true,
-        Answer::Error(QueryError::TooOld | QueryError::EpochEnded) => true,
+        Answer::Error(QueryError::TooOld) => true,
         _ => false,
     }
 }
@@ -185,6 +187,7 @@ impl Queries {
                 forgotten: false,
                 lacking: None,
                 partial: None,
+                is_gone_at_the_follower: false,
                 losses: Losses::default(),
             },
         );
@@ -250,17 +253,32 @@ impl Queries {
         else {
             return false;
         };
+        asked.is_gone_at_the_follower |= matches!(node, NodeId::Follower(_));
         asked.partial.get_or_insert_with(|| Box::new((answer.clone(), node)));
         self.pass_on(id, node, routes)
     }
 
     /// `answer`, unless one that lacked blocks is all that can be had.
-    pub fn best(&mut self, id: u64, answer: Answer) -> Answer {
+    /// "Too old" is final, so it stands only once the follower has said it, which may keep what the executors have discarded.
+    pub fn best(&mut self, id: u64, mut answer: Answer, routes: &Routes) -> Answer {
         let has_failed = matches!(answer, Answer::Error(QueryError::Unavailable | QueryError::Busy));
-        let Some(asked) = self.asked.get_mut(&id).filter(|_| has_failed) else { return answer };
-        let Some((partial, node)) = asked.partial.take().map(|it| *it) else { return answer };
-        asked.sent_to = Some(node);
-        partial
+        let Some(asked) = self.asked.get_mut(&id) else { return answer };
+        if let Some(partial) = asked.partial.take_if(|_| has_failed) {
+            (answer, asked.sent_to) = (partial.0, Some(partial.1));
+        }
+        let may_be_kept = !routes.follower.peers.is_empty()
+            && !asked.is_gone_at_the_follower
+            && !matches!(asked.sent_to, Some(NodeId::Follower(_)));
+        match answer {
+            Answer::Error(QueryError::TooOld)
+            | Answer::Fate(Fate::TooOld)
+            | Answer::Admin(AdminAnswer::Fate(Fate::TooOld))
+                if may_be_kept =>
+            {
+                Answer::Error(QueryError::Unavailable)
+            }
+            answer => answer,
+        }
     }
 
     /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.

@@ -1,7 +1,7 @@
 //! Subscriptions that read the books which this gateway keeps: those to a book until they have their snapshot, and those
 //! to its best levels. Each depth and interval is looked at once, for all who follow it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use tidewater_feeds::{Book, Supply};
@@ -21,9 +21,30 @@ struct Audience {
     is_split: bool,
     due_us: Micros,
     asleep: Vec<SubscriptionId>,
+    /// Newcomers, until an interval has passed since their first update. Each has the height of `shown`, if it got the same.
+    joining: VecDeque<(Micros, SubscriptionId, Option<Height>)>,
+}
+
+fn next_due_us(now_us: Micros, depth: Depth) -> Micros {
+    now_us + Micros::from(depth.interval_ms) * 1_000
 }
 
 impl Audience {
+    fn welcome(&mut self, due_us: Micros, id: SubscriptionId, view: &BookView) {
+        if self.shown.is_none() {
+            (self.shown, self.due_us) = (Some(view.clone()), due_us);
+        }
+        let shared = self.shown.as_ref().filter(|_| self.shows(view)).map(|shown| shown.height);
+        self.joining.push_back((due_us, id, shared));
+    }
+
+    fn admit(&mut self, now_us: Micros) {
+        while let Some((_, id, shared)) = self.joining.pop_front_if(|(due_us, ..)| now_us >= *due_us) {
+            self.is_split |= shared != self.shown.as_ref().map(|shown| shown.height);
+            self.asleep.push(id);
+        }
+    }
+
     fn shows(&self, view: &BookView) -> bool {
         self.shown.as_ref().is_some_and(|shown| {
             shown.bids == view.bids
@@ -49,15 +70,16 @@ impl BookReaders {
         let Some(book) = supply.book(market).filter(|book| book.is_exact) else { return Vec::new() };
         let mut woken = mem::take(&mut readers.newcomers);
         readers.audiences.retain(|depth, audience| {
+            audience.admit(now_us);
             let view = (now_us >= audience.due_us).then(|| book.view(depth.levels.into()));
             let Some(view) = view.filter(|view| audience.is_split || !audience.shows(view)) else {
                 return true;
             };
-            let due_us = now_us + Micros::from(depth.interval_ms) * 1_000;
-            let asleep =
-                mem::replace(audience, Audience { shown: Some(view), due_us, ..Audience::default() }).asleep;
-            woken.extend(&asleep);
-            !asleep.is_empty()
+            (audience.shown, audience.is_split, audience.due_us) =
+                (Some(view), false, next_due_us(now_us, *depth));
+            let is_followed = !audience.asleep.is_empty() || !audience.joining.is_empty();
+            woken.append(&mut audience.asleep);
+            is_followed
         });
         woken
     }
@@ -75,6 +97,7 @@ impl BookReaders {
     /// What to tell a subscription, and how many levels that is. It then sleeps, unless it is to go on with the blocks.
     pub fn read(
         &mut self,
+        now_us: Micros,
         (id, subscription): (SubscriptionId, &Subscription),
         market: MarketId,
         supply: &mut Supply,
@@ -88,11 +111,8 @@ impl BookReaders {
                 audience.shown.as_ref().filter(|view| view.height >= subscription.next)?.clone()
             }
             (Topic::Depth(depth), None) if let Some(book) = supply.book(market).filter(is_fit) => {
-                let (audience, view) =
-                    (readers.audiences.entry(depth).or_default(), book.view(depth.levels.into()));
-                audience.asleep.push(id);
-                audience.shown.get_or_insert_with(|| view.clone());
-                audience.is_split |= !audience.shows(&view);
+                let view = book.view(depth.levels.into());
+                readers.audiences.entry(depth).or_default().welcome(next_due_us(now_us, depth), id, &view);
                 view
             }
             _ if let Some(book) = supply.book(market).filter(is_fit) => book.view(usize::MAX),

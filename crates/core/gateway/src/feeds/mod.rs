@@ -89,9 +89,8 @@ impl Feeds {
         self.subscriptions.len()
     }
 
-    /// A subscription with the id of a running one replaces it.
+    /// No running subscription may have its id.
     pub fn subscribe(&mut self, interest: Interest, cx: &mut Context) -> Result<(), QueryError> {
-        self.unsubscribe(interest.connection, interest.id, cx.queries);
         let reads_all = interest.asker.reads_all();
         if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
@@ -351,6 +350,7 @@ impl Feeds {
             if let Some(topic) = topic
                 && self.supply.blocks.get(height, topic).is_none()
                 && !self.supply.blocks.is_too_old(height)
+                && !(is_old(height, cx) && self.supply.blocks.has_failed(height, topic))
             {
                 self.supply.blocks.want(cx.now.mono_us, height, topic);
                 continue;
@@ -389,7 +389,9 @@ impl Feeds {
         } else if subscription.reads_state() {
             let news = match topic.basis() {
                 Topic::Tickers(market) => self.tickers.read((id, subscription), market, &self.supply),
-                Topic::Book(market) => self.books.read((id, subscription), market, &mut self.supply),
+                Topic::Book(market) => {
+                    self.books.read(cx.now.mono_us, (id, subscription), market, &mut self.supply)
+                }
                 _ => unreachable!("no other topic has a state"),
             };
             let Some((height, update, work)) = news else { return 0 };
@@ -422,13 +424,17 @@ impl Feeds {
         } else if next.0 > cx.venue.published().0 + 1 {
             // It is looked at again with each block, so that it is dropped soon after it ends.
             self.waiting.entry((Height(cx.venue.published().0 + 1), Need::Header)).or_default().push(id);
-        } else if next.0 + RECENT_BLOCKS < cx.venue.published().0 {
-            self.history.queued.extend(subscription.interest.identity().party(), [id]);
+        } else if is_old(next, cx) {
+            self.history.push(cx.now.mono_us, subscription.interest.identity().party(), id);
         } else {
             self.waiting.entry((next, need)).or_default().push(id);
         }
         0
     }
+}
+
+fn is_old(height: Height, cx: &Context) -> bool {
+    height.0 + RECENT_BLOCKS < cx.venue.published().0
 }
 
 /// Asks what `subscription` must know before it reads on, and says whether there was anything.

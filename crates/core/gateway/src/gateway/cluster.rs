@@ -3,7 +3,6 @@
 
 use tidewater_feeds::Supply;
 use tidewater_policy::timers::Timers;
-use tidewater_types::admin::AdminAnswer;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Reply;
 use tidewater_types::detail::Detail;
@@ -33,7 +32,7 @@ impl Gateway {
     }
 
     fn answer(&mut self, now: Now, id: u64, answer: Answer) {
-        let answer = self.queries.best(id, answer);
+        let answer = self.queries.best(id, answer, &self.routes);
         let Some((Question { waiter, query, .. }, source)) = self.queries.take(id) else { return };
         let is_current = match source.and_then(|node| Some(self.routes.executors_of(node)?.time(node))) {
             Some(time) => self.venue.is_current(now, time),
@@ -253,13 +252,6 @@ impl Machine for Gateway {
                 if self.routes.archive(from).is_some() =>
             {
                 self.queries.refer(id)
-            }
-            // That is final, and the follower may keep what the executors have discarded.
-            ToGateway::Answer {
-                id,
-                answer: Answer::Fate(Fate::TooOld) | Answer::Admin(AdminAnswer::Fate(Fate::TooOld)),
-            } if self.routes.lacks_its_follower() => {
-                self.answer(now, id, Answer::Error(QueryError::Unavailable))
             }
             ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
                 if self.queries.pass_on(id, from, &self.routes) => {}

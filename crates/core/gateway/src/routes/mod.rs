@@ -124,11 +124,6 @@ impl Routes {
         self.follower.current().filter(|&follower| follower != asked)
     }
 
-    /// Whether this gateway has a follower, and cannot ask it just now.
-    pub fn lacks_its_follower(&self) -> bool {
-        !self.follower.peers.is_empty() && self.follower.current().is_none()
-    }
-
     /// Who to try next, with its height, for a read of the past that went to `first` and that `last` could not
     /// answer. The executors come in order of rank and then the follower, so each is asked once.
     pub fn readers_after(&self, first: NodeId, last: NodeId) -> impl Iterator<Item = (NodeId, Height)> {

@@ -62,15 +62,34 @@ fn the_best_levels_come_when_they_change_and_at_most_once_an_interval() {
 fn a_newcomer_is_not_left_with_levels_that_the_others_never_saw() {
     let mut rig = Rig::new();
     subscribe(&mut rig, 1, BEST);
-    rig.run_ms(20);
+    rig.run_ms(120);
     (10..=11).for_each(|price| bid(&mut rig, price, 1));
     subscribe(&mut rig, 2, BEST);
     bid(&mut rig, 11, 0);
-    rig.run_ms(100);
+    rig.run_ms(110);
     assert_eq!(
         snapshots(&mut rig),
         [(1, vec![9]), (1, vec![10]), (2, vec![11]), (1, vec![10]), (2, vec![10])]
     );
+}
+
+#[test]
+fn a_newcomers_second_update_waits_for_its_own_interval() {
+    let (mut rig, mut times_us) = (Rig::new(), [const { Vec::new() }; 12]);
+    for step in 0..80 {
+        if step < 12 {
+            subscribe(&mut rig, step, BEST);
+        }
+        snapshots(&mut rig).iter().for_each(|it| times_us[it.0 as usize].push(rig.now.mono_us));
+        bid(&mut rig, 10 + step, 1);
+    }
+    for times_us in times_us {
+        let gaps_us = Vec::from_iter(times_us.windows(2).map(|pair| pair[1] - pair[0]));
+        assert!(
+            gaps_us.len() > 4 && gaps_us.iter().all(|it| (100_000..=200_000).contains(it)),
+            "{gaps_us:?}"
+        );
+    }
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Topics, cursors and privacy.
 
+mod old_blocks;
+
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::block::{Fill, OrderRef, Party, Record};
@@ -486,19 +488,13 @@ fn an_account_is_not_shown_until_a_new_executor_has_said_which_keys_have_ended()
 }
 
 #[test]
-#[should_panic(expected = "TooOld")]
-fn known_issue_a_feed_calls_a_block_too_old_while_the_follower_that_may_keep_it_is_away() {
-    let (mut rig, follower) = (Rig::with_follower(Some(FollowerId(4))), NodeId::Follower(FollowerId(4)));
-    rig.gap = Height(1)..Height(10);
-    rig.faults.insert(follower, Fault::StuckAt(rig.height()));
-    rig.run_ms(150);
-    let topic = Topic::Trades(MarketId(0));
-    rig.send(CLIENT, Request::Subscribe { id: 1, asker: ALICE, topic, from: Some(Height(4)) });
-    rig.run_ms(50);
-    let replies = format!("{:?}", rig.take_replies());
-    assert!(!replies.contains("TooOld"), "{replies}");
-    rig.gap = Height(0)..Height(0);
-    rig.faults.remove(&follower);
-    rig.run_ms(1_000);
-    assert!(matches!(rig.take_replies()[..], [Reply::Feed { height: Height(4), .. }, ..]));
+fn a_subscription_that_is_refused_ends_the_one_that_had_its_id() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    let ask = Request::Query { id: 2, asker: ALICE, query: Query::Header { height: None } };
+    (0..QUERIES_PER_S).for_each(|_| rig.send(CLIENT, ask.clone()));
+    rig.take_replies();
+    subscribe(&mut rig, Topic::Trades(MarketId(1)), None);
+    trade(&mut rig, [7]);
+    assert_eq!(received(&mut rig), (vec![], Some((Height(0), QueryError::Busy))));
 }

@@ -102,6 +102,8 @@ pub struct Rig {
     /// Blocks that no executor keeps.
     pub gap: Range<Height>,
     pub gap_error: QueryError,
+    /// Queries for these blocks get no answer.
+    pub unanswered: Range<Height>,
     /// The block from which accounts and markets exist.
     pub opened: Height,
     /// What goes into the next block.
@@ -120,6 +122,7 @@ pub struct Rig {
     pub shed: Vec<(NodeId, Shed)>,
     pub watermarks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
+    pub askers: Vec<Identity>,
     pub replies: Vec<(ConnectionId, Reply)>,
     linked: BTreeSet<NodeId>,
     pub identities: BTreeMap<PublicKey, Identity>,
@@ -178,6 +181,7 @@ impl Rig {
             blocks: Vec::new(),
             gap: Height(0)..Height(0),
             gap_error: QueryError::TooOld,
+            unanswered: Height(0)..Height(0),
             opened: Height(0),
             records: Vec::new(),
             grants: Vec::new(),
@@ -190,6 +194,7 @@ impl Rig {
             shed: Vec::new(),
             watermarks: BTreeMap::new(),
             queried: Vec::new(),
+            askers: Vec::new(),
             replies: Vec::new(),
             linked: BTreeSet::new(),
             identities: (0..REGISTERED).map(identity).collect(),
@@ -508,7 +513,10 @@ impl Rig {
                 };
                 self.hear(node, ToGateway::Probed { notice: Notice { sender, key, fate }, time });
             }
+            Message::Executor(ToExecutor::Query { query: Query::Block { height }, .. })
+                if self.unanswered.contains(&height) => {}
             Message::Executor(ToExecutor::Query { id, asker, query, .. }) => {
+                self.askers.push(asker);
                 let answer = self.answer(node, asker.sender, &query).unwrap_or_else(Answer::Error);
                 self.queried.push((node, query));
                 self.hear(node, ToGateway::Answer { id, answer });
