@@ -27,15 +27,26 @@ Gateways and the nodes' guard must tell an operator from a trader, and they have
 The first key's outcome is a rejection, although it leaves a proposal behind. A new effect would tell an older program that the money had
 moved. A proposal's id is the hash of its content, so its author cannot change it between a listing and an approval.
 
-A limit on each payment is passed by splitting it. So the limit is on a UTC day's sum, of payments in either direction.
+A limit on each payment is passed by splitting it. So the limit is on the sum over any 24 hours, of payments in either direction.
 
 Through the Python SDK, an approval took a median of 21 ms with 2 keys and 17 ms with 1,000, over 20 each. That was `up` in the dev
 profile, on a busy machine.
+
+## What counts as a payment
+
+An action counts if it can take money from somebody who has agreed to no such price.
+
+| action | verdict |
+|---|---|
+| A delisting's price, a cover, a rise in a market's fees, its leverage | These count |
+| A wider band | An order still trades only within its own limit, and a liquidation within its share of equity |
+| Stricter tiers | They raise no maintenance margin until a position grows |
+| A listing's first price | Nobody has a position yet, and the market has no cover |
+| A holder's fees | It pays the lower of those and the market's, and no rebate is more than its taker pays. So only the venue's income can fall |
+| A halt, a freeze, a restriction, a least size, weights and capacity | They keep a customer from trading, which may cost it money. But no amount is known beforehand, and they are needed in a hurry |
 
 ## Left
 
 - The operator's own key has no limit, since it could add two keys and approve with them. It should be kept offline, but
   `set-clock`, `replace-key` and a cancel-all on a customer's account still need it.
-- Around midnight a key can move two days' limits.
-- The role `markets` moves money between accounts with no second key, by a delisting's price or a market's cover.
 - A key holds 100 proposals, so a larger `enrol` over its limit takes turns between two keys.

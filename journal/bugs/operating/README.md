@@ -58,3 +58,8 @@
 | `status --ok-to-stop` cleared three kinds of stop that ended trading | [ok-to-stop-ends-trading](ok-to-stop-ends-trading.md) |
 | A carriage return in a reference let one wire be credited twice | [unseen-character-in-a-reference](unseen-character-in-a-reference.md) |
 | The reader and named keys were refused `WorkingOrders` | [reader-cannot-read-working-orders](reader-cannot-read-working-orders.md) |
+| A key with a limit of 0 renewed a spent cover | [spent-cover-renewed-alone](spent-cover-renewed-alone.md) |
+| One key could pass 5% of every trade to a maker, or have a market's holders liquidated | [terms-move-money-alone](terms-move-money-alone.md) |
+| A named key could move two days' limits around midnight | [two-limits-around-midnight](two-limits-around-midnight.md) |
+| A proposal outlived the role that had allowed it | [proposal-outlives-its-role](proposal-outlives-its-role.md) |
+| The steps for a stolen key left the thief a key and a switch | [thief-outlasts-the-recovery](thief-outlasts-the-recovery.md) |

@@ -9,6 +9,11 @@ and the same deposit by hand was paid again.
 
 **Fix.** Commands that pay refuse a reference with a control character, or a space at either end. Trimming would have
 paid again what 0.4.0 had paid under the untrimmed text. `reverse` and `payment` take any text, so those payments stay
-in reach. The APIs still compare bytes, and nothing normalises accents.
+in reach.
 
-**Test.** `no_payment_takes_a_reference_with_an_unseen_character` in the command line.
+Under rules 5 the engine keeps a payment by how its reference looks: without unseen characters, with single spaces, and
+with accents composed. That covers every API, and refuses no program. The exact text is looked up first, for payments of
+rules 4. Those kept only a hash, so one that was made with an unseen character is found only by that same text.
+
+**Test.** `no_payment_takes_a_reference_with_an_unseen_character` in the command line, and
+`fixes::authority::reference_is_as_it_looks` in the engine's tests.

@@ -41,7 +41,7 @@ pub enum Admin {
     /// Any but the last. `oracle` is its sender's number.
     RemoveOracle { oracle: u32 },
     /// Adds a named operator key, or changes the terms of the one that has this name and public key. `daily_limit` is
-    /// what it may move in a UTC day with no second key.
+    /// what it may move in any 24 hours with no second key.
     SetOperatorKey { name: Label, public_key: Hex, roles: Vec<Role>, daily_limit: Decimal },
     /// Ends a named key for good.
     RemoveOperatorKey { sender: u32 },

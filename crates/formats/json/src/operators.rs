@@ -14,7 +14,7 @@ pub struct OperatorKey {
     /// Its newest.
     pub public_key: Hex,
     pub roles: Vec<Role>,
-    /// What it may move in a UTC day with no second key, and how much of that it has.
+    /// What it may move in any 24 hours with no second key, and how much of that it has.
     pub daily_limit: Decimal,
     pub used_today: Decimal,
     pub removed: bool,

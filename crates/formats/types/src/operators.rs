@@ -33,7 +33,7 @@ pub struct OperatorKey {
     pub name: Label,
     pub public_key: PublicKey,
     pub roles: Vec<Role>,
-    /// What it may move in a UTC day with no second key.
+    /// What it may move in any 24 hours with no second key.
     pub daily_limit: Money,
 }
 

@@ -235,7 +235,7 @@ class OperatorKey(Plain):
     public_key: str
     roles: list[Role]
     daily_limit: Decimal
-    """What it may move in a UTC day with no second key."""
+    """What it may move in any 24 hours with no second key."""
     used_today: Decimal
     removed: bool
 

@@ -32,7 +32,7 @@ pub enum Command {
         /// money: deposit, reverse, fund-insurance, pay-fees, approve, drop-proposal, and a new account's deposit.
         #[arg(long, required = true, value_delimiter = ',', value_parser = role)]
         roles: Vec<Role>,
-        /// What it may move in a UTC day with no second key
+        /// What it may move in any 24 hours with no second key
         #[arg(long, default_value = "0", value_name = "AMOUNT")]
         daily_limit: String,
     },

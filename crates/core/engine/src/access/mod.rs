@@ -7,8 +7,11 @@ mod links;
 mod logins;
 mod operators;
 mod protection;
+mod recovery;
+mod references;
 mod registry;
 mod senders;
+mod spending;
 mod versions;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,8 +28,10 @@ use self::grants::Grants;
 use self::links::Links;
 use self::operators::Operator;
 use self::protection::Protectors;
+pub use self::references::Reference;
 use self::registry::{Fact, Registry, Subject};
 use self::senders::Senders;
+use self::spending::Spending;
 use crate::accounts::Accounts;
 use crate::store::{Table, Visit, Whole};
 
@@ -37,6 +42,7 @@ pub struct Access {
     links: Links,
     protectors: Protectors,
     operators: Table<Operator>,
+    spending: Spending,
 
     // State, by holder.
     fees: Table<HolderFees>,
@@ -61,6 +67,7 @@ impl Access {
         visit("links", &mut self.links.table);
         visit("protectors", &mut self.protectors.table);
         visit("operators", &mut self.operators);
+        visit("operators_spending", &mut self.spending.table);
         visit("grants", &mut self.grants.table);
         visit("former_agents", self.grants.former.section());
         visit("holder_fees", &mut self.fees);

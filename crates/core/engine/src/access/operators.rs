@@ -6,16 +6,18 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Operation;
+use tidewater_types::fixes::AuthorityFix;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::label::Label;
 use tidewater_types::operators::{NUMBERS, OperatorKey, OperatorKeyView, Proposal, Role};
 use tidewater_types::{Digest, Key, Money, Rejection, SenderId, UnixMillis};
 
 use super::Access;
+use crate::block::Switches;
 use crate::limits::in_range;
 use crate::store::{Keyed, Numbered, Row};
 
-const DAY_MS: u64 = 86_400_000;
+pub const DAY_MS: u64 = 86_400_000;
 const MAX_PROPOSALS_PER_KEY: usize = 100;
 
 /// It stays after its removal, so that the log can name it.
@@ -28,7 +30,7 @@ pub struct Operator {
     daily_limit: Money,
     /// The message that set those two. One that it overtook must not undo it.
     set_by: Key,
-    /// The last day on which it paid alone, and how much.
+    /// The last UTC day on which it paid alone under rules 4, and how much.
     used: (u64, Money),
     proposals: Vec<Proposal>,
 }
@@ -44,12 +46,6 @@ impl Keyed for Operator {
 }
 
 impl Row for Operator {}
-
-impl Operator {
-    fn used_today(&self, now: UnixMillis) -> i128 {
-        if self.used.0 == now / DAY_MS { self.used.1.0 } else { 0 }
-    }
-}
 
 fn row(sender: SenderId) -> u32 {
     sender.0.wrapping_sub(NUMBERS.start)
@@ -70,7 +66,12 @@ impl Access {
     }
 
     /// Adds a key, or changes the terms of the one that has this name and public key.
-    pub fn set_operator_key(&mut self, key: Key, terms: &OperatorKey) -> Result<SenderId, Rejection> {
+    pub fn set_operator_key(
+        &mut self,
+        key: Key,
+        terms: &OperatorKey,
+        may_stay_proposed: impl Fn(&Operation) -> bool,
+    ) -> Result<SenderId, Rejection> {
         let OperatorKey { name, public_key, mut roles, daily_limit } = terms.clone();
         in_range(daily_limit.0 >= 0)?;
         roles.sort_unstable();
@@ -99,11 +100,10 @@ impl Access {
         if key < set_by {
             return Err(Rejection::Superseded);
         }
-        if !roles.contains(&Role::Money) {
-            self.drop_proposals_of(sender);
-        }
-        self.operators
-            .update(row(sender), |it| (it.roles, it.daily_limit, it.set_by) = (roles, daily_limit, key));
+        self.operators.update(row(sender), |it| {
+            (it.roles, it.daily_limit, it.set_by) = (roles, daily_limit, key);
+            it.proposals.retain(|it| may_stay_proposed(&it.operation));
+        });
         Ok(sender)
     }
 
@@ -120,11 +120,12 @@ impl Access {
         sender: SenderId,
         (operation, amount): (&Operation, Money),
         now: UnixMillis,
+        switches: Switches,
     ) -> Result<Money, Rejection> {
         let (id, own) = (Proposal::id_of(operation), &self.operators[row(sender)]);
         match self.proposer(id, now) {
             Some(other) if other != sender => return Ok(Money(0)),
-            _ if amount.0 <= own.daily_limit.0 - own.used_today(now) => return Ok(amount),
+            _ if amount.0 <= own.daily_limit.0 - self.used_by(own, now, switches) => return Ok(amount),
             Some(_) => {}
             None => {
                 in_range(
@@ -140,9 +141,20 @@ impl Access {
         Err(Rejection::AwaitsApproval)
     }
 
-    pub fn use_limit(&mut self, sender: SenderId, amount: Money, now: UnixMillis) {
-        self.operators
-            .update(row(sender), |it| it.used = (now / DAY_MS, Money(it.used_today(now) + amount.0)));
+    pub fn use_limit(&mut self, sender: SenderId, amount: Money, now: UnixMillis, switches: Switches) {
+        if switches.has(AuthorityFix::LimitSpansMidnight) {
+            return self.spending.add(sender, amount, now);
+        }
+        let used = Money(self.used_by(&self.operators[row(sender)], now, switches) + amount.0);
+        self.operators.update(row(sender), |it| it.used = (now / DAY_MS, used));
+    }
+
+    fn used_by(&self, operator: &Operator, now: UnixMillis, switches: Switches) -> i128 {
+        // Rules 4 kept no time of day, so later ones take their sum as paid at its day's end.
+        let (day, Money(paid)) = operator.used;
+        let last_day = day + u64::from(switches.has(AuthorityFix::LimitSpansMidnight));
+        self.spending.of(operator.sender, now)
+            + if (day..=last_day).contains(&(now / DAY_MS)) { paid } else { 0 }
     }
 
     /// Says whether there was one.
@@ -197,13 +209,13 @@ impl Access {
         self.operators.iter().flat_map(|it| &it.proposals).filter(move |it| it.expires >= now)
     }
 
-    pub fn operator_keys(&self, now: UnixMillis) -> Vec<OperatorKeyView> {
+    pub fn operator_keys(&self, now: UnixMillis, switches: Switches) -> Vec<OperatorKeyView> {
         let view = |it @ &Operator { sender, name, daily_limit, .. }: &Operator| {
             let public_key = self.public_key(sender).expect("it was given one");
             OperatorKeyView {
                 sender,
                 key: OperatorKey { name, public_key, roles: it.roles.clone(), daily_limit },
-                used_today: Money(it.used_today(now)),
+                used_today: Money(self.used_by(it, now, switches)),
                 removed: self.registry.is_retired(sender),
             }
         };

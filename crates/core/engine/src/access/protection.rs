@@ -73,10 +73,14 @@ impl Protectors {
         if self.table.by_id(sender).is_some_and(|it| key < it.set_by) {
             return Err(Rejection::Superseded);
         }
-        self.table.take(sender);
+        self.forget(sender);
         self.table.insert(Protector { sender, set_by: key, terms, fills: Vec::new(), has_tripped: false });
-        self.tripped.remove(&sender);
         Ok(())
+    }
+
+    pub fn forget(&mut self, sender: SenderId) {
+        self.table.take(sender);
+        self.tripped.remove(&sender);
     }
 
     pub fn take_unswept(&mut self) -> BTreeSet<SenderId> {

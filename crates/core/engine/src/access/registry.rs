@@ -46,6 +46,11 @@ pub enum Fact {
         reference: Digest,
         operation: Digest,
     },
+    /// From rules 5 on: the owner's key was replaced during a freeze, when this was the next sender's number.
+    Recovery {
+        owner: SenderId,
+        trusted_from: SenderId,
+    },
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -68,6 +73,7 @@ pub enum Subject {
     OldKeysUntil,
     Logout(u32),
     Purpose(Digest),
+    Recovery(SenderId),
 }
 
 impl Keyed for Fact {
@@ -85,6 +91,7 @@ impl Keyed for Fact {
             Self::OldKeysUntil(_) => Subject::OldKeysUntil,
             Self::Logout(logout) => Subject::Logout(logout.number),
             Self::Purpose { reference, .. } => Subject::Purpose(reference),
+            Self::Recovery { owner, .. } => Subject::Recovery(owner),
         }
     }
 }
@@ -139,7 +146,8 @@ impl Registry {
             | Fact::Payment(..)
             | Fact::Disconnects(..)
             | Fact::OldKeysUntil(_)
-            | Fact::Purpose { .. } => {}
+            | Fact::Purpose { .. }
+            | Fact::Recovery { .. } => {}
         }
         self.table.take(fact.id());
         self.table.insert(fact);

@@ -135,6 +135,11 @@ impl Treasury {
     }
 
     /// What it would be if the fund were large enough.
+    pub fn unspent_cover(&self, market: MarketId) -> i128 {
+        self.cover[market]
+    }
+
+    /// With what returns as the fund receives money.
     pub fn whole_cover(&self, market: MarketId) -> i128 {
         self.cover[market] + self.cut_covers.get(&market).unwrap_or(&0)
     }

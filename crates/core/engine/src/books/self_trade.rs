@@ -43,6 +43,10 @@ impl Trading<'_> {
         Ok(())
     }
 
+    pub fn forget_self_trade_choice(&mut self, owner: SenderId) {
+        self.books.self_trades.take(owner);
+    }
+
     /// The owner with none of whose accounts the taker may trade. A liquidation is not its choice.
     #[inline]
     pub(super) fn barred_owner(&self, taker: &Taker) -> Option<SenderId> {

@@ -1,6 +1,6 @@
 //! The operator's dealings with customers.
 
-use tidewater_types::admin::{Admin, MAX_REFERENCE_BYTES, Payment};
+use tidewater_types::admin::{Admin, Payment};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Removal;
 use tidewater_types::fixes::AuthorityFix;
@@ -11,16 +11,17 @@ use tidewater_types::{
 
 use super::claim::Phase;
 use crate::Engine;
+use crate::access::Reference;
 use crate::limits::in_range;
 use crate::scope::Scope;
 
-/// By which a payment is kept.
-pub fn hash_of(reference: &str) -> Digest {
-    Digest::of(reference.as_bytes())
-}
-
+/// It leaves the reference out, which may be spelt in several ways.
 fn purpose_of(admin: &Admin) -> Digest {
-    Digest::of(&codec::encode(admin))
+    let mut admin = admin.clone();
+    if let Admin::PayFees { reference, .. } | Admin::FundInsurance { reference, .. } = &mut admin {
+        reference.clear();
+    }
+    Digest::of(&codec::encode(&admin))
 }
 
 /// Money moves only at a seal. All else runs at its commit.
@@ -48,7 +49,7 @@ impl Engine {
         match *admin {
             Admin::ReplaceKey { sender, public_key } => self.replace_key(key, sender, public_key)?,
             Admin::Freeze { account, frozen } => {
-                self.accounts.owner(account)?;
+                let owner = self.accounts.owner(account)?;
                 self.access.set_frozen(account, frozen, key)?;
                 if frozen {
                     let scope = Scope::of_account(account);
@@ -56,6 +57,7 @@ impl Engine {
                         orders: self.trading().sweep_all(scope, Removal::Frozen) as u32,
                     });
                 }
+                self.continue_recovery(owner);
             }
             Admin::Enrol { public_key, weight, deposit, ref reference } => {
                 // All that can fail comes before the first change, so that a second try does all or nothing.
@@ -78,7 +80,7 @@ impl Engine {
                 self.ledger().deposit(account, amount)?;
                 self.record_payment(reference, Some(account), amount);
             }
-            Admin::Reverse { ref reference } => self.reverse(hash_of(reference))?,
+            Admin::Reverse { ref reference } => self.reverse(self.reference(reference).hash)?,
             Admin::PayFees { amount, to_insurance, ref reference } => {
                 self.check_unpaid(reference, admin)?;
                 self.accounts.treasury_mut().pay_fees(amount, to_insurance)?;
@@ -101,7 +103,7 @@ impl Engine {
             }
             Admin::RemoveOracle(Delimited(oracle)) => self.remove_oracle(oracle)?,
             Admin::SetOperatorKey(Delimited(ref terms)) => {
-                return self.access.set_operator_key(key, terms).map(|sender| Effect::Registered { sender });
+                return self.set_operator_key(key, terms).map(|sender| Effect::Registered { sender });
             }
             Admin::RemoveOperatorKey(Delimited(sender)) => self.access.remove_operator_key(sender)?,
             Admin::DropProposal(Delimited(id)) => {
@@ -122,7 +124,9 @@ impl Engine {
     pub(super) fn administered(&self, admin: &Admin) -> Option<AccountId> {
         match *admin {
             Admin::Freeze { account, .. } | Admin::Credit { account, .. } => Some(account),
-            Admin::Reverse { ref reference } => self.access.registry().payment(hash_of(reference))?.account,
+            Admin::Reverse { ref reference } => {
+                self.access.registry().payment(self.reference(reference).hash)?.account
+            }
             _ => None,
         }
     }
@@ -132,6 +136,9 @@ impl Engine {
         // All that waits for a seal came by the old key.
         for (_, claim) in self.queues.iter_mut().filter(|(it, _)| it.sender == sender) {
             claim.veto = Some(Rejection::NotAuthorised);
+        }
+        if self.block.has(AuthorityFix::RecoveryEndsThiefsHold) && self.has_frozen_account(sender) {
+            self.begin_recovery(sender);
         }
         Ok(())
     }
@@ -152,10 +159,15 @@ impl Engine {
         self.access.end_oracles_key(oracle)
     }
 
+    pub(crate) fn reference(&self, text: &str) -> Reference {
+        self.access.reference(text, self.block.switches())
+    }
+
     /// `ReferenceUsed` says that this very payment stands.
     pub(super) fn check_unpaid(&self, reference: &str, admin: &Admin) -> Result<(), Rejection> {
-        in_range((1..=MAX_REFERENCE_BYTES).contains(&reference.len()))?;
-        let (registry, reference) = (self.access.registry(), hash_of(reference));
+        let (registry, Reference { hash: reference, is_valid }) =
+            (self.access.registry(), self.reference(reference));
+        in_range(is_valid)?;
         let Some(paid) = registry.payment(reference) else { return Ok(()) };
         let is_the_same = match *admin {
             Admin::Credit { account, amount, .. } => (paid.account, paid.amount) == (Some(account), amount),
@@ -176,14 +188,14 @@ impl Engine {
 
     fn record_payment(&mut self, reference: &str, account: Option<AccountId>, amount: Money) {
         let payment = Payment { account, amount, height: self.block.height(), reversed: None };
-        self.access.record_payment(hash_of(reference), payment);
+        self.access.record_payment(self.reference(reference).hash, payment);
     }
 
     /// One of the venue's own money, which names no account.
     fn record_own_payment(&mut self, reference: &str, amount: Money, admin: &Admin) {
         self.record_payment(reference, None, amount);
         if self.block.has(AuthorityFix::ReferenceNamesItsPayment) {
-            self.access.record_purpose(hash_of(reference), purpose_of(admin));
+            self.access.record_purpose(self.reference(reference).hash, purpose_of(admin));
         }
     }
 

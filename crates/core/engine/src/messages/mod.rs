@@ -19,6 +19,7 @@ mod orders;
 mod outcome;
 mod prefetch;
 mod queues;
+mod recovery;
 mod roles;
 
 use tidewater_types::action::Fingerprint;
@@ -27,7 +28,6 @@ use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::{Action, Effect, Entry, Fate, Outcome, Rejection, SenderId};
 
-pub use self::admin::hash_of;
 use self::cancels::cancelled;
 use self::claim::may_be_mended;
 pub use self::claim::{Claim, Phase};

@@ -3,11 +3,10 @@
 use tidewater_types::action::Operation;
 use tidewater_types::admin::Admin;
 use tidewater_types::fixes::AuthorityFix;
-use tidewater_types::operators::{Proposal, Role};
+use tidewater_types::operators::{OperatorKey, Proposal, Role};
 use tidewater_types::risk::{Control, Terms};
-use tidewater_types::{Action, Entry, Key, Money, Rejection, SenderId};
+use tidewater_types::{Action, Entry, Key, MarketId, Money, Rejection, SenderId};
 
-use super::admin::hash_of;
 use super::outcome::Verdict;
 use crate::Engine;
 
@@ -50,6 +49,14 @@ impl Engine {
         if is_known { Ok(()) } else { Err(Rejection::UnknownSender) }
     }
 
+    pub(super) fn set_operator_key(&mut self, key: Key, terms: &OperatorKey) -> Result<SenderId, Rejection> {
+        let by_own_roles = self.block.has(AuthorityFix::ProposalNeedsItsRoles);
+        self.access.set_operator_key(key, terms, |proposed| {
+            let needed = roles_for(proposed).filter(|_| by_own_roles).unwrap_or(&[Role::Money]);
+            needed.iter().all(|role| terms.roles.contains(role))
+        })
+    }
+
     #[inline(never)]
     pub(super) fn operate_as(&mut self, sender: SenderId, key: Key, operation: &Operation) -> Verdict {
         let proposals = self.access.proposals_ends(self.clock.now());
@@ -72,7 +79,8 @@ impl Engine {
             if self.access.proposals(now).next().is_some() {
                 self.access.drop_proposal(Proposal::id_of(operation), now);
             }
-            used.into_iter().for_each(|amount| self.access.use_limit(sender, amount, now));
+            used.into_iter()
+                .for_each(|amount| self.access.use_limit(sender, amount, now, self.block.switches()));
         }
         verdict
     }
@@ -101,7 +109,9 @@ impl Engine {
         {
             return Err(Rejection::UnknownProposal);
         }
-        (!has_no_limit).then(|| self.access.clear_payment(sender, (operation, amount), now)).transpose()
+        (!has_no_limit)
+            .then(|| self.access.clear_payment(sender, (operation, amount), now, self.block.switches()))
+            .transpose()
     }
 
     /// It fails for a payment that has been made or names nothing, so that nobody is asked to approve one.
@@ -130,14 +140,13 @@ impl Engine {
                 self.amount_at_stake(control)
             }
             O::Admin(A::Reverse { ref reference }) => {
-                self.reversible(hash_of(reference)).map(|it| it.1.amount)
+                self.reversible(self.reference(reference).hash).map(|it| it.1.amount)
             }
             _ => Ok(Money(0)),
         }
     }
 
-    /// A delisting away from the mark moves money between longs and shorts. A change of cover moves the next deficit between
-    /// the fund and the winners.
+    /// A delisting away from the mark moves money between longs and shorts.
     fn amount_at_stake(&self, control: Control) -> Result<Money, Rejection> {
         Ok(Money(match control {
             Control::Delist { market: id, price: Some(price) } => {
@@ -146,11 +155,27 @@ impl Engine {
                     .abs()
                     .saturating_mul(self.accounts.open_interest(id).into())
             }
-            Control::SetTerms { market, terms: Terms { cover: Some(cover), .. } } => {
-                self.markets.listed(market)?;
-                cover.0.saturating_sub(self.accounts.treasury().whole_cover(market)).saturating_abs()
-            }
+            Control::SetTerms { market, ref terms } => self.amount_moved_by_terms(market, terms)?,
             _ => 0,
         }))
+    }
+
+    /// Those who hold positions must pay a higher fee to leave, which a rebate passes to makers. A change of leverage changes what
+    /// their liquidation may cost, and one of cover moves the next deficit between the fund and the winners.
+    fn amount_moved_by_terms(&self, id: MarketId, terms: &Terms) -> Result<i128, Rejection> {
+        let (market, treasury) = (self.markets.listed(id)?, self.accounts.treasury());
+        let (old, new) = (&market.spec, market.spec_with(terms)?);
+        let held = market.worth().saturating_mul(self.accounts.open_interest(id).into());
+        let rise_ppm =
+            (new.maker_fee_ppm - old.maker_fee_ppm).max(0) + (new.taker_fee_ppm - old.taker_fee_ppm).max(0);
+        let fees = held.saturating_mul(rise_ppm.into()) / 1_000_000;
+        let margin = (held / i128::from(new.max_leverage) - held / i128::from(old.max_leverage)).abs();
+        // A spent part that is set again is there at once, and one that is left out never returns.
+        let cover = terms.cover.map_or(0, |Money(cover)| {
+            cover
+                .saturating_sub(treasury.unspent_cover(id))
+                .max(treasury.whole_cover(id).saturating_sub(cover))
+        });
+        Ok(cover.saturating_add(fees + margin))
     }
 }

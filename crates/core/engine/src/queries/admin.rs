@@ -6,7 +6,6 @@ use tidewater_types::{AccountId, HolderId};
 
 use crate::Engine;
 use crate::limits::PAGE;
-use crate::messages::hash_of;
 
 impl Engine {
     /// The holders that `Admin::Restrict` limits, in order. [`Self::policy_version`] covers them.
@@ -43,11 +42,11 @@ impl Engine {
             AdminQuery::Sender { sender } => AdminAnswer::Sender(self.sender_view(self.identity(sender)?)?),
             AdminQuery::Fate { sender, key } => AdminAnswer::Fate(self.fate(sender, key)),
             AdminQuery::Payment { ref reference } => {
-                AdminAnswer::Payment(self.access.registry().payment(hash_of(reference))?)
+                AdminAnswer::Payment(self.access.registry().payment(self.reference(reference).hash)?)
             }
             AdminQuery::Oracles => AdminAnswer::Oracles(self.oracles()),
             AdminQuery::OperatorKeys => {
-                AdminAnswer::OperatorKeys(self.access.operator_keys(self.clock.now()))
+                AdminAnswer::OperatorKeys(self.access.operator_keys(self.clock.now(), self.block.switches()))
             }
             AdminQuery::Proposals => {
                 AdminAnswer::Proposals(self.access.proposals(self.clock.now()).cloned().collect())

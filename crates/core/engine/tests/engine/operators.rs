@@ -116,14 +116,14 @@ fn every_kind_of_payment_over_the_limit_needs_a_second_key() {
 }
 
 #[test]
-fn small_payments_add_up_until_the_next_day() {
+fn small_payments_add_up_for_a_day() {
     let (mut venue, [ann, _]) = with_two_keys();
     assert!(run(&mut venue, ann, credit(60, "a")).is_ok());
     assert_eq!(run(&mut venue, ann, credit(-60, "b")), Err(OutOfRange));
     assert_eq!(run(&mut venue, ann, credit(41, "b")), Err(AwaitsApproval));
     assert!(run(&mut venue, ann, credit(40, "c")).is_ok());
     add(&mut venue, terms(0, &ALL, 100));
-    venue.wait(DAY - venue.now % DAY - 1);
+    venue.wait(DAY + 60_000 - venue.now % 60_000 - 1);
     assert_eq!(run(&mut venue, ann, credit(1, "d")), Err(AwaitsApproval));
     venue.wait(1);
     assert!(run(&mut venue, ann, credit(41, "b")).is_ok());

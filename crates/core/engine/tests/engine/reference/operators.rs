@@ -63,7 +63,9 @@ impl Exchange {
 
     fn used_today(&self, sender: SenderId) -> i128 {
         let todays =
-            self.operators.paid_alone.iter().filter(|it| it.0 == sender && it.1 / DAY == self.now / DAY);
+            self.operators.paid_alone.iter().filter(|it| {
+                it.0 == sender && self.now < (it.1 / 60_000 * 60_000).saturating_add(60_000 + DAY)
+            });
         todays.map(|it| it.2).sum()
     }
 
@@ -165,9 +167,24 @@ impl Exchange {
                 let ticks = (i128::from(price.0) - market.mark).abs();
                 (ticks * market.tick()).saturating_mul(self.open_interest(id))
             }
-            Control::SetTerms { market, terms } if let Some(Money(cover)) = terms.cover => {
-                let market = listed(market)?;
-                cover.abs_diff(market.cover + market.cut_cover).try_into().unwrap_or(i128::MAX)
+            Control::SetTerms { market: id, terms } => {
+                let market = listed(id)?;
+                let (old, mut new) = (&market.spec, market.spec.clone());
+                terms.min_size.inspect(|&size| new.min_size = size);
+                terms.band_bps.inspect(|&bps| new.band_bps = bps);
+                terms.max_leverage.inspect(|&leverage| new.max_leverage = leverage);
+                terms.maker_fee_ppm.inspect(|&ppm| new.maker_fee_ppm = ppm);
+                terms.taker_fee_ppm.inspect(|&ppm| new.taker_fee_ppm = ppm);
+                super::markets::check_terms(&new)?;
+                let held = market.mark * market.tick() * self.open_interest(id);
+                let rises = [new.maker_fee_ppm - old.maker_fee_ppm, new.taker_fee_ppm - old.taker_fee_ppm];
+                let fees =
+                    held * rises.into_iter().filter(|&it| it > 0).map(i128::from).sum::<i128>() / 1_000_000;
+                let [before, after] = [old.max_leverage, new.max_leverage].map(|it| held / i128::from(it));
+                let cover = terms.cover.map_or(0, |Money(cover)| {
+                    cover.abs_diff(market.cover).max(cover.abs_diff(market.cover + market.cut_cover))
+                });
+                i128::try_from(cover).unwrap_or(i128::MAX).saturating_add(fees + (before - after).abs())
             }
             _ => 0,
         })
@@ -188,7 +205,14 @@ impl Exchange {
         let row = &operators.keys[(sender.0 - FIRST) as usize];
         ensure(old.public_key == terms.public_key, AlreadyExists)?;
         ensure(row.1 <= key, Superseded)?;
-        operators.end(self.now, |it| it.by == sender && !terms.roles.contains(&Role::Money));
+        operators.end(self.now, |it| {
+            let needs: &[Role] = match it.operation {
+                Operation::Control(_) => &[Role::Markets],
+                Operation::OpenAccount { .. } => &[Role::Customers, Role::Money],
+                _ => &[Role::Money],
+            };
+            it.by == sender && needs.iter().any(|role| !terms.roles.contains(role))
+        });
         operators.keys[(sender.0 - FIRST) as usize] = (terms, key);
         Ok(Effect::Registered { sender })
     }

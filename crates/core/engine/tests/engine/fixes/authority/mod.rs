@@ -1,5 +1,9 @@
 mod late_approval_pays_nothing;
+mod limit_spans_midnight;
 mod markets_move_money_by_limit;
 mod payments_await_the_clock;
+mod proposal_needs_its_roles;
+mod recovery_ends_thiefs_hold;
+mod reference_is_as_it_looks;
 mod reference_names_its_payment;
 mod removal_ends_oracles_key;
