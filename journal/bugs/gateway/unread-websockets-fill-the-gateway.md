@@ -9,8 +9,7 @@
 **Fix.** They count bytes too, by the limits of the binary protocol: feeds pause at 256 KiB, the connection ends at 16 MiB,
 and congested ones are sent away when all together hold 512 MiB.
 
-**Left.** The reply that a connection is writing is not counted, nor is the body of an HTTP response. So each of 8,192
-connections can still hold one deep book.
+The reply that a connection is writing has [a limit of its own](half-written-replies.md).
 
 **Cost.** The length of each reply to a JSON client is worked out once more.
 

@@ -11,6 +11,9 @@ pub const HEAD_BYTES: usize = 16 << 10;
 /// Connections at once, HTTP and WebSocket together. When all are taken, the holder with the most gives
 /// way to a newcomer, or else the oldest that has not logged in. If there is neither, newcomers are turned away.
 pub const CONNECTIONS: usize = 8192;
+/// The replies that all connections are in the middle of writing. Beyond it, the connection whose reply has waited longest is
+/// closed. Replies that wait their turn have the gateway's limits.
+pub const HALF_WRITTEN_BYTES: usize = 256 << 20;
 /// Subscriptions on one WebSocket. The gateway has its own limit for each holder.
 pub const SUBSCRIPTIONS: usize = 4096;
 pub const THREADS: usize = 4;

@@ -1,7 +1,9 @@
-//! Closes a connection gracefully, wherever in the HTTP or WebSocket library it is dropped. Closing with
-//! input unread would reset it, which can destroy the reply that says why it ends.
+//! A connection as the HTTP and WebSocket libraries see it. What they cannot write at once counts against its place.
+//!
+//! It closes gracefully, wherever they drop it. Closing with input unread would reset it, which can destroy the reply that says
+//! why it ends.
 
-use std::io;
+use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -13,7 +15,7 @@ use tokio::time::timeout;
 use tokio_rustls::server::TlsStream;
 
 use crate::limits::LINGER_TIME;
-use crate::places::Place;
+use crate::places::{HalfWritten, Place};
 
 type Stream = Box<TlsStream<TcpStream>>;
 
@@ -21,11 +23,12 @@ pub struct Lingering {
     /// It is read before the stream.
     received: Vec<u8>,
     open: Option<(Stream, Arc<Place>)>,
+    half_written: Option<HalfWritten>,
 }
 
 impl Lingering {
     pub fn new(received: Vec<u8>, stream: TlsStream<TcpStream>, place: Arc<Place>) -> Self {
-        Self { received, open: Some((Box::new(stream), place)) }
+        Self { received, open: Some((Box::new(stream), place)), half_written: None }
     }
 
     fn stream(&mut self) -> Pin<&mut Stream> {
@@ -59,8 +62,30 @@ impl AsyncRead for Lingering {
 }
 
 impl AsyncWrite for Lingering {
-    fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
-        self.stream().poll_write(cx, bytes)
+    fn poll_write(self: Pin<&mut Self>, cx: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.poll_write_vectored(cx, &[IoSlice::new(bytes)])
+    }
+
+    fn poll_write_vectored(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+        parts: &[IoSlice],
+    ) -> Poll<io::Result<usize>> {
+        let bytes = parts.iter().map(|part| part.len()).sum();
+        let result = self.stream().poll_write_vectored(cx, parts);
+        if matches!(result, Poll::Ready(Ok(written)) if written == bytes) {
+            self.half_written = None;
+        } else if self.half_written.as_ref().is_none_or(|it| it.bytes < bytes) {
+            // A reply keeps all its memory until its last byte has gone.
+            self.half_written = None;
+            self.half_written = self.open.as_ref().map(|(_, place)| place.hold(bytes));
+        }
+        result
+    }
+
+    /// Otherwise hyper copies each body into a buffer that never shrinks.
+    fn is_write_vectored(&self) -> bool {
+        true
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context) -> Poll<io::Result<()>> {

@@ -1,11 +1,18 @@
 //! The replies that one WebSocket has yet to write.
 
-use std::collections::VecDeque;
-
-use axum::extract::ws::{Message, WebSocket};
+use axum::body::Bytes;
 use futures_util::SinkExt;
+use hyper::upgrade::Upgraded;
+use hyper_util::rt::TokioIo;
 use tidewater_json::Reply;
 use tidewater_types::Height;
+use tokio::io::AsyncWriteExt;
+use tokio_tungstenite::WebSocketStream;
+use tokio_tungstenite::tungstenite::Error;
+use tokio_tungstenite::tungstenite::protocol::frame::Frame;
+use tokio_tungstenite::tungstenite::protocol::frame::coding::{Data, OpCode};
+
+pub type WebSocket = WebSocketStream<TokioIo<Upgraded>>;
 
 /// It is written out as soon as it holds this much, so it never holds more than that and one reply.
 const FULL_BYTES: usize = 32 << 10;
@@ -13,13 +20,15 @@ const FULL_BYTES: usize = 32 << 10;
 pub struct Outbox {
     /// Whether the client asked for arrays of replies.
     batch: bool,
-    texts: VecDeque<String>,
+    texts: Vec<String>,
     bytes: usize,
+    /// What is left of a write that has begun. It bypasses the library's buffer, which would keep the size of the longest reply.
+    frames: Bytes,
 }
 
 impl Outbox {
     pub fn new(batch: bool) -> Self {
-        Self { batch, texts: VecDeque::new(), bytes: 0 }
+        Self { batch, texts: Vec::new(), bytes: 0, frames: Bytes::new() }
     }
 
     pub fn push(&mut self, reply: &Reply) {
@@ -33,25 +42,27 @@ impl Outbox {
 
     fn push_text(&mut self, text: String) {
         self.bytes += text.len();
-        self.texts.push_back(text);
+        self.texts.push(text);
     }
 
     pub fn is_full(&self) -> bool {
         self.bytes >= FULL_BYTES
     }
 
-    /// Safe to cancel: a reply leaves the outbox only once the socket has room for it.
-    pub async fn write(&mut self, socket: &mut WebSocket) -> Result<(), axum::Error> {
-        while !self.texts.is_empty() {
-            std::future::poll_fn(|context| socket.poll_ready_unpin(context)).await?;
-            let text = if self.batch {
-                format!("[{}]", Vec::from_iter(self.texts.drain(..)).join(","))
-            } else {
-                self.texts.pop_front().expect("it is not empty")
-            };
-            socket.start_send_unpin(Message::text(text))?;
+    /// Safe to cancel, if the next use of `socket` is another such write.
+    pub async fn write(&mut self, socket: &mut WebSocket) -> Result<(), Error> {
+        // The library may have begun a pong.
+        socket.flush().await?;
+        if self.batch && !self.texts.is_empty() {
+            self.texts = vec![format!("[{}]", self.texts.join(","))];
         }
-        self.bytes = 0;
-        socket.flush().await
+        let mut frames = Vec::from(std::mem::take(&mut self.frames));
+        for text in self.texts.drain(..) {
+            Frame::message(text, OpCode::Data(Data::Text), true).format(&mut frames)?;
+        }
+        (self.frames, self.bytes) = (frames.into(), 0);
+        socket.get_mut().write_all_buf(&mut self.frames).await?;
+        self.frames = Bytes::new();
+        Ok(socket.get_mut().flush().await?)
     }
 }

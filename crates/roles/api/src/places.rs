@@ -1,8 +1,8 @@
 //! The places that connections hold. When all are taken, the holder with the most gives way to a newcomer,
-//! or else the oldest connection that has not logged in.
+//! or else the oldest connection that has not logged in. One that holds a reply unread gives way when memory for those runs out.
 
 use std::any::Any;
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tidewater_policy::occupancy::Occupancy;
@@ -10,12 +10,18 @@ use tidewater_types::HolderId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+use crate::limits::HALF_WRITTEN_BYTES;
+
 #[derive(Default)]
 struct Taken {
     /// How to end each connection that has not been told to yet.
     tokens: HashMap<u64, (CancellationToken, Option<HolderId>)>,
     strangers: BTreeSet<u64>,
     holders: Occupancy<HolderId, u64>,
+    /// The connection and the size of each reply that is half written, oldest first.
+    half_written: BTreeMap<u64, (u64, usize)>,
+    half_written_bytes: usize,
+    writes_begun: u64,
 }
 
 impl Taken {
@@ -44,6 +50,20 @@ pub struct Place {
     lost: CancellationToken,
     guest_state: OnceLock<Box<dyn Any + Send + Sync>>,
     _permit: OwnedSemaphorePermit,
+}
+
+/// Counts a reply against the limit for all connections, until it is dropped.
+pub struct HalfWritten {
+    pub bytes: usize,
+    serial: u64,
+    taken: Arc<Mutex<Taken>>,
+}
+
+impl Drop for HalfWritten {
+    fn drop(&mut self) {
+        let mut taken = lock(&self.taken);
+        taken.half_written_bytes -= taken.half_written.remove(&self.serial).map_or(0, |(_, bytes)| bytes);
+    }
 }
 
 impl Places {
@@ -78,12 +98,28 @@ impl Place {
         }
     }
 
+    /// The client has not taken all of a reply of this size. The newest such reply always has room.
+    pub(crate) fn hold(&self, bytes: usize) -> HalfWritten {
+        let mut taken = lock(&self.taken);
+        taken.half_written_bytes += bytes;
+        while taken.half_written_bytes > HALF_WRITTEN_BYTES
+            && let Some((_, (oldest, its_bytes))) = taken.half_written.pop_first()
+        {
+            taken.half_written_bytes -= its_bytes;
+            taken.end(oldest);
+        }
+        taken.writes_begun += 1;
+        let serial = taken.writes_begun;
+        taken.half_written.insert(serial, (self.number, bytes));
+        HalfWritten { bytes, serial, taken: self.taken.clone() }
+    }
+
     /// What the guest routes keep for as long as this connection lasts. They must always ask for the same type.
     pub fn guest_state<T: Any + Default + Send + Sync>(&self) -> &T {
         self.guest_state.get_or_init(|| Box::new(T::default())).downcast_ref().expect("only one type is kept")
     }
 
-    /// Runs `work`, unless the place goes to a newcomer first.
+    /// Runs `work`, unless the place is lost first.
     pub async fn while_held<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         self.lost.run_until_cancelled(work).await
     }

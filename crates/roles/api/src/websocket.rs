@@ -8,11 +8,12 @@ use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::http::StatusCode;
 use axum::response::Response;
-use futures_util::SinkExt;
+use futures_util::{SinkExt, StreamExt};
+use hyper_util::rt::TokioIo;
 use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewater_bridge::{Replies, Requests};
@@ -21,21 +22,24 @@ use tidewater_types::client::{self, Reply, Request, Update};
 use tidewater_types::detail::Detail;
 use tidewater_types::{Height, PublicKey};
 use tokio::time::{Instant, timeout};
+use tokio_tungstenite::tungstenite::handshake::server::create_response_with_body;
+use tokio_tungstenite::tungstenite::protocol::{Role, WebSocketConfig};
+use tokio_tungstenite::tungstenite::{Error, Message};
 use utoipa::IntoParams;
 
 use crate::directory::FRESH_FOR;
 use crate::extract::Params;
 use crate::failure::Failure;
 use crate::feeds::{Feed, Feeds};
-use crate::outbox::Outbox;
+use crate::outbox::{Outbox, WebSocket};
 use crate::places::Place;
 use crate::{Api, limits};
 
-/// The library's default of 128 KiB each way would cost 2,500 connections 640 MB.
+/// The library's default of 128 KiB would cost 2,500 connections 320 MB.
 const READ_BUFFER_BYTES: usize = 4 << 10;
-const WRITE_BUFFER_BYTES: usize = 16 << 10;
 /// Replies written before the socket is flushed and looked at again.
 const REPLIES_PER_TURN: usize = 128;
+const CLOSED: &str = "the client closed the connection";
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -56,15 +60,18 @@ pub async fn upgrade(
     Extension(place): Extension<Arc<Place>>,
     Extension(address): Extension<SocketAddr>,
     Params((), framing): Params<(), Framing>,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+    request: axum::extract::Request,
 ) -> Result<Response, Failure> {
-    let upgrade = upgrade
-        .map_err(|error| Failure::invalid(error.status(), error.body_text()))?
+    let response = create_response_with_body(&request, Body::empty)
+        .map_err(|error| Failure::invalid(StatusCode::BAD_REQUEST, error))?;
+    let settings = WebSocketConfig::default()
         .read_buffer_size(READ_BUFFER_BYTES)
-        .write_buffer_size(WRITE_BUFFER_BYTES)
-        .max_frame_size(limits::MESSAGE_BYTES)
-        .max_message_size(limits::MESSAGE_BYTES);
-    Ok(upgrade.on_upgrade(async move |socket| {
+        .max_frame_size(Some(limits::MESSAGE_BYTES))
+        .max_message_size(Some(limits::MESSAGE_BYTES));
+    let upgrade = hyper::upgrade::on(request);
+    tokio::spawn(async move {
+        let Ok(stream) = upgrade.await else { return };
+        let socket = WebSocket::from_raw_socket(TokioIo::new(stream), Role::Server, Some(settings)).await;
         let (requests, replies) = api.bridge.connect();
         let (feeds, outbox) = (Feeds::default(), Outbox::new(framing.batch));
         let mut link = Link {
@@ -85,7 +92,8 @@ pub async fn upgrade(
             timeout(limits::PARTING_TIME, link.part(reason)).await
         };
         place.while_held(serving).await;
-    }))
+    });
+    Ok(response)
 }
 
 struct Link {
@@ -123,14 +131,13 @@ struct Envelope {
 
 impl Link {
     async fn translate(&mut self, mut replies: Replies) -> Flow<std::convert::Infallible> {
-        let mut batch = Vec::new();
         loop {
             tokio::select! {
-                count = replies.recv_many(&mut batch, REPLIES_PER_TURN) => {
-                    if count == 0 {
-                        return Err("unavailable: the gateway closed the connection".into());
-                    }
-                    for reply in batch.drain(..) {
+                first = replies.recv() => {
+                    let first = first.ok_or("unavailable: the gateway closed the connection")?;
+                    // Each stays where the gateway counts it, until its turn.
+                    let more = std::iter::from_fn(|| replies.try_recv().ok());
+                    for reply in std::iter::once(first).chain(more).take(REPLIES_PER_TURN) {
                         self.pass_reply(reply).await?;
                         if self.outbox.is_full() {
                             self.write().await?;
@@ -138,14 +145,14 @@ impl Link {
                     }
                     self.write().await?;
                 }
-                message = self.socket.recv() => match message {
+                message = self.socket.next() => match message {
                     Some(Ok(Message::Text(text))) => self.pass_message(text.as_bytes()).await?,
                     Some(Ok(Message::Binary(bytes))) => self.pass_message(&bytes).await?,
                     // The library has queued its pong. A client that never reads must not pile those up.
                     Some(Ok(Message::Ping(_))) => self.write().await?,
-                    Some(Ok(Message::Pong(_))) => {}
+                    Some(Ok(Message::Pong(_) | Message::Frame(_))) => {}
                     Some(Err(error)) => return Err(format!("invalid: {error}")),
-                    Some(Ok(Message::Close(_))) | None => return Err("the client closed the connection".into()),
+                    Some(Ok(Message::Close(_))) | None => return Err(CLOSED.into()),
                 },
             }
         }
@@ -319,18 +326,22 @@ impl Link {
     }
 
     /// Tells the client where to resume each subscription, and why the connection ends.
-    async fn part(self, reason: String) -> Result<(), axum::Error> {
+    async fn part(self, reason: String) -> Result<(), Error> {
         let Self { mut socket, mut outbox, feeds, requests, .. } = self;
         drop(requests);
+        // No reply may follow the answer to the client's own close.
+        if reason == CLOSED {
+            return socket.flush().await;
+        }
         for Feed { id, cursor, .. } in feeds.into_open() {
             let (next, error) = (cursor.map(|next| next.0), Problem::new(ProblemCode::Unavailable, &reason));
             outbox.push(&json::Reply::FeedEnded { id, next, error });
         }
         outbox.push(&json::Reply::Goodbye { reason });
         let said = outbox.write(&mut socket).await;
-        socket.close().await.and(said)?;
+        SinkExt::close(&mut socket).await.and(said)?;
         // This waits for the client's own close, so that one which is still sending has time to read.
-        while socket.recv().await.transpose()?.is_some() {}
+        while socket.next().await.transpose()?.is_some() {}
         Ok(())
     }
 }

@@ -253,6 +253,32 @@ async fn a_slow_reader_is_dropped_with_a_reason_and_its_cursor() {
 }
 
 #[tokio::test]
+async fn replies_that_are_half_written_have_a_limit_in_all_and_the_oldest_gives_way() {
+    /// They make a reply of 15 MB.
+    const TRADES: usize = 400_000;
+    let (mut rig, mut unread) = (Rig::new().await, Vec::new());
+    for turn in 0..20 {
+        rig.watch_trades("A").await;
+        if turn == 0 {
+            rig.gateway.answer_markets(markets()).await;
+        }
+        let number = rig.gateway.subscribed().await;
+        rig.replies.send(trades(number, 1, TRADES)).await.unwrap();
+        rig.socket.get_ref().get_ref().0.peek(&mut [0]).await.unwrap();
+        let socket = std::mem::replace(&mut rig.socket, rig.door.websocket().await);
+        // On a slow machine the earlier ones say goodbye meanwhile.
+        let opened = loop {
+            if let Event::Opened(replies) = rig.gateway.event().await {
+                break replies;
+            }
+        };
+        unread.push((socket, std::mem::replace(&mut rig.replies, opened)));
+    }
+    assert!(unread[19].0.next().await.unwrap().unwrap().len() > 32 * TRADES);
+    assert!(!matches!(unread[0].0.next().await, Some(Ok(_))), "the oldest reply was still held");
+}
+
+#[tokio::test]
 async fn a_client_that_is_still_sending_gets_its_goodbye() {
     let mut rig = Rig::new().await;
     rig.replies.send(Reply::Goodbye { reason: "busy: for now".into() }).await.unwrap();
