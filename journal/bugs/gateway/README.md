@@ -37,3 +37,5 @@
 | A replaced key was shown its account's later blocks | [replaced-key-is-shown-later-blocks](replaced-key-is-shown-later-blocks.md) |
 | Forty unread WebSockets held 3.2 GB of a gateway | [unread-websockets-fill-the-gateway](unread-websockets-fill-the-gateway.md) |
 | The JSON history hid a rejected order's terms | [rejected-order-is-null-in-json](rejected-order-is-null-in-json.md) |
+| Each HTTP connection or WebSocket could hold a deep book | [half-written-replies](half-written-replies.md) |
+| Thousands of TLS hellos kept logins out | [hellos-kept-logins-out](hellos-kept-logins-out.md) |

@@ -59,6 +59,15 @@ impl<Owner: Copy + Ord, Place: Copy + Ord> Occupancy<Owner, Place> {
         self.by_count.last().filter(|(most, ..)| *most > count).map(|(.., owner)| &self.places[owner])
     }
 
+    /// The places of whoever holds the fewest. Of several such, it is the first to have come.
+    pub fn of_smallest(&self) -> Option<&BTreeSet<Place>> {
+        let &(fewest, _, owner) = self.by_count.first()?;
+        self.by_count
+            .range(..(fewest, Reverse(None), owner))
+            .next_back()
+            .map(|(.., owner)| &self.places[owner])
+    }
+
     /// The place to give up so that one who holds `count` can have another and still not hold the most.
     pub fn to_yield_to(&self, count: usize) -> Option<Place> {
         self.of_largest_above(count + 1)?.last().copied()
@@ -81,5 +90,8 @@ mod tests {
         assert_eq!(occupancy.of_largest_above(0), Some(&[0].into()));
         occupancy.insert(9, 3);
         assert_eq!(occupancy.of_largest_above(0), Some(&[2, 3].into()));
+        assert_eq!(occupancy.of_smallest(), Some(&[0].into()));
+        occupancy.insert(5, 4);
+        assert_eq!(occupancy.of_smallest(), Some(&[1].into()));
     }
 }

@@ -27,6 +27,7 @@ pub struct TlsStream {
     readable: bool,
     writable: bool,
     closing: bool,
+    handshake_bytes: usize,
     socket: TcpStream,
     tls: Box<Connection>,
 }
@@ -56,6 +57,7 @@ impl TlsStream {
             readable: false,
             writable: true,
             closing: false,
+            handshake_bytes: 0,
             socket,
             tls: Box::new(tls),
         })
@@ -98,6 +100,11 @@ impl TlsStream {
         self.tls.is_handshaking()
     }
 
+    /// How much has come during the handshake, all of which rustls may be holding.
+    pub fn handshake_bytes(&self) -> usize {
+        self.handshake_bytes
+    }
+
     pub fn peer_address(&self) -> Option<std::net::SocketAddr> {
         self.socket.peer_addr().ok()
     }
@@ -137,7 +144,10 @@ impl TlsStream {
 
     fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
         while !ciphertext.is_empty() {
-            self.tls.read_tls(&mut ciphertext)?;
+            let length = self.tls.read_tls(&mut ciphertext)?;
+            if self.tls.is_handshaking() {
+                self.handshake_bytes += length;
+            }
             let state = self.tls.process_new_packets().map_err(|error| {
                 // The alert tells the other end why. The connection is over whether or not it goes.
                 let _ = self.tls.write_tls(&mut self.socket);

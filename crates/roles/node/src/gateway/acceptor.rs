@@ -1,31 +1,34 @@
 //! Accepts the clients of one port and completes their TLS handshakes, on a thread of its own: a thousand
 //! of them reconnecting at once would otherwise stop trading for a tenth of a second.
 //!
-//! While the gateway is behind with the clients that it has, it answers one caller in the time that those wait, from
-//! the address with the fewest. So whoever keeps it behind cannot keep others out. A caller that has waited a second
-//! is closed, before any work is spent on it, so that it tries another gateway.
+//! The next turn goes to the address with the fewest callers waiting, and there to the newest, so that a crowd keeps nobody
+//! out. While the gateway is behind with the clients that it has, it answers one caller in the time that those wait. A caller
+//! that has waited a second is then closed, before any work is spent on it, so that it tries another gateway.
 //!
-//! Callers that stall never stop others being accepted. Beyond a limit, the address with the most of them
+//! Every caller is accepted at once, since the kernel's queue knows no fairness. Beyond a limit, the address with the most
 //! loses its oldest.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, ErrorKind};
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::thread;
 
 use mio::net::TcpListener;
 use mio::{Interest, Token};
+use nix::sys::resource::{Resource, getrlimit};
 use rustls::ServerConfig;
 use tidewater_net::{Poller, Readiness, TlsStream, give_way, mono_us, network};
 use tidewater_policy::occupancy::Occupancy;
 use tidewater_types::Micros;
 
 const HANDSHAKE_TIMEOUT_US: Micros = 10_000_000;
-/// Callers whose first message has not come whole, and callers that have been answered.
-const MAX_CALLERS: [usize; 2] = [4096, 2048];
-/// While this many wait for their turn, further callers wait in the kernel's queue.
-const MAX_WAITING: usize = 2048;
+const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
+const MAX_SILENT: usize = 4096;
+/// One that is closed for room can come again and take another turn, so a port keeps as many as it can afford: two fifths of
+/// the files that the process may open, within these bounds.
+const CALLERS: RangeInclusive<u64> = 6144..=16_384;
 /// How long a caller waits for its turn. It is less than the SDKs do. Refusing sooner would bring callers
 /// round again faster, and when every gateway is full that costs more than serving them.
 const TURN_TIMEOUT_US: Micros = 1_000_000;
@@ -57,7 +60,8 @@ pub fn spawn(
 ) -> io::Result<()> {
     let poller = Poller::new()?;
     poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-    let (handshakes, callers, waiting) = Default::default();
+    let (handshakes, callers, waits) = Default::default();
+    let (files, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
     let acceptor = Acceptor {
         poller,
         listener: Some(listener),
@@ -65,7 +69,8 @@ pub fn spawn(
         backend,
         handshakes,
         callers,
-        waiting,
+        most_callers: (files / 5 * 2).clamp(*CALLERS.start(), *CALLERS.end()) as usize,
+        waits,
         accepted: 0,
         opened_us: mono_us(),
         turn_timeout_us: TURN_TIMEOUT_US.max(least_outage_us),
@@ -77,9 +82,18 @@ struct Handshake {
     stream: TlsStream,
     network: IpAddr,
     began_us: Micros,
-    waiting: bool,
+    stage: Stage,
+    stage_began_us: Micros,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    /// Its first message has not come whole.
+    Silent,
+    /// It has input, and waits for its turn.
+    Waiting,
     /// Its first message has been answered, which is nearly all of a handshake's cost.
-    greeted: bool,
+    Greeted,
 }
 
 struct Acceptor<H> {
@@ -89,10 +103,11 @@ struct Acceptor<H> {
     backend: H,
     /// Oldest first.
     handshakes: BTreeMap<Token, Handshake>,
-    /// Those that have not been greeted, and those that have.
-    callers: [Occupancy<IpAddr, Token>; 2],
-    /// Those that have input and have not been greeted, each with the time when it came.
-    waiting: VecDeque<(Token, Micros)>,
+    /// By stage.
+    callers: [Occupancy<IpAddr, Token>; 3],
+    most_callers: usize,
+    /// Those that wait, by when they began to.
+    waits: BTreeSet<(Micros, Token)>,
     accepted: usize,
     /// When the backend last kept up, or a caller could have its turn although it did not.
     opened_us: Micros,
@@ -113,7 +128,7 @@ impl<H: Backend> Acceptor<H> {
             }
             let more = (0..ACCEPTS_PER_TURN).all(|_| self.accept(now_us));
             self.listener.take_if(|_| !more && self.backend.is_closed());
-            let deadline_us = match self.waiting.is_empty() {
+            let deadline_us = match self.waits.is_empty() {
                 _ if more => 0,
                 true => now_us + TICK_US,
                 false if self.backend.has_room() && self.backend.behind_us() == 0 => 0,
@@ -127,26 +142,37 @@ impl<H: Backend> Acceptor<H> {
 
     fn close(&mut self, token: Token) -> Option<Handshake> {
         let handshake = self.handshakes.remove(&token)?;
-        self.callers[usize::from(handshake.greeted)].remove(handshake.network, token);
+        self.callers[handshake.stage as usize].remove(handshake.network, token);
+        self.waits.remove(&(handshake.stage_began_us, token));
         Some(handshake)
     }
 
+    fn move_to(&mut self, now_us: Micros, token: Token, stage: Stage) {
+        let handshake = self.close(token).expect("the caller found it");
+        self.enter(token, Handshake { stage, stage_began_us: now_us, ..handshake });
+    }
+
     fn enter(&mut self, token: Token, handshake: Handshake) {
-        let stage = usize::from(handshake.greeted);
-        if self.callers[stage].total() >= MAX_CALLERS[stage]
-            && let Some(&oldest) = self.callers[stage].of_largest_above(0).and_then(|tokens| tokens.first())
-        {
+        self.callers[handshake.stage as usize].insert(handshake.network, token);
+        if handshake.stage == Stage::Waiting {
+            self.waits.insert((handshake.stage_began_us, token));
+        }
+        self.handshakes.insert(token, handshake);
+        let crowded = match &self.callers {
+            [silent, ..] if silent.total() > MAX_SILENT => silent,
+            all if self.handshakes.len() > self.most_callers => {
+                all.iter().max_by_key(|it| it.total()).expect("there are three")
+            }
+            _ => return,
+        };
+        if let Some(&oldest) = crowded.of_largest_above(0).and_then(|tokens| tokens.first()) {
             self.close(oldest);
         }
-        self.callers[stage].insert(handshake.network, token);
-        self.handshakes.insert(token, handshake);
     }
 
     /// Says whether another caller may be waiting.
     fn accept(&mut self, now_us: Micros) -> bool {
-        let Some(listener) = self.listener.as_ref().filter(|_| self.waiting.len() < MAX_WAITING) else {
-            return false;
-        };
+        let Some(listener) = &self.listener else { return false };
         let accepted = listener.accept().and_then(|(socket, address)| {
             self.accepted += 1;
             let (token, mut stream) = (Token(self.accepted), TlsStream::accept(socket, self.tls.clone())?);
@@ -154,7 +180,7 @@ impl<H: Backend> Acceptor<H> {
             let network = network(address.ip());
             self.enter(
                 token,
-                Handshake { stream, network, began_us: now_us, waiting: false, greeted: false },
+                Handshake { stream, network, began_us: now_us, stage: Stage::Silent, stage_began_us: now_us },
             );
             Ok(())
         });
@@ -166,62 +192,55 @@ impl<H: Backend> Acceptor<H> {
 
     fn notice(&mut self, now_us: Micros, readiness: Readiness) {
         let token = readiness.token;
-        let Some(Handshake { stream, greeted, waiting, .. }) = self.handshakes.get_mut(&token) else {
-            return;
-        };
+        let Some(Handshake { stream, stage, .. }) = self.handshakes.get_mut(&token) else { return };
         stream.notice(readiness);
-        if *greeted {
-            self.advance(token);
-        } else if readiness.closed {
-            self.close(token);
-        } else if readiness.readable && !std::mem::replace(waiting, true) {
-            self.waiting.push_back((token, now_us));
+        match stage {
+            Stage::Greeted => self.advance(now_us, token),
+            _ if readiness.closed => _ = self.close(token),
+            Stage::Silent if readiness.readable => self.move_to(now_us, token, Stage::Waiting),
+            Stage::Silent | Stage::Waiting => {}
         }
     }
 
     /// Answers a few of those who wait, and closes those who have waited too long.
     fn greet(&mut self, now_us: Micros) {
         for _ in 0..GREETINGS_PER_TURN {
-            let Some((token, _)) = self.next_turn(now_us) else { break };
-            if let Some(handshake) = self.handshakes.get_mut(&token) {
-                handshake.waiting = false;
-                self.advance(token);
-            }
+            let Some(token) = self.next_turn(now_us) else { break };
+            self.advance(now_us, token);
         }
-        while let Some((token, _)) =
-            self.waiting.pop_front_if(|(_, at_us)| now_us >= *at_us + self.turn_timeout_us)
+        // Otherwise they would only come again, ahead of others.
+        let is_busy = !self.backend.has_room() || self.backend.behind_us() > 0;
+        while is_busy
+            && let Some(&(since_us, token)) = self.waits.first()
+            && now_us >= since_us + self.turn_timeout_us
         {
             self.close(token);
         }
     }
 
-    fn next_turn(&mut self, now_us: Micros) -> Option<(Token, Micros)> {
+    fn next_turn(&mut self, now_us: Micros) -> Option<Token> {
         let behind_us = self.backend.behind_us();
         if !self.backend.has_room() || now_us < self.opened_us + behind_us {
             return None;
         }
         self.opened_us = now_us;
-        if behind_us == 0 {
-            return self.waiting.pop_front();
-        }
-        let callers = self.waiting.iter().enumerate().filter_map(|(at, (token, _))| {
-            Some((self.callers[0].count(self.handshakes.get(token)?.network), at))
-        });
-        self.waiting.remove(callers.min()?.1)
+        self.callers[Stage::Waiting as usize].of_smallest()?.last().copied()
     }
 
-    fn advance(&mut self, token: Token) {
-        if let Err(error) = self.try_advance(token) {
+    fn advance(&mut self, now_us: Micros, token: Token) {
+        if let Err(error) = self.try_advance(now_us, token) {
             tracing::debug!(%error, "a client's handshake failed");
             self.close(token);
         }
     }
 
-    fn try_advance(&mut self, token: Token) -> io::Result<()> {
-        let stream = &mut self.handshakes.get_mut(&token).expect("the caller found it").stream;
-        // rustls bounds what a handshake may send, so this ends.
+    fn try_advance(&mut self, now_us: Micros, token: Token) -> io::Result<()> {
+        let Handshake { stream, stage, .. } = self.handshakes.get_mut(&token).expect("the caller found it");
         while stream.is_readable() && stream.is_handshaking() {
             stream.receive_at_most(super::sockets::READ_BYTES)?;
+            if stream.is_handshaking() && stream.handshake_bytes() > MAX_HANDSHAKE_BYTES {
+                return Err(io::Error::other("the handshake is too long"));
+            }
         }
         let has_answer = stream.can_flush();
         stream.flush()?;
@@ -229,9 +248,8 @@ impl<H: Backend> Acceptor<H> {
             self.poller.registry().deregister(stream)?;
             let stream = self.close(token).expect("just found").stream;
             return self.backend.receive(stream);
-        } else if has_answer {
-            let handshake = self.close(token).expect("just found");
-            self.enter(token, Handshake { greeted: true, ..handshake });
+        } else if *stage == Stage::Waiting {
+            self.move_to(now_us, token, if has_answer { Stage::Greeted } else { Stage::Silent });
         }
         Ok(())
     }

@@ -37,6 +37,10 @@ struct Server {
 
 impl Server {
     fn new() -> Self {
+        Self::with_least_outage(0)
+    }
+
+    fn with_least_outage(least_outage_us: Micros) -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -53,7 +57,7 @@ impl Server {
         let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
         let address = listener.local_addr().unwrap();
         let tls = Arc::new(tls.unwrap());
-        let sockets = Sockets::open(listener, tls.clone(), poller.waker(), 0).unwrap();
+        let sockets = Sockets::open(listener, tls.clone(), poller.waker(), least_outage_us).unwrap();
         Self { gateway: gateway(), sockets, poller, now: Now::default(), address, tls, trust }
     }
 
@@ -75,6 +79,20 @@ impl Server {
 
     fn dial(&self) -> Client {
         self.secure(TcpStream::connect(self.address).unwrap())
+    }
+
+    fn dial_from_elsewhere(&self) -> Client {
+        let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
+        socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
+        socket.connect(&self.address.into()).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        self.secure(TcpStream::from_std(socket.into()))
+    }
+
+    fn hello(&self) -> Vec<u8> {
+        let (name, mut hello) = ("localhost".try_into().unwrap(), Vec::new());
+        rustls::ClientConnection::new(self.trust.clone(), name).unwrap().write_tls(&mut hello).unwrap();
+        hello
     }
 
     fn secure(&self, socket: TcpStream) -> Client {
@@ -233,11 +251,7 @@ fn a_gateway_that_stays_behind_greets_one_caller_in_each_wait_and_closes_the_res
     let began_us = mono_us();
     let mut callers: Vec<Client> = (0..100).map(|_| server.dial()).collect();
     // The last comes from another address. In order of arrival, its turn would be 10 s away.
-    let socket = socket2::Socket::new(socket2::Domain::IPV4, socket2::Type::STREAM, None).unwrap();
-    socket.bind(&std::net::SocketAddr::from(([127, 0, 0, 2], 0)).into()).unwrap();
-    socket.connect(&server.address.into()).unwrap();
-    socket.set_nonblocking(true).unwrap();
-    callers.push(server.secure(TcpStream::from_std(socket.into())));
+    callers.push(server.dial_from_elsewhere());
     callers.iter_mut().for_each(|caller| caller.ping(0));
     let is_greeted = |caller: &mut Client| {
         while caller.stream.is_handshaking() && caller.read().is_ok() {}
@@ -270,9 +284,7 @@ fn a_gateway_that_is_kept_a_little_behind_still_lets_callers_in() {
 fn callers_that_stall_after_one_byte_or_one_message_keep_nobody_out() {
     crate::raise_open_file_limit().unwrap();
     let (mut server, mut stalled) = (Server::new(), Vec::new());
-    let name = "localhost".try_into().unwrap();
-    let mut hello = Vec::new();
-    rustls::ClientConnection::new(server.trust.clone(), name).unwrap().write_tls(&mut hello).unwrap();
+    let hello = server.hello();
     for (count, bytes) in [(2_100, &hello[..]), (2_100, &hello[..1])] {
         for _ in 0..count {
             let mut socket = std::net::TcpStream::connect(server.address).unwrap();
@@ -288,6 +300,31 @@ fn callers_that_stall_after_one_byte_or_one_message_keep_nobody_out() {
         socket.set_nonblocking(true).unwrap();
         assert_eq!(socket.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::WouldBlock));
     }
+}
+
+#[test]
+fn a_caller_goes_ahead_of_thousands_of_hellos_from_another_address() {
+    crate::raise_open_file_limit().unwrap();
+    let mut server = Server::with_least_outage(30_000_000);
+    server.turn();
+    // It greets one caller a second.
+    server.slow_turn(1_000_000);
+    let hello = server.hello();
+    let crowd = Vec::from_iter((0..2_200).map(|_| {
+        let mut socket = std::net::TcpStream::connect(server.address).unwrap();
+        socket.write_all(&hello).unwrap();
+        socket.set_nonblocking(true).unwrap();
+        socket
+    }));
+    let mut caller = server.dial_from_elsewhere();
+    while caller.stream.is_handshaking() {
+        caller.ping(0);
+        caller.read().expect("the caller was closed");
+    }
+    let waits = |it: &&std::net::TcpStream| {
+        it.peek(&mut [0]).is_err_and(|it| it.kind() == std::io::ErrorKind::WouldBlock)
+    };
+    assert!(crowd.iter().filter(waits).count() > 1_000, "it waited until the crowd had gone");
 }
 
 #[test]
