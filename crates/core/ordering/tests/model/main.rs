@@ -6,6 +6,7 @@
 //! still allowed, and be able to heal. It has no timers or seals.
 //!
 //! The searches here try every order of a few events. Those in `walks` draw far longer histories, at five and seven.
+//! Rules 4 and 5 count alike until a replica is struck, so those with strikes run under each, and through `finalize`.
 //!
 //! | with this rule removed | it finds |
 //! |---|---|
@@ -32,10 +33,15 @@ use batches::{Kind, orders_the_batch};
 use protocol::{Disk, Flaw, Office, Proposal, Venue};
 use stateright::{Checker, Model, Property};
 use tidewater_types::dag::{Standing, Start};
+use tidewater_types::seal::Rules;
 
 /// The limits that keep a search finite. Within them, every order of events is tried.
 #[derive(Clone, Copy)]
 struct Search<const N: usize> {
+    /// Those of the first anchor.
+    rules: Rules,
+    /// A leader may change them.
+    finalizes: bool,
     /// What happens first, in one order only.
     opening: fn(&mut Venue<N>),
     /// Who is promised a new term, in turn.
@@ -87,7 +93,7 @@ impl<const N: usize> Model for Search<N> {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State<N>> {
-        let mut venue = Venue::new();
+        let mut venue = Venue::new(self.rules);
         (self.opening)(&mut venue);
         vec![State { opened: venue.terms.len(), venue, stood: 0, restarted: 0 }]
     }
@@ -142,6 +148,11 @@ impl<const N: usize> Model for Search<N> {
                 }
             }
         }
+        let finalizing = steps.iter().filter(|_| self.finalizes).filter_map(|&step| match step {
+            Step::Propose(at, it) => Some(Step::Propose(at, Proposal { finalizes: true, ..it })),
+            _ => None,
+        });
+        steps.extend(Vec::from_iter(finalizing));
     }
 
     fn next_state(&self, before: &State<N>, step: Step) -> Option<State<N>> {
@@ -230,6 +241,8 @@ fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
 
 impl<const N: usize> Search<N> {
     const QUIET: Self = Self {
+        rules: Rules::V5,
+        finalizes: false,
         opening: |_| {},
         candidates: &[],
         nominators: &[],
@@ -281,6 +294,14 @@ fn a_voter_or_a_leader_loses_its_disk() {
     };
     search.holds();
     search.breaks_with(Flaw::TrustsDisk);
+}
+
+#[test]
+fn a_replica_stands_down_at_any_moment_and_another_loses_its_disk() {
+    const DOWN: &[Disk] = &[Disk::InUse];
+    for restarts in [&[(0, DOWN), (1, ANY_DISK)], &[(1, DOWN), (0, ANY_DISK)], &[(2, ANY_DISK), (1, DOWN)]] {
+        Search::<3> { candidates: &[&[0, 1, 2]], restarts, anchors: 2, ..Search::QUIET }.holds();
+    }
 }
 
 #[test]

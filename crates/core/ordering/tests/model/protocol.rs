@@ -7,6 +7,7 @@
 
 use tidewater_dag::quorum::{Ballot, Candidate, Roll, commits, elects, is_few, may_name, most_few};
 use tidewater_types::dag::{AnchorId, Replicas, Standing, Start, Term};
+use tidewater_types::seal::Rules;
 use tidewater_types::{Incarnation, ReplicaId};
 
 use crate::batches::{Kind, Worker, orders_the_batch};
@@ -90,6 +91,8 @@ pub enum Disk {
     Retracted,
     /// The primary runs on, and its worker comes back with an empty disk.
     WorkerWiped,
+    /// The primary runs on, and stands down, as when it hears another history trade.
+    InUse,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -98,6 +101,8 @@ pub struct Anchor<const N: usize> {
     pub members: [Incarnation; N],
     pub struck: Replicas,
     pub is_few: bool,
+    /// It is of rules 5.
+    has_witnesses: bool,
     heirs: Replicas,
     start: Start,
     pub workers: [Incarnation; N],
@@ -112,6 +117,7 @@ impl<const N: usize> Anchor<N> {
             members,
             struck: Replicas::NONE,
             is_few: false,
+            has_witnesses: false,
             heirs: Replicas::NONE,
             start: Start::Cold,
             workers: members,
@@ -120,8 +126,8 @@ impl<const N: usize> Anchor<N> {
     }
 
     fn roll(&self) -> Roll<'_> {
-        let Self { struck, is_few, start, heirs, .. } = *self;
-        Roll { members: &self.members, struck, is_few, start, has_witnesses: true, heirs }
+        let Self { struck, is_few, start, has_witnesses, heirs, .. } = *self;
+        Roll { members: &self.members, struck, is_few, start, has_witnesses, heirs }
     }
 
     /// The ballots as they are counted.
@@ -139,10 +145,12 @@ pub struct Proposal {
     pub listens: bool,
     pub strikes: Replicas,
     pub adds: Option<Kind>,
+    /// The anchor is of rules 5, whatever its parent is of. A real one is announced first, which only makes fewer histories.
+    pub finalizes: bool,
 }
 
 impl Proposal {
-    pub const USUAL: Self = Self { listens: true, strikes: Replicas::NONE, adds: None };
+    pub const USUAL: Self = Self { listens: true, strikes: Replicas::NONE, adds: None, finalizes: false };
 }
 
 type Chain<const N: usize> = Vec<Anchor<N>>;
@@ -204,10 +212,17 @@ fn make_up<const N: usize>(
 }
 
 impl<const N: usize> Replica<N> {
-    fn first() -> Self {
+    fn first(has_witnesses: bool) -> Self {
         let term = Term { number: 1, leader: ReplicaId(0), incarnation: Incarnation(1) };
         let members = [Incarnation(1); N];
-        let chain = vec![Anchor { term, members, start: Start::Warm, workers: members, ..Anchor::genesis() }];
+        let chain = vec![Anchor {
+            term,
+            members,
+            has_witnesses,
+            start: Start::Warm,
+            workers: members,
+            ..Anchor::genesis()
+        }];
         let mut first = Self {
             incarnation: Incarnation(1),
             standing: Standing::Active,
@@ -229,6 +244,11 @@ impl<const N: usize> Replica<N> {
         }
     }
 
+    fn stand_down(&mut self) {
+        (self.incarnation.0, self.standing) = (self.incarnation.0 + 1, self.standing.after_a_strike());
+        self.speak();
+    }
+
     fn speak(&mut self) {
         if !self.sent.contains(&self.ballot()) {
             self.sent.push(self.ballot());
@@ -238,8 +258,8 @@ impl<const N: usize> Replica<N> {
 
 impl<const N: usize> Venue<N> {
     /// All replicas are caught up, and replica 0 leads.
-    pub fn new() -> Self {
-        let first = Replica::first();
+    pub fn new(rules: Rules) -> Self {
+        let first = Replica::first(rules >= Rules::V5);
         let office = Office { chain: first.chain.clone(), start: Start::Warm, electors: [None; N] };
         let terms = vec![(first.term, Some(office))];
         Self {
@@ -255,7 +275,8 @@ impl<const N: usize> Venue<N> {
 
     /// Whether the fault model lets this replica come back with such a disk.
     pub fn may_restart(&self, at: usize, disk: Disk) -> bool {
-        disk == Disk::Kept || (0..N).filter(|&other| other != at && self.is_bad(other)).count() < N / 2
+        matches!(disk, Disk::Kept | Disk::InUse)
+            || (0..N).filter(|&other| other != at && self.is_bad(other)).count() < N / 2
     }
 
     pub fn is_bad(&self, at: usize) -> bool {
@@ -392,10 +413,16 @@ impl<const N: usize> Venue<N> {
     }
 
     /// The leader writes an anchor.
-    pub fn propose(&mut self, at: usize, Proposal { listens, strikes, adds }: Proposal, flaw: Option<Flaw>) {
+    pub fn propose(
+        &mut self,
+        at: usize,
+        Proposal { listens, strikes, adds, finalizes }: Proposal,
+        flaw: Option<Flaw>,
+    ) {
         let Some(place) = self.own_term(at, flaw) else { return };
         let (term, Some(mut office)) = self.terms[place].clone() else { return };
         let mut anchor = Anchor { term, adds, ..newest(&office.chain) };
+        anchor.has_witnesses |= finalizes && office.start == Start::Warm;
         let is_ready = office.start == Start::Warm && !orders_the_batch(&office.chain);
         if adds
             .is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&anchor.workers, flaw))
@@ -515,9 +542,7 @@ impl<const N: usize> Venue<N> {
             .last()
             .is_some_and(|it| it.members[at] == replica.incarnation && it.struck.contains(at))
         {
-            (replica.incarnation.0, replica.standing) =
-                (replica.incarnation.0 + 1, replica.standing.after_a_strike());
-            replica.speak();
+            replica.stand_down();
         }
     }
 
@@ -559,8 +584,11 @@ impl<const N: usize> Venue<N> {
         match disk {
             Disk::Kept => {}
             Disk::WorkerWiped => return self.wipe_worker(at),
+            Disk::InUse => return replica.stand_down(),
             Disk::Empty => (replica.term, replica.chain) = Default::default(),
-            Disk::Old => (replica.term, replica.chain) = (Replica::<N>::first().term, Replica::first().chain),
+            Disk::Old => {
+                (replica.term, replica.chain) = (self.committed[0].term, self.committed[..1].to_vec())
+            }
             Disk::CutBack(length) => {
                 replica.chain.truncate(length);
                 replica.term = tip(&replica.chain).term;

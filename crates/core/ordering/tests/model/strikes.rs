@@ -2,6 +2,7 @@
 //! every order around a strike, a readmission and a return.
 
 use tidewater_types::dag::{Standing, Start};
+use tidewater_types::seal::Rules;
 
 use crate::batches::Kind;
 use crate::protocol::{Disk, Flaw, Proposal, Venue};
@@ -87,13 +88,16 @@ impl<const N: usize> Script<'_, N> {
 
 #[track_caller]
 fn forks_only_with(flaw: Flaw, history: fn(&mut Script<7>)) {
-    let [flawed, sound] = [Some(flaw), None].map(|flaw| {
-        let mut venue = Venue::new();
+    let play = |rules, flaw| {
+        let mut venue = Venue::new(rules);
         history(&mut Script { venue: &mut venue, flaw });
         venue
-    });
-    assert!(flawed.forked, "it does not fork with the flaw");
-    assert!(!sound.forked && heals(sound, None));
+    };
+    assert!(play(Rules::V5, Some(flaw)).forked, "it does not fork with the flaw");
+    for rules in [Rules::V4, Rules::V5] {
+        let sound = play(rules, None);
+        assert!(!sound.forked && heals(sound, None), "under rules {rules}");
+    }
 }
 
 #[test]
@@ -246,14 +250,14 @@ fn three_that_were_struck_and_three_that_restarted_wait_for_the_seventh() {
     });
 }
 
-/// Whether these replicas get four caught up and a new commit, by themselves.
-fn goes_on(in_reach: &[usize], history: impl Fn(&mut Script<7>)) -> bool {
+/// Whether these replicas get four caught up and a new commit, by themselves, in three terms of so many `anchors`.
+fn goes_on(rules: Rules, anchors: usize, in_reach: &[usize], history: impl Fn(&mut Script<7>)) -> bool {
     in_reach.iter().any(|&leader| {
-        let it = &mut Script::<7> { venue: &mut Venue::new(), flaw: None };
+        let it = &mut Script::<7> { venue: &mut Venue::new(rules), flaw: None };
         history(it);
         for _ in 0..3 {
             it.elect(leader, in_reach);
-            (0..2).for_each(|_| it.anchor(leader, &[], in_reach));
+            (0..anchors).for_each(|_| it.anchor(leader, &[], in_reach));
             it.come_back(in_reach);
             it.catch_up(in_reach);
         }
@@ -278,9 +282,13 @@ fn after_a_strike_it_takes_three_of_the_four_and_any_fourth_or_else_six() {
         (SIX, SIX, [true, true]),
         (ALL, &[3, 4], [true, true]),
     ];
-    for (in_reach, restarted, expected) in cases {
+    // One anchor a term is the harder for those that must go on, and two for those that must not.
+    let settings = [(Rules::V4, 1), (Rules::V4, 2), (Rules::V5, 1), (Rules::V5, 2)];
+    for ((rules, anchors), (in_reach, restarted, expected)) in
+        settings.into_iter().flat_map(|it| cases.map(|case| (it, case)))
+    {
         let found = [false, true].map(|is_struck| {
-            goes_on(in_reach, |it| {
+            goes_on(rules, anchors, in_reach, |it| {
                 if is_struck {
                     it.strike()
                 } else {
@@ -289,12 +297,23 @@ fn after_a_strike_it_takes_three_of_the_four_and_any_fourth_or_else_six() {
                 it.restart(restarted, Disk::Kept);
             })
         });
-        assert_eq!(found, expected, "{in_reach:?} in reach, {restarted:?} restarted");
+        assert_eq!(found, expected, "{in_reach:?} in reach, {restarted:?} restarted, under rules {rules}");
     }
 }
 
 #[test]
 fn three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_whoever_has_voted_for_it() {
+    finish_a_strike_or_a_return(Rules::V5);
+}
+
+/// Release 0.4.0 knows no witnesses.
+#[test]
+#[should_panic(expected = "in reach, after the votes of")]
+fn known_issue_three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_before_finalize() {
+    finish_a_strike_or_a_return(Rules::V4);
+}
+
+fn finish_a_strike_or_a_return(rules: Rules) {
     for some in 0..1 << ALL.len() {
         let voters = Vec::from_iter(ALL.iter().copied().filter(|at| some >> at & 1 == 1));
         for in_reach in [&[0, 3, 4, 5], &[0, 4, 5, 6]] {
@@ -308,9 +327,17 @@ fn three_of_the_four_and_a_fourth_finish_a_strike_or_a_return_whoever_has_voted_
                 it.promise(6, REGION);
                 it.anchor(6, &[], &voters);
             };
-            let found = [goes_on(in_reach, strike), goes_on(in_reach, come_back)];
+            // A strike makes the rest few only with a second anchor of the same term.
+            let found = [goes_on(rules, 2, in_reach, strike), goes_on(rules, 1, in_reach, come_back)];
             assert_eq!(found, [true; 2], "{in_reach:?} in reach, after the votes of {voters:?}");
         }
+    }
+}
+
+impl Search<5> {
+    fn holds_under_any_rules(self) {
+        self.holds();
+        Self { rules: Rules::V4, finalizes: true, ..self }.holds();
     }
 }
 
@@ -328,7 +355,7 @@ fn a_leader_strikes_during_a_takeover_and_a_disk_is_lost() {
         deaf: &[0, 1],
         ..Search::QUIET
     };
-    search.holds();
+    search.holds_under_any_rules();
     search.breaks_with(Flaw::NeedsNoStrike);
     search.breaks_with(Flaw::FewAtOnce);
 }
@@ -343,7 +370,7 @@ fn the_struck_return_during_a_takeover_and_a_disk_is_lost() {
         deaf: &[0, 1],
         ..Search::QUIET
     };
-    search.holds();
+    search.holds_under_any_rules();
     search.breaks_with(Flaw::ReturnsCaughtUp);
 }
 
@@ -363,7 +390,7 @@ fn an_heir_takes_sides_and_then_loses_its_disk() {
         deaf: &[3, 4],
         ..Search::QUIET
     };
-    search.holds();
+    search.holds_under_any_rules();
     search.breaks_with(Flaw::HeirsInherit);
 }
 
@@ -377,6 +404,6 @@ fn a_cancel_commits_with_the_vote_of_one_that_has_lost_both_its_disks() {
         anchors: 4,
         ..Search::QUIET
     };
-    search.holds();
+    search.holds_under_any_rules();
     search.breaks_with(Flaw::VotesWithoutTheBatch);
 }

@@ -10,6 +10,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rayon::prelude::*;
 use tidewater_types::dag::{Replicas, Standing, Start};
+use tidewater_types::seal::Rules;
 
 use crate::heals;
 use crate::protocol::{Disk, Flaw, Proposal, Venue};
@@ -27,20 +28,31 @@ struct Walk<const N: usize> {
     side: Vec<usize>,
     /// Leaders strike out those on the other side.
     has_strikes: bool,
+    /// Leaders are told to change to rules 5.
+    finalizes: bool,
 }
 
 impl<const N: usize> Walk<N> {
     /// The venue after the history of `seed`.
-    fn take(seed: u32, flaw: Option<Flaw>, has_strikes: bool) -> Venue<N> {
+    fn take(seed: u32, flaw: Option<Flaw>, has_strikes: bool, rules: Rules) -> Venue<N> {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed.into());
-        let mut walk =
-            Self { venue: Venue::new(), random, flaw, restarted: Vec::new(), side: Vec::new(), has_strikes };
+        let mut walk = Self {
+            venue: Venue::new(rules),
+            random,
+            flaw,
+            restarted: Vec::new(),
+            side: Vec::new(),
+            has_strikes,
+            finalizes: false,
+        };
         // A start is forced only here, where it loses nothing.
         if !seed.is_multiple_of(3) {
             (0..N).for_each(|at| walk.venue.restart(at, Disk::Kept, flaw));
             walk.venue.is_forced = seed % 3 == 1;
         }
-        for _ in 0..SCENES {
+        for scene in 0..SCENES {
+            // In half of the walks that never comes.
+            walk.finalizes = scene >= seed as usize / 3 % (2 * SCENES);
             walk.scene();
             walk.venue.is_forced &= walk.restarted.is_empty();
         }
@@ -80,7 +92,12 @@ impl<const N: usize> Walk<N> {
         {
             self.venue.propose(
                 leader,
-                Proposal { listens: self.random.random_bool(0.8), strikes, adds: None },
+                Proposal {
+                    listens: self.random.random_bool(0.8),
+                    strikes,
+                    adds: None,
+                    finalizes: self.finalizes,
+                },
                 flaw,
             );
             let length = self.venue.replicas.iter().map(|it| it.chain.len()).max().unwrap() + 1;
@@ -147,13 +164,13 @@ impl<const N: usize> Walk<N> {
 fn find<const N: usize>(
     walks: u32,
     flaw: Option<Flaw>,
-    has_strikes: bool,
+    (has_strikes, rules): (bool, Rules),
     wrong: fn(Venue<N>) -> bool,
 ) -> Option<u32> {
     let found = (0..walks)
         .into_par_iter()
         .by_exponential_blocks()
-        .find_first(|&seed| wrong(Walk::take(seed, flaw, has_strikes)));
+        .find_first(|&seed| wrong(Walk::take(seed, flaw, has_strikes, rules)));
     println!("{N} replicas, flaw {flaw:?}: walk {found:?} of {walks}");
     found
 }
@@ -161,9 +178,9 @@ fn find<const N: usize>(
 #[test]
 fn no_walk_forks_or_fails_to_heal() {
     let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
-    for has_strikes in [false, true] {
-        assert_eq!(find::<5>(walks, None, has_strikes, |venue| venue.forked || !heals(venue, None)), None);
-        assert_eq!(find::<7>(walks, None, has_strikes, |venue| venue.forked || !heals(venue, None)), None);
+    for kind in [(false, Rules::V5), (true, Rules::V5), (true, Rules::V4)] {
+        assert_eq!(find::<5>(walks, None, kind, |venue| venue.forked || !heals(venue, None)), None);
+        assert_eq!(find::<7>(walks, None, kind, |venue| venue.forked || !heals(venue, None)), None);
     }
 }
 
@@ -178,7 +195,7 @@ fn walks_fork_without_each_rule_of_a_start() {
         Flaw::PresumesDeath,
         Flaw::TrustsDisk,
     ] {
-        assert!(find::<5>(WALKS, Some(flaw), false, |venue| venue.forked).is_some(), "{flaw:?}");
+        assert!(find::<5>(WALKS, Some(flaw), (false, Rules::V5), |venue| venue.forked).is_some(), "{flaw:?}");
     }
 }
 
@@ -195,6 +212,6 @@ fn walks_fork_without_the_rules_of_a_strike() {
         Flaw::ReturnsCaughtUp,
         Flaw::WitnessesSuffice,
     ] {
-        assert!(find::<5>(WALKS, Some(flaw), true, |venue| venue.forked).is_some(), "{flaw:?}");
+        assert!(find::<5>(WALKS, Some(flaw), (true, Rules::V5), |venue| venue.forked).is_some(), "{flaw:?}");
     }
 }
