@@ -26,15 +26,22 @@ If the clock cannot go back, a wrong leap is for good. So the question is when t
 Only the first two spare an operator the command after a long outage. Nothing inside the venue can tell a day's outage from
 clocks that are a day out.
 
-Some starts are their own confirmation, and follow the wall clocks however far:
+The leap of up to 5 minutes stays, though it can fire timers that much early. Clocks that are all 4 minutes ahead and an outage of 4 minutes
+leave the same disks and readings, and a venue must come back from the second by itself.
 
-- **A restore or a forced start** may discard blocks, so the last block's time is not the last that was used. A bounded leap
-  would put the clock back among used times, which is the thing to avoid. A restore on wrong clocks can also be made again.
-- **An upgrade** has an operator at hand, and the earlier manual promised that it resumes by itself.
-- **A new venue** has no time yet.
-- **`tidewater up`** holds the operator's key and has one clock, so it sends `set-clock` itself.
+A new venue has no time yet, and the manuals before 0.4.0 promised that an upgrade resumes by itself. Those two follow the wall clocks however far.
+So at first did a restore, a forced start and `up`, since an operator is at hand. But [nobody asked that operator](bugs/clock/starts-followed-wrong-clocks.md).
 
-The first three need no new data. They are the only starts with no block, or that seal one before four replicas have caught up.
+A restore is the hard one: it discards blocks, so a clock that runs on from the backup is among used times.
+
+| option for a restore | verdict |
+|---|---|
+| As a cold start | A cancel or an exit that expired in the undone blocks could run if resent before `set-clock`. Used only where the replicas run in the operator's folder |
+| Make no block until the operator confirms | `set-clock` is itself ordered in a block, and nobody could cancel |
+| **Leap as far as the operator's own clock agreed when it planned the restore** | Chosen. That is past every undone block, and a wrong leap takes that clock and four others |
+
+The time is in the cluster file's `restore.backup`, between the two parts that 0.4.0 reads. A forced start has no such plan, and is a cold start:
+it undoes only as much time as its survivors lagged.
 
 ## Saying so
 

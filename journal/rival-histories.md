@@ -88,8 +88,33 @@ that are caught up must be able to readmit a fourth. Neither is live. So it also
 | A greeting says whether its history can take a replica in | Stray machines are the likeliest to run an old release, which says nothing |
 | **It links with each history without entering it, and listens** | Chosen. Vertices show who is caught up or forced, in any release |
 
-A visit ends with a fresh start of the process, so no link to another history outlives it. Two histories that each have three replicas
-caught up look alike, and it joins whichever it hears first. That takes strays which have not restarted since they were given up.
+A visit ends with a fresh start of the process, so no link to another history outlives it.
+
+## Which of two histories was given up
+
+The higher number still won, if four machines had it or it traded. So [four strays ended the venue](bugs/ordering/four-strays-took-over.md).
+Take a history A in epoch 2 and B in epoch 1, both forced from the same disks. Either A was given up for B, or B was lost and A came after. The
+disks are the same in both cases, but for their times. So a rule must use times, or ask a person.
+
+| option | why not |
+|---|---|
+| Never follow a history that is stopped | Five that were forced and two that were absent would need a person after each power cut. Strays can trade, too |
+| Follow only a descendant | A restore descends from a backup, so a host that missed it would often need a person |
+| The later last commit wins | Strays that get a fourth commit again |
+| **Stay, if the own last commit is later than the other's beginning** | Chosen. It can only keep a node from following, so wrong clocks make nothing worse than a wait |
+
+An epoch's date is taken once, from four wall clocks at its first commit. It is in the marks and at the end of a greeting, where 0.4.0 reads
+nothing. An undated history is followed only while it trades. A node that is trading follows nobody. A time over 5 minutes in the future does not
+count against a history that trades, since a restore is the cure for a clock that ran ahead. Gateways and followers know only their epoch's date,
+and no cold start needs them, so they follow only what trades.
+
+Three strays that never restarted are still caught up, and can take an empty replica in. So one that has no quorum, and is greeted by a history
+that trades and that it will not enter, takes a new incarnation, as if struck. The model check lets a replica do that at any moment.
+
+**What no rule can end.** If those three have never heard the venue, and the empty replica hears them first, the four see exactly what the last
+three see when their fourth returns, which is promised to need no person. They trade. The venue's own replicas keep their data and name the other epoch.
+Gateways that are new, or of an epoch older than the strays', follow the strays. Replacing a machine as the manual says prevents all this, since its old
+certificate is then refused.
 
 ## The store
 

@@ -30,6 +30,7 @@ The code and tests of the fixes to set-backs went with them, but for what reads 
 | One replica's clock, while it was being put right, put the venue ahead | [slewed-leader-put-the-venue-ahead](slewed-leader-put-the-venue-ahead.md) |
 | A cold start by six, with three clocks behind, traded unasked after an outage of an hour | [split-clocks-hid-a-long-outage](split-clocks-hid-a-long-outage.md) |
 | No reopening followed a stall of every executor | [stalled-executors-had-no-reopening](stalled-executors-had-no-reopening.md) |
+| A restore, a forced start and `up` followed wrong clocks however far | [starts-followed-wrong-clocks](starts-followed-wrong-clocks.md) |
 | After a restore that undid a clock that was ahead, the store was taken for a drill's | [store-refused-after-a-fast-clock](store-refused-after-a-fast-clock.md) |
 | After two set-backs, `set-clock` could not go below the first one's time | [third-set-back-was-undone](third-set-back-was-undone.md) |
 | After the clock was set back, `trace` and the operator's `fate` said that keys which ran never had | [trace-after-set-back](trace-after-set-back.md) |

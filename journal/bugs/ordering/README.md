@@ -19,6 +19,7 @@
 | At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](first-verdict-late-at-a-long-pace.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](forced-start-lacks-a-batch.md) |
 | A forced start with four intact disks undid a confirmed cancel | [forced-start-left-a-survivor-out](forced-start-left-a-survivor-out.md) |
+| Four stray machines made the venue set all its data aside | [four-strays-took-over](four-strays-took-over.md) |
 | A change of workers dealt holders to a shard that could certify nothing | [holders-dealt-to-workers-apart](holders-dealt-to-workers-apart.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](hole-in-a-log.md) |
 | On slow disks, a vote for a dead leader's anchor cost a second election | [late-vote-outranked-the-successor](late-vote-outranked-the-successor.md) |
@@ -29,6 +30,7 @@
 | With a region lost, one dead worker stopped every shard | [one-dead-worker-stopped-every-shard](one-dead-worker-stopped-every-shard.md) |
 | After a partition, a cold start waited five times as long as the partition had lasted | [outage-stretched-the-timers](outage-stretched-the-timers.md) |
 | Read errors that passed made all seven replicas delete their logs | [passing-read-errors-deleted-every-log](passing-read-errors-deleted-every-log.md) |
+| A second forced start skipped a survivor, and lost a confirmed deposit | [restart-forgot-a-survivor](restart-forgot-a-survivor.md) |
 | The checker and the manual gave restarted primaries 750 ms that the contract does not | [restart-had-750-ms-more](restart-had-750-ms-more.md) |
 | A restart hid that a log was empty or damaged, and the venue then undid a confirmed deposit | [restart-hid-an-empty-disk](restart-hid-an-empty-disk.md) |
 | After a cold start, retries were turned away for batches that would never be committed | [retry-waited-for-a-lost-batch](retry-waited-for-a-lost-batch.md) |

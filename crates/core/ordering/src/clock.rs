@@ -6,9 +6,10 @@
 //! | the wall clocks are | and | the venue's clock |
 //! |---|---|---|
 //! | ahead | the venue is running | runs on |
-//! | up to 5 minutes ahead | it starts cold | leaps |
-//! | further ahead, or may be | it starts cold | runs on [unconfirmed](ClockState::Unconfirmed) |
-//! | ahead | it is new, restored, forced or upgraded, or the operator says `set-clock` | leaps |
+//! | up to 5 minutes ahead | it starts, cold or by force | leaps |
+//! | further ahead, or may be | it starts, cold or by force | runs on [unconfirmed](ClockState::Unconfirmed) |
+//! | ahead | it is restored | first leaps as far as the operator's own clock agreed, and then as above |
+//! | ahead | it is new, or leaves rules before 4, or the operator says `set-clock` | leaps |
 //! | behind | | runs on |
 //! | behind | the operator says `set-clock` | [eases](ClockState::Easing) |
 //!
@@ -20,10 +21,11 @@ use std::ops::RangeInclusive;
 
 use tidewater_policy::followed_clock::STEER_ONE_IN;
 use tidewater_policy::planted::Bug;
-use tidewater_types::clock::{ClockState, Reading};
+use tidewater_types::clock::{ClockState, LONGEST_LEAP_MS, Reading};
 use tidewater_types::dag::Standing;
 use tidewater_types::machine::{Now, WRONG_CLOCKS};
 use tidewater_types::peer::ClockOrder;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
 
 use crate::primary::{Primary, Role};
@@ -37,8 +39,6 @@ const STEER_MS: u64 = 5_000;
 const SLEW_ONE_IN: u64 = 10;
 /// Two clocks that are read in whole milliseconds may seem to part by this much.
 const ROUNDING_US: Micros = 2_000;
-/// The longest leap that a cold start makes by itself. If it was wrong, easing it away takes twice as long.
-const LONGEST_LEAP_MS: u64 = 300_000;
 /// An order holds for long enough that a new leader would obey it too.
 const ORDER_US: Micros = 2_000_000;
 /// The leader's stamp clock runs evenly, and is set only when it is ahead of the venue's or this far behind.
@@ -52,6 +52,8 @@ struct Tip {
     state: ClockState,
     /// How far it may leap, if the venue has not been running.
     leap_ms: Option<u64>,
+    /// That counts from here, if the wall clocks have come so far.
+    vouched: UnixMillis,
 }
 
 impl Tip {
@@ -60,11 +62,12 @@ impl Tip {
         let is_starting = view.standing != Standing::Active
             || view.is_starting_cold()
             || tip.seal.clock == ClockState::Unconfirmed;
-        // Only a restore, a forced start and an upgrade seal a block in a cold start. The operator is at hand for each,
-        // and the first two may discard blocks, so that the chain does not show the last time that was used.
-        let is_new = tip.height == Height(0) || !tip.seal.trading || view.history.is_ahead_of(&view.chain);
+        // The manuals of the releases before 0.4.0 promised that an upgrade resumes by itself.
+        let is_new = tip.height == Height(0) || tip.rules < Rules::CURRENT;
         let leap_ms = is_starting.then_some(if is_new { u64::MAX } else { LONGEST_LEAP_MS });
-        Self { time: tip.time, state: tip.seal.clock, leap_ms }
+        // A restored chain does not show the last time that was used.
+        let vouched = if view.history.is_ahead_of(&view.chain) { view.history.restored } else { 0 };
+        Self { time: tip.time, state: tip.seal.clock, leap_ms, vouched }
     }
 }
 
@@ -116,7 +119,7 @@ impl Clock {
     }
 
     /// The nearest time to `time` that the wall clocks allow.
-    fn wall(&self, now_us: Micros, time: UnixMillis) -> Option<UnixMillis> {
+    pub fn wall(&self, now_us: Micros, time: UnixMillis) -> Option<UnixMillis> {
         let (range, at_us) = self.walls.as_ref()?;
         let since_ms = (now_us - at_us) / 1_000;
         Some(time.min(range.end() + since_ms).max(range.start() + since_ms))
@@ -147,7 +150,7 @@ impl Clock {
         }
         self.last = (time_us, now_us);
 
-        let time = (time_us / 1_000).max(tip.time);
+        let time = (time_us / 1_000).max(tip.time).max(tip.vouched.min(wall));
         let is_confirmed = now_us < self.leaps_until_us || Bug::TrustTheClocksInReach.is_planted();
         let leap_ms = if is_confirmed { u64::MAX } else { tip.leap_ms.unwrap_or(0) };
         let time = if wall.saturating_sub(time) <= leap_ms { time.max(wall) } else { time };
@@ -197,7 +200,7 @@ impl Clock {
                 "and runs on. Put theirs right, and if this remains run `tidewater operator set-clock`"
             }
             ClockState::Unconfirmed => {
-                "too far for a cold start to follow, so only cancels and exits run. If theirs are right, run \
+                "too far for a start to follow, so only cancels and exits run. If theirs are right, run \
                  `tidewater operator set-clock`, which cannot be undone. If not, put them right"
             }
             // Nothing is left for the operator to do.

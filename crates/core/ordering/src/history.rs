@@ -4,10 +4,10 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_types::Epoch;
 use tidewater_types::dag::{Anchor, Standing, Start};
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::EpochTag;
+use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
 
 use crate::Primary;
 use crate::chain::Chain;
@@ -18,6 +18,8 @@ pub(crate) struct History {
     epoch: Epoch,
     /// The venue has traded, so a chain that never has is not the venue's.
     born: bool,
+    /// What the operator's clock read when that epoch was chosen, if by a restore. Else 0.
+    pub(crate) restored: UnixMillis,
 }
 
 impl History {
@@ -50,7 +52,13 @@ impl Primary {
 
     /// The venue has traded, and is in `epoch` or a later one.
     pub fn note_history(&mut self, epoch: Epoch) {
-        self.view.history = History { epoch: epoch.max(self.view.history.epoch), born: true };
+        self.view.history =
+            History { epoch: epoch.max(self.view.history.epoch), born: true, ..self.view.history };
+    }
+
+    /// The operator planned this epoch's restore at `time`, by a clock that is none of the replicas'.
+    pub fn note_restore(&mut self, time: UnixMillis) {
+        self.view.history.restored = time;
     }
 
     /// This replica has once stored the commit at `index`. Returns whether its disk has lost that, and so
@@ -69,9 +77,27 @@ impl Primary {
         self.view.chain.synced_committed()
     }
 
-    /// Whether this replica is caught up, and in touch with a quorum.
-    pub fn is_live(&self) -> bool {
-        self.view.standing == Standing::Active && self.view.losses.has_quorum
+    /// Whether this replica is caught up, and commits with a quorum.
+    pub fn is_live(&self, now_us: Micros) -> bool {
+        self.view.standing == Standing::Active
+            && self.has_quorum(now_us)
+            && self.waited_us(now_us) < self.view.timers.silence_us
+    }
+
+    pub(crate) fn has_quorum(&self, now_us: Micros) -> bool {
+        self.view.peers.live(now_us).count() + 1 >= QUORUM
+    }
+
+    /// The venue's time at the newest commit.
+    pub fn committed_time(&self) -> UnixMillis {
+        self.view.chain.committed().time
+    }
+
+    /// The date for an epoch that the newest commit has just begun. The venue's clock may not have followed the wall clocks
+    /// yet, but those say nothing of a commit from before this process.
+    pub fn date(&self, now_us: Micros) -> UnixMillis {
+        let time = self.committed_time();
+        self.clock.wall(now_us, time).filter(|_| self.joined.is_some()).map_or(time, |wall| wall.max(time))
     }
 
     pub fn voted_epoch(&self) -> EpochTag {

@@ -19,13 +19,11 @@ pub struct Losses {
     /// For how long four alone have been caught up, without being in touch with this run of each replica.
     lost_us: [(Option<Incarnation>, Micros); REPLICAS],
     watched_us: Micros,
-    /// Whether four replicas heard each other then.
-    pub has_quorum: bool,
 }
 
 impl Default for Losses {
     fn default() -> Self {
-        Self { patience_us: PATIENCE_US, lost_us: Default::default(), watched_us: 0, has_quorum: false }
+        Self { patience_us: PATIENCE_US, lost_us: Default::default(), watched_us: 0 }
     }
 }
 
@@ -89,7 +87,6 @@ fn in_touch(now_us: Micros, view: &View) -> Replicas {
 pub fn watch(now_us: Micros, view: &mut View) {
     let (caught_up, in_touch, losses) = (view.caught_up(now_us), in_touch(now_us, view), &mut view.losses);
     let passed_us = (now_us - std::mem::replace(&mut losses.watched_us, now_us)).min(view.timers.silence_us);
-    losses.has_quorum = view.peers.live(now_us).count() + 1 >= QUORUM;
     for (replica, (run, lost_us)) in ReplicaId::all().zip(&mut losses.lost_us) {
         let newest = view.peers.newest(replica).map(|it| it.incarnation);
         if std::mem::replace(run, newest) != newest

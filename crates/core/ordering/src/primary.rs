@@ -264,7 +264,7 @@ impl Primary {
         Ok(())
     }
 
-    fn waited_us(&self, now_us: Micros) -> Micros {
+    pub(crate) fn waited_us(&self, now_us: Micros) -> Micros {
         self.view.commits.waited_us(now_us, 0, &self.view.timers)
     }
 
@@ -369,7 +369,7 @@ impl Primary {
         self.reincarnate(Standing::Blank);
     }
 
-    fn reincarnate(&mut self, standing: Standing) {
+    pub(crate) fn reincarnate(&mut self, standing: Standing) {
         let view = &mut self.view;
         // The first was drawn at random, so no other run has had the next one either.
         view.incarnation = Incarnation(view.incarnation.0.wrapping_add(1).max(1));
@@ -496,6 +496,7 @@ impl Machine for Primary {
             (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
         }
         if self.visit.is_some() {
+            self.watch_survivors(now_us);
             return Ok(now_us + self.view.timers.heartbeat_us);
         }
         self.view.chain.collect_syncs()?;
@@ -536,6 +537,7 @@ impl Machine for Primary {
             self.election.note_holdings(now_us, &self.view);
             self.watch_shards(now_us);
             losses::watch(now_us, &mut self.view);
+            self.watch_survivors(now_us);
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }

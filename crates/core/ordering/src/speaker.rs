@@ -17,8 +17,8 @@ use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::chain::Chain;
-use crate::outage;
 use crate::primary::{Primary, Role};
+use crate::{outage, survivors};
 use tidewater_dag::quorum::Ballot;
 
 /// Sizes are counted in steps of this many bytes.
@@ -181,7 +181,7 @@ impl Primary {
         }
         Gossip {
             digest: link.digest,
-            echoes: view.peers.echoes(now_us),
+            echoes: survivors::echoes(now_us, view),
             committed: self.speaker.committed,
             suspects: news.suspects,
             promising: news.promising,

@@ -1,13 +1,55 @@
 //! Whom a forced start must wait for.
 //!
 //! Four intact disks hold every commit. With fewer, empty replicas make up the number, and whatever the rest hold is lost. So
-//! that waits for each replica which has shown since the disaster that it still runs. A primary that has restarted has heard
-//! no other. The operator says that such a replica is gone after all by restarting the primaries that have heard it.
+//! that waits for each replica which has shown since the disaster that it still runs. Every survivor restarts to get its flag,
+//! and an empty replica may have to before it joins, so each primary keeps those that it has heard in its marks until the venue
+//! trades. The operator says that one is gone after all by replacing it, or by deleting those marks.
 
 use tidewater_types::dag::{Replicas, Standing};
-use tidewater_types::{Micros, NodeId, QUORUM, ReplicaId};
+use tidewater_types::vertex::Echo;
+use tidewater_types::{Incarnation, Micros, NodeId, QUORUM, REPLICAS, ReplicaId};
 
+use crate::Primary;
 use crate::view::View;
+
+/// Of a replica that only an earlier process has heard: some run of it, as long ago as can be said.
+const RECALLED: Echo = Echo { incarnation: Incarnation(u64::MAX), round: 0, held_us: u32::MAX };
+
+impl Primary {
+    /// The others that it has heard while the venue stood still, and that had their data. The next process must be told.
+    pub fn survivors(&self) -> Replicas {
+        self.view.survivors
+    }
+
+    pub fn note_survivors(&mut self, survivors: Replicas) {
+        self.view.survivors = survivors;
+    }
+
+    pub(crate) fn watch_survivors(&mut self, now_us: Micros) {
+        let (view, others) = (&self.view, self.view.peers.heard(now_us));
+        let is_led = others.clone().any(|it| it.standing == Standing::Active && !it.gossip.suspects);
+        // One that has run all along has also heard those that were only the last to fail.
+        let has_stopped =
+            !is_led && (!view.standing.remembers() || self.waited_us(now_us) > view.timers.deaf_leader_us);
+        if self.is_live(now_us) {
+            self.view.survivors = Replicas::NONE;
+        } else if has_stopped {
+            let empty =
+                others.clone().filter(|it| it.standing == Standing::Blank).map(|it| it.author.index());
+            self.view.survivors =
+                (view.survivors | others.map(|it| it.author.index()).collect()) - empty.collect();
+        }
+    }
+}
+
+/// What this primary tells the others of whom it has heard.
+pub fn echoes(now_us: Micros, view: &View) -> [Echo; REPLICAS] {
+    let mut echoes = view.peers.echoes(now_us);
+    for index in view.survivors.iter().filter(|&index| view.peers.newest(ReplicaId(index as u8)).is_none()) {
+        echoes[index] = RECALLED;
+    }
+    echoes
+}
 
 /// The others that have been heard since the disaster, and are not known to have lost their data.
 pub fn known(now_us: Micros, view: &View) -> Replicas {
@@ -34,7 +76,8 @@ pub fn complaint(now_us: Micros, view: &View) -> Option<String> {
     let listeners = Vec::from_iter(listeners(now_us, ReplicaId(awaited as u8), view).iter().map(primary));
     Some(format!(
         "{}, which has run since the venue stopped, and may hold commits that a forced start would lose. If it is gone for \
-         good, restart {}, with the flags that they have now",
+         good, replace it, or else delete survivor-{awaited} from the marks of {} and restart them with the flags that they \
+         have now",
         primary(awaited),
         listeners.join(", ")
     ))
@@ -43,7 +86,8 @@ pub fn complaint(now_us: Micros, view: &View) -> Option<String> {
 /// The restarted primaries in reach that have heard `replica`.
 fn listeners(now_us: Micros, replica: ReplicaId, view: &View) -> Replicas {
     let others = view.peers.heard(now_us).filter(|it| it.gossip.echoes[replica.index()].incarnation.0 != 0);
-    let own = view.peers.newest(replica).map(|_| (view.me, view.standing));
+    let has_heard = view.peers.newest(replica).is_some() || view.survivors.contains(replica.index());
+    let own = has_heard.then_some((view.me, view.standing));
     let all = others.map(|it| (it.author, it.standing)).chain(own);
     all.filter(|(_, standing)| !standing.remembers()).map(|(listener, _)| listener.index()).collect()
 }

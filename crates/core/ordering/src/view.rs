@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_policy::planted::Bug;
 use tidewater_policy::timers::Timers;
-use tidewater_types::dag::{Anchor, Cut, Standing, Start};
+use tidewater_types::dag::{Anchor, Cut, Replicas, Standing, Start};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
@@ -56,6 +56,8 @@ pub struct View {
     pub unheld: Option<u64>,
     /// In a forced start or a restore: a snapshot in reach may be of an anchor that the chain lacks.
     pub may_trail_a_snapshot: bool,
+    /// See [`crate::survivors`].
+    pub survivors: Replicas,
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
@@ -95,6 +97,7 @@ impl View {
             rules: OwnRules::default(),
             load: Load::new(layout.shards),
             history: History::default(),
+            survivors: Replicas::NONE,
             unheld: None,
             may_trail_a_snapshot: false,
             layout,

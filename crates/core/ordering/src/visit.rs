@@ -7,12 +7,14 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_types::dag::Standing;
-use tidewater_types::epoch::Lineage;
+use tidewater_types::dag::{Replicas, Standing};
+use tidewater_types::epoch::{Lineage, Stake};
+use tidewater_types::machine::Now;
 use tidewater_types::{Micros, QUORUM, ReplicaId};
 
 use crate::Primary;
 use crate::peers::Heard;
+use crate::primary::Role;
 use crate::view::View;
 
 pub(crate) struct Visit {
@@ -54,6 +56,9 @@ fn linking_us(view: &View) -> Micros {
 impl Primary {
     /// Another primary has greeted this one, which stays in the history that is `mine`.
     pub fn note_greeting(&mut self, now_us: Micros, mine: Lineage, peer: ReplicaId, theirs: Lineage) {
+        if theirs.is_live && theirs.epoch <= mine.epoch && !theirs.is_with(mine) {
+            self.stand_down(now_us);
+        }
         let is_later = theirs.begun && theirs.epoch > mine.epoch;
         if is_later && self.visit.is_none() && self.is_homeless(now_us, mine) {
             tracing::warn!(epoch = %theirs.epoch, "listening for the venue's history, since none is live");
@@ -65,6 +70,18 @@ impl Primary {
         let (history, since_us) = visit.turn;
         if is_a_host && !theirs.is_with(history) && now_us >= since_us + linking_us(&self.view) {
             visit.turn = (theirs, now_us);
+        }
+    }
+
+    /// The venue trades in another history, which this replica will not enter. So its own was given up, and must not come back
+    /// to life by taking an empty replica in.
+    fn stand_down(&mut self, now_us: Micros) {
+        if self.view.standing == Standing::Active && !self.has_quorum(now_us) {
+            tracing::warn!(
+                "the venue trades in another history, so this replica no longer counts as caught up"
+            );
+            self.role = Role::Following;
+            self.reincarnate(self.view.standing.after_a_strike());
         }
     }
 
@@ -82,15 +99,20 @@ impl Primary {
         self.visit.as_ref().map(|visit| visit.turn.0.as_visitor())
     }
 
-    /// The history that a visit has found. The process must start afresh in it.
-    pub fn found_history(&self, now_us: Micros) -> Option<Lineage> {
-        let (visit, heard) = (self.visit.as_ref()?, self.view.peers.heard(now_us));
-        let is_going_on = |history: &Lineage| {
-            history.is_live
-                || can_take_in(heard.clone().filter(|it| visit.history_of(it.author).is_with(*history)))
+    /// The history that a visit has found, and its [survivors](Self::survivors). The process must start afresh in it.
+    pub fn found_history(&self, now: Now) -> Option<(Lineage, Replicas)> {
+        let (visit, heard) = (self.visit.as_ref()?, self.view.peers.heard(now.mono_us));
+        let is_of = |it: &Heard, history| visit.history_of(it.author).is_with(history);
+        let is_going_on = |&history: &Lineage| {
+            history.is_live || can_take_in(heard.clone().filter(|it| is_of(it, history)))
         };
+        // A damaged disk may still hold commits that no other does.
+        let stake = Stake::new(visit.home, self.committed_time(), now.wall_ms);
         let histories = heard.clone().map(|it| visit.history_of(it.author));
-        histories.filter(is_going_on).max_by_key(|it| (it.epoch, it.begun))
+        let histories = histories.filter(|&it| it.is_with(visit.home) || stake.yields_to(it));
+        let history = histories.filter(is_going_on).max_by_key(|it| (it.began, it.epoch, it.begun))?;
+        let strangers = self.view.peers.all().filter(|it| !is_of(it, history)).map(|it| it.author.index());
+        Some((history, self.view.survivors - strangers.collect()))
     }
 
     /// Whether its being in a history is any sign that this is the venue's. One without data may only have followed another.

@@ -70,9 +70,20 @@ pub struct ClusterFile {
 #[serde(deny_unknown_fields)]
 pub struct Restore {
     pub epoch: Epoch,
-    /// The hash of the one backup that hosts may restore in that epoch. A dash and a random tag follow, so that two
-    /// restores that chose one epoch never link. Released programs would refuse another key.
+    /// The hash of the one backup that hosts may restore in that epoch. It ends in a dash and a random tag, so that two
+    /// restores that chose one epoch never link. [A time](Self::planned_ms) lies between. Released programs would refuse
+    /// another key.
     pub backup: String,
+}
+
+impl Restore {
+    /// When it was planned, if by a clock that is not the replicas' own. Else 0.
+    pub fn planned_ms(&self) -> u64 {
+        match *Vec::from_iter(self.backup.split('-')) {
+            [_, time, _] => time.parse().unwrap_or(0),
+            _ => 0,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -4,6 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Epoch, Micros};
 
+/// The longest leap that a start makes by itself. If it was wrong, easing it away takes twice as long.
+pub const LONGEST_LEAP_MS: u64 = 300_000;
+
 /// How the venue's clock stands to the replicas' wall clocks. Each seal states it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ClockState {

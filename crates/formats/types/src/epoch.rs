@@ -10,8 +10,9 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
+use crate::clock::LONGEST_LEAP_MS;
 use crate::dag::Anchor;
-use crate::{Height, NodeId, QUORUM, REPLICAS};
+use crate::{Height, NodeId, QUORUM, REPLICAS, UnixMillis};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -140,6 +141,33 @@ pub struct Lineage {
     /// Only in a greeting: the node's replica is committing with a quorum just now, or a relay is getting blocks. A machine
     /// that boots from a history which was given up cannot say that, however high its epoch is.
     pub is_live: bool,
+    /// When the epoch began. 0 if that is not known, in epoch 0, and in release 0.4.0's greetings. Later ones have it at their end.
+    #[borsh(skip)]
+    pub began: UnixMillis,
+}
+
+/// What speaks for the history that a node is in, against a higher epoch. Numbers do not show which of two histories the
+/// operator gave up: it is the one that began before the other had its last commit.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Stake {
+    /// See [`Lineage::is_live`].
+    pub is_live: bool,
+    /// The history is known to have been going on at this time.
+    pub until: UnixMillis,
+    pub wall_ms: UnixMillis,
+}
+
+impl Stake {
+    /// Of a node that greets as `mine`. Only a primary knows the time of a commit.
+    pub fn new(mine: Lineage, committed: UnixMillis, wall_ms: UnixMillis) -> Self {
+        Self { is_live: mine.is_live, until: mine.began.max(committed), wall_ms }
+    }
+
+    /// Whether it gives way to a history that is going on. A time far in the future shows only that the clocks were wrong.
+    pub fn yields_to(self, theirs: Lineage) -> bool {
+        let is_misdated = self.until > self.wall_ms + LONGEST_LEAP_MS;
+        !self.is_live && (theirs.began >= self.until || theirs.began == 0 || is_misdated)
+    }
 }
 
 /// The epoch from which each replica has last greeted this node.
@@ -147,13 +175,15 @@ pub struct Lineage {
 pub struct Greetings([Option<EpochTag>; REPLICAS]);
 
 impl Greetings {
-    /// Notes a greeting, and returns it as live if four replicas are in its epoch. They may need this node for a cold start.
-    pub fn weigh(&mut self, peer: NodeId, theirs: Lineage) -> Lineage {
+    /// Notes a greeting, and returns it as live only if `me` may follow it. Four replicas of a stopped history that is known
+    /// to be the later one will do for a primary, since they may need it for a cold start.
+    pub fn weigh(&mut self, me: NodeId, peer: NodeId, theirs: Lineage, stake: Stake) -> Lineage {
         if let NodeId::Primary(replica) | NodeId::Executor(replica) = peer {
             self.0[replica.index()] = theirs.begun.then(|| theirs.epoch_tag());
         }
         let replicas = self.0.iter().filter(|&&it| it == Some(theirs.epoch_tag())).count();
-        Lineage { is_live: theirs.is_live || replicas >= QUORUM, ..theirs }
+        let is_needed = matches!(me, NodeId::Primary(_)) && replicas >= QUORUM && theirs.began >= stake.until;
+        Lineage { is_live: (theirs.is_live || is_needed) && stake.yields_to(theirs), ..theirs }
     }
 }
 
@@ -167,14 +197,19 @@ impl Lineage {
         EpochTag { epoch: self.epoch, tag: self.tag }
     }
 
-    /// What a primary's becomes once it knows of a commit of that history. `None` if it belongs to a rival.
-    pub fn after_commit(self, commit @ EpochTag { epoch, tag }: EpochTag) -> Option<Self> {
+    /// What a primary's becomes once it knows of a commit of that history, made at `time`. `None` if it belongs to a rival.
+    pub fn after_commit(self, commit @ EpochTag { epoch, tag }: EpochTag, time: UnixMillis) -> Option<Self> {
         match epoch.cmp(&self.epoch) {
             _ if commit.is_rival_of(self.epoch_tag()) => None,
             Ordering::Less => Some(self),
-            Ordering::Equal => Some(Self { begun: true, tag: self.tag.max(tag), ..self }),
-            Ordering::Greater => Some(Self { epoch, begun: true, tag, ..self }),
+            Ordering::Equal => Some(Self { begun: true, tag: self.tag.max(tag), ..self }.dated(time)),
+            Ordering::Greater => Some(Self { epoch, begun: true, tag, began: time, ..self }),
         }
+    }
+
+    /// The first date stands, or a history would seem the later for having run again.
+    fn dated(self, began: UnixMillis) -> Self {
+        if self.began == 0 && self.epoch > Epoch(0) { Self { began, ..self } } else { self }
     }
 
     /// Whether the venue is known to have a past.
@@ -214,7 +249,11 @@ impl Lineage {
         if self.is_with(theirs) {
             // A primary's own commits will say whose its chain is.
             let tag = if matches!(me, NodeId::Primary(_)) { self.tag } else { self.tag.max(theirs.tag) };
-            return Self { begun: self.begun || theirs.begun, tag, ..self };
+            return Self { begun: self.begun || theirs.begun, tag, ..self }.dated(if tag == theirs.tag {
+                theirs.began
+            } else {
+                0
+            });
         }
         let afresh = self.joining(theirs);
         match (me, peer) {

@@ -41,11 +41,12 @@ struct Hello {
     bulk: bool,
 }
 
-/// What the stand-in for the next release adds to its greetings, and this one must pass over.
-struct LaterFields;
+/// What releases after 0.4.0 add to their greetings, and earlier ones pass over. The stand-in for the next has one more.
+struct LaterFields(Hello);
 
 impl BorshSerialize for LaterFields {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.0.from.lineage.began.serialize(writer)?;
         if release::plays_next() { release::version().serialize(writer) } else { Ok(()) }
     }
 }
@@ -244,7 +245,7 @@ impl Handshakes {
         now_us: Micros,
     ) -> io::Result<()> {
         if let Some((_, hello)) = &dialled {
-            append_frame(stream.outbound(), &(hello, None::<Members>, LaterFields));
+            append_frame(stream.outbound(), &(hello, None::<Members>, LaterFields(*hello)));
         }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
@@ -311,7 +312,7 @@ impl Handshake {
                     .as_ref()
                     .is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_) | NodeId::Relay(_)));
             let members = is_fed.then(|| admission.newest_members());
-            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields));
+            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members, LaterFields(mine)));
             self.stream.flush()?;
         }
         let theirs = theirs?;
@@ -351,7 +352,11 @@ impl Handshake {
             Err(error) if !Versions::can_read(frame) => return Err(error),
             version => version,
         };
-        let (mut theirs, members) = <(Hello, _)>::deserialize(&mut &frame[..])?;
+        let rest = &mut &frame[..];
+        let (mut theirs, members) = <(Hello, _)>::deserialize(rest)?;
+        if !rest.is_empty() {
+            theirs.from.lineage.began = BorshDeserialize::deserialize(rest)?;
+        }
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!(

@@ -13,11 +13,12 @@ use std::time::Duration;
 use anyhow::Result;
 use tidewater_config::ClusterFile;
 use tidewater_feeds::Relay;
-use tidewater_net::mono_us;
+use tidewater_net::{mono_us, now};
 use tidewater_ordering::Primary;
-use tidewater_types::epoch::{EpochTag, Greetings, Lineage};
+use tidewater_types::dag::Replicas;
+use tidewater_types::epoch::{EpochTag, Greetings, Lineage, Stake};
 use tidewater_types::seal::Rules;
-use tidewater_types::{NodeId, ReplicaId};
+use tidewater_types::{NodeId, ReplicaId, UnixMillis};
 
 use crate::data::{self, Data};
 use crate::driver::Driver;
@@ -34,6 +35,10 @@ pub(crate) struct Epochs {
     pub lineage: Lineage,
     /// Of a primary's newest vote.
     voted: EpochTag,
+    /// The time of a primary's newest commit.
+    committed: UnixMillis,
+    /// As a primary has marked them.
+    survivors: Replicas,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
     /// Likewise. See [`Lineage::is_live`].
@@ -81,6 +86,8 @@ impl Epochs {
                 data: data.clone(),
                 lineage,
                 voted: EpochTag::default(),
+                committed: 0,
+                survivors: Replicas::NONE,
                 shared: shared.clone(),
                 is_live: is_live.clone(),
                 vouches: vouches.clone(),
@@ -99,13 +106,16 @@ impl Epochs {
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
         if matches!(peer, NodeId::Primary(_)) && self.lineage.has_voted_for(self.voted, theirs) {
-            return self.follow_commits(theirs.epoch_tag());
+            return self.follow_commits(theirs.epoch_tag(), theirs.began);
         }
-        let lineage = self.lineage.after_hearing(self.node, peer, self.greetings.weigh(peer, theirs));
+        let mine = Lineage { is_live: self.is_live.load(Ordering::Relaxed), ..self.lineage };
+        let weighed =
+            self.greetings.weigh(self.node, peer, theirs, Stake::new(mine, self.committed, now().wall_ms));
+        let lineage = self.lineage.after_hearing(self.node, peer, weighed);
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
-            _ => return self.start_afresh(lineage),
+            _ => return self.start_afresh(lineage, Replicas::NONE),
         }
         if let (NodeId::Primary(_), NodeId::Primary(replica)) = (self.node, peer) {
             self.unread.push((replica, theirs));
@@ -113,35 +123,50 @@ impl Epochs {
         Ok(())
     }
 
-    fn start_afresh(&self, lineage: Lineage) -> Result<()> {
+    fn start_afresh(&self, lineage: Lineage, survivors: Replicas) -> Result<()> {
         if matches!(self.node, NodeId::Primary(_)) && lineage.epoch != self.lineage.epoch {
             // Indexes of the epoch that has ended say nothing of this one. Its disk is now empty.
             self.marks.set_stored(1)?;
         }
+        self.marks.change_survivors(self.survivors, survivors)?;
         self.marks.set_lineage(lineage)?;
         Err(Stop::Restart(lineage.epoch).into())
     }
 
     /// Takes in what a primary's turn has changed, and tells it who has greeted it.
     fn follow(&mut self, primary: &mut Primary) -> Result<()> {
+        let now = now();
         for (peer, theirs) in self.unread.drain(..) {
-            primary.note_greeting(mono_us(), self.lineage, peer, theirs);
+            primary.note_greeting(now.mono_us, self.lineage, peer, theirs);
         }
-        self.is_live.store(primary.is_live(), Ordering::Relaxed);
+        self.is_live.store(primary.is_live(now.mono_us), Ordering::Relaxed);
         self.vouches.store(primary.vouches(), Ordering::Relaxed);
         (self.voted, self.visiting) = (primary.voted_epoch(), primary.visiting());
-        match self.visiting.and_then(|_| primary.found_history(mono_us())) {
-            Some(history) => self.start_afresh(self.lineage.joining(history)),
-            None => primary.epoch().map_or(Ok(()), |epoch| self.follow_commits(epoch)),
+        self.committed = primary.committed_time();
+        self.mark_survivors(primary.survivors()).unwrap_or_else(|error| tracing::warn!("{error:#}"));
+        match primary.found_history(now) {
+            Some((history, survivors)) => self.start_afresh(self.lineage.joining(history), survivors),
+            None => {
+                primary.epoch().map_or(Ok(()), |epoch| self.follow_commits(epoch, primary.date(now.mono_us)))
+            }
         }
+    }
+
+    /// A cold start does not wait for the sync.
+    fn mark_survivors(&mut self, survivors: Replicas) -> Result<()> {
+        let before = std::mem::replace(&mut self.survivors, survivors);
+        if before == survivors {
+            return Ok(());
+        }
+        self.marks.change_survivors(before, survivors)?;
+        let marks = self.marks.clone();
+        in_the_background(move || marks.sync())
     }
 
     /// From now on an older release stops before it opens any file. The machine's thread does not wait for the disk.
     pub(crate) fn mark_rules(&self, rules: Rules) -> Result<()> {
         let data = self.data.clone();
-        let mark = move || data.iter().try_for_each(|it| it.mark_rules(rules));
-        let warn = move || mark().unwrap_or_else(|error| tracing::warn!("{error:#}"));
-        Ok(thread::Builder::new().name("marks".to_owned()).spawn(warn).map(drop)?)
+        in_the_background(move || data.iter().try_for_each(|it| it.mark_rules(rules)))
     }
 
     /// A node that cannot write its marks loses a safeguard, which is no reason to stop trading.
@@ -155,9 +180,9 @@ impl Epochs {
         *lock(&self.shared) = lineage;
     }
 
-    fn follow_commits(&mut self, commit: EpochTag) -> Result<()> {
+    fn follow_commits(&mut self, commit: EpochTag, time: UnixMillis) -> Result<()> {
         let (epoch, before) = (commit.epoch, self.lineage.epoch);
-        let lineage = self.lineage.after_commit(commit).ok_or_else(|| {
+        let lineage = self.lineage.after_commit(commit, time).ok_or_else(|| {
             Stop::ForGood(format!(
                 "this replica's log and its marks are of different histories of epoch {epoch}, so one was put here \
                  by hand. Move its data and marks folders away, and it will catch up"
@@ -170,6 +195,11 @@ impl Epochs {
         }
         Ok(())
     }
+}
+
+fn in_the_background(mark: impl FnOnce() -> Result<()> + Send + 'static) -> Result<()> {
+    let warn = move || mark().unwrap_or_else(|error| tracing::warn!("{error:#}"));
+    Ok(thread::Builder::new().name("marks".to_owned()).spawn(warn).map(drop)?)
 }
 
 fn lock(shared: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
@@ -187,6 +217,8 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
                 .to_owned(),
         );
     }
+    driver.epochs.survivors = marks.survivors()?;
+    primary.machine.note_survivors(driver.epochs.survivors);
     if forced {
         tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
         primary.machine.force_start();

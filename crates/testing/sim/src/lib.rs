@@ -74,6 +74,8 @@
 //! Other stories step all the clocks together. Trading must go on, and each page of the past that is asked for by time
 //! must be a plain filter of all the rows.
 //!
+//! Others draw rows of disasters, with forced starts, empty replicas that restart, and stray machines.
+//!
 //! The tests run seeds 0 to 299, and more of the mild and slow kinds.
 
 mod agenda;

@@ -2,6 +2,7 @@
 
 use std::fmt::Write;
 use std::io;
+use std::mem::replace;
 
 use rand::Rng;
 use tidewater_archive::spans::InMemory;
@@ -10,6 +11,7 @@ use tidewater_feeds::Relay;
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
+use tidewater_types::dag::Replicas;
 use tidewater_types::epoch::{Greetings, Lineage};
 use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::seal::Rules;
@@ -51,6 +53,10 @@ impl Program {
     }
 }
 
+/// All that outlasts a node's process.
+#[derive(Default)]
+pub struct Volumes(FakeDisk, Lineage, Replicas);
+
 pub struct Node {
     pub id: NodeId,
     /// The replica that it is part of, or stands beside.
@@ -68,6 +74,9 @@ pub struct Node {
     /// Its monotonic clock less the world's.
     pub mono_offset_us: i64,
     pub lineage: Lineage,
+    pub survivors: Replicas,
+    /// When its cluster file says that the last restore was planned.
+    pub restored_ms: u64,
     pub greetings: Greetings,
     /// Its next start is a forced one.
     pub is_forced: bool,
@@ -133,6 +142,8 @@ impl Node {
             clock_error_ms: 0,
             mono_offset_us: 0,
             lineage: Lineage::default(),
+            survivors: Replicas::NONE,
+            restored_ms: 0,
             greetings: Greetings::default(),
             is_forced: false,
             shards,
@@ -142,6 +153,14 @@ impl Node {
             required: Rules::CURRENT,
             is_unlisted: matches!(id, NodeId::Worker(_, shard) if shard.0 >= shards),
         }
+    }
+
+    pub fn swap_volumes(&mut self, Volumes(disk, lineage, survivors): Volumes) -> Volumes {
+        Volumes(
+            replace(&mut self.disk, disk),
+            replace(&mut self.lineage, lineage),
+            replace(&mut self.survivors, survivors),
+        )
     }
 
     /// A primary and its executor are one process, and live and die together.
@@ -205,6 +224,8 @@ impl Node {
                 if self.lineage.is_born() {
                     primary.note_history(self.lineage.epoch);
                 }
+                primary.note_survivors(self.survivors);
+                primary.note_restore(self.restored_ms);
                 if std::mem::take(&mut self.is_forced) {
                     primary.force_start();
                 }

@@ -3,6 +3,8 @@
 #[cfg(test)]
 mod clocks;
 #[cfg(test)]
+mod disasters;
+#[cfg(test)]
 mod draining;
 #[cfg(test)]
 mod empty_replicas;

@@ -60,7 +60,8 @@ pub struct Witness {
     pub time: Time,
     /// The furthest that any primary has had its workers' clocks.
     pub latest_stamp_us: Micros,
-    pub has_gone_back: bool,
+    /// The epoch of the block that it has last gone back to.
+    pub gone_back: Option<Epoch>,
     /// Some leader has struck replicas out.
     pub has_struck: bool,
     /// They hold a history that was given up, so what they say is not judged.
@@ -91,7 +92,7 @@ impl Witness {
             clock_may_lead: false,
             time: Time::default(),
             latest_stamp_us: 0,
-            has_gone_back: false,
+            gone_back: None,
             has_struck: false,
             strays: Vec::new(),
             events: Recorder::in_memory(),
@@ -116,13 +117,27 @@ impl Witness {
     pub fn go_back_to(&mut self, kept: BlockHeader, shards: u8) {
         let (headers, disks) = (std::mem::take(&mut self.headers), self.proofs.disks.clone());
         let fills = self.fills.iter().copied().filter(|it| it.height <= kept.height).collect();
-        *self = Self { headers, fills, newest: kept, has_gone_back: true, ..Self::new(shards) };
+        let differs = std::mem::take(&mut self.differs);
+        *self = Self {
+            headers,
+            fills,
+            differs,
+            newest: kept,
+            gone_back: Some(kept.height.epoch()),
+            ..Self::new(shards)
+        };
         self.proofs.disks = disks;
     }
 
-    /// Another history is to have the heights of all epochs but the first.
+    /// Another history is to have the heights of the epochs after the one that it has gone back to.
     pub fn forget_later_epochs(&mut self) {
-        self.headers.retain(|height, _| height.epoch().0 == 0);
+        self.headers.retain(|height, _| Some(height.epoch()) <= self.gone_back);
+    }
+
+    /// The first block that anybody has sealed in an epoch after this one.
+    #[cfg(test)]
+    pub fn first_after(&self, epoch: Epoch) -> Option<Height> {
+        self.headers.range(Height(0).in_epoch(epoch.next())..).next().map(|(&height, _)| height)
     }
 
     pub fn ignores(&self, node: NodeId) -> bool {

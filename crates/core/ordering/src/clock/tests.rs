@@ -2,7 +2,7 @@ use super::*;
 
 const START_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: i64 = 3_600_000;
-const RUNNING: Tip = Tip { time: START_MS, state: ClockState::Steady, leap_ms: None };
+const RUNNING: Tip = Tip { time: START_MS, state: ClockState::Steady, leap_ms: None, vouched: 0 };
 const COLD: Tip = Tip { leap_ms: Some(LONGEST_LEAP_MS), ..RUNNING };
 const NEW: Tip = Tip { leap_ms: Some(u64::MAX), ..RUNNING };
 const SET: ClockOrder = ClockOrder::Set(Height(9));

@@ -9,6 +9,7 @@ use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::{ClusterFile, Restore};
+use tidewater_types::dag::Replicas;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, Height, NodeId, QUORUM};
 
@@ -82,6 +83,7 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, used: E
     for &node in &nodes {
         let marks = Marks::of(&cluster.folder, node);
         marks.set_lineage(lineage).and_then(|()| marks.set_stored(0))?;
+        marks.change_survivors(marks.survivors()?, Replicas::NONE)?;
     }
     let mut discarded = Vec::new();
     for data in &folders {
@@ -130,8 +132,11 @@ fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> 
     let last = cluster.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
     let noted = get_name(backup, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch);
     let epoch = last.max(noted).max(known).max(source.epoch).after_restore();
-    let restore =
-        Restore { epoch, backup: format!("{}-{:08x}", source.digest, rand::random_range(1..=u32::MAX)) };
+    let planned_ms = if has_run_here(cluster) { 0 } else { tidewater_net::now().wall_ms };
+    let restore = Restore {
+        epoch,
+        backup: format!("{}-{planned_ms}-{:08x}", source.digest, rand::random_range(1..=u32::MAX)),
+    };
     let cluster = ClusterFile { restore: Some(restore.clone()), ..cluster.clone() };
     cluster.save(&cluster.folder)?;
     // A backup may be read-only.

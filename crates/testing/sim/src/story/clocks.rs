@@ -6,13 +6,14 @@ use tidewater_config::Topology;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::Verdict;
 use tidewater_types::clock::ClockState;
+use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Outbox, WRONG_CLOCKS};
 use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::risk::Status;
 use tidewater_types::{
-    AccountId, Action, Effect, Entry, Height, Key, MarketId, Micros, Money, NodeId, Price, REPLICAS, Refusal,
-    ReplicaId, SenderId,
+    AccountId, Action, Effect, Entry, Epoch, Height, Key, MarketId, Micros, Money, NodeId, Price, REPLICAS,
+    Refusal, ReplicaId, SenderId,
 };
 
 use super::Story;
@@ -151,6 +152,53 @@ fn one_that_was_misled_by_them_needs_no_command_once_they_are_right() {
     });
 }
 
+/// Nothing tells them from an outage of that length (`journal/clock-never-goes-back.md`).
+#[test]
+#[should_panic(expected = "has followed them")]
+fn known_issue_a_cold_start_does_not_follow_clocks_that_are_all_four_minutes_ahead() {
+    tell(1, |story, _| {
+        let before = story.world.witness.newest.time;
+        story.restart(500 * MS, 240_000)?;
+        assert!(story.world.witness.newest.time < before + 60_000, "the venue has followed them");
+        Ok(())
+    });
+}
+
+#[test]
+fn a_forced_start_follows_no_far_leap_of_the_clocks_unasked() {
+    tell(4, |story, traders| {
+        let (order, before) = (Vec::from_iter(ReplicaId::all()), story.world.witness.newest.time);
+        story.stop(&story.nodes_of(&order));
+        story.set_wall_clocks(9_000 * HOUR_MS);
+        story.force(&order[3..], &[])?;
+        story.start(&story.nodes_of(&order[..3]));
+        story.expect_no_trace_of_the_clocks(before, traders)
+    });
+}
+
+#[test]
+fn a_restore_follows_no_far_leap_of_the_clocks_unasked() {
+    tell(4, |story, traders| {
+        let planned = story.restore_after(0, 9_000 * HOUR_MS)?;
+        story.expect_no_trace_of_the_clocks(planned, traders)
+    });
+}
+
+/// So no time comes again that the undone blocks had.
+#[test]
+fn a_restore_leaps_as_far_as_the_operators_clock_agrees() {
+    for error_ms in [0, 9_000 * HOUR_MS] {
+        tell(2, |story, _| {
+            let planned = story.restore_after(24 * HOUR_MS, error_ms)?;
+            story.world.run_for(5_000 * MS)?;
+            story.wait_until_ready()?;
+            assert!((planned..planned + 60_000).contains(&story.world.witness.newest.time));
+            assert_eq!(story.status()?.stopped, error_ms > 0);
+            Ok(())
+        });
+    }
+}
+
 /// The clocks are ahead by less than the outage, and then by more. Either way its times would have come again, had
 /// `set-clock` put the venue's clock back to theirs.
 #[test]
@@ -266,6 +314,41 @@ impl Story<'_> {
         self.wait_until_ready()?;
         let new = Height(self.world.witness.newest.height.0 + 1);
         self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))
+    }
+
+    /// Restores a backup that is this old, on clocks with this error. Returns the true time.
+    fn restore_after(&mut self, age_ms: i64, error_ms: i64) -> Result<u64, Failure> {
+        let order = Vec::from_iter(ReplicaId::all());
+        let (backup, kept) = self.back_up(&order)?;
+        self.stop(&self.nodes_of(&order));
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        (self.world.witness.clock_may_lead, self.world.witness.time.is_confirmed) = (true, age_ms > 0);
+        let epoch = Epoch(0).after_restore();
+        let lineage = Lineage { epoch, backup: 1, since: epoch, ..Lineage::default() };
+        order.iter().for_each(|&replica| self.put_back(replica, &backup, lineage));
+        let planned = (EPOCH_MS + self.world.now_us() / MS).strict_add_signed(age_ms);
+        self.world.nodes.iter_mut().for_each(|node| node.restored_ms = planned);
+        self.set_wall_clocks(age_ms + error_ms);
+        self.start(&self.nodes_of(&order));
+        Ok(planned)
+    }
+
+    /// The venue has begun an epoch on clocks that are far on from `before`. They are then put right.
+    fn expect_no_trace_of_the_clocks(&mut self, before: u64, traders: &mut Traders) -> Result<(), Failure> {
+        self.world.run_for(5_000 * MS)?;
+        self.wait_until_ready()?;
+        let BlockHeader { height, time, .. } = self.world.witness.newest;
+        assert!(
+            height.epoch() > Epoch(0) && time < before + 60_000,
+            "block {height} is {} ms on",
+            time - before
+        );
+        assert!(self.status()?.stopped && self.complaints().len() == REPLICAS);
+        self.set_wall_clocks(0);
+        self.world.run_for(1_000 * MS)?;
+        self.expect_the_wall_clocks_time()?;
+        self.end_the_reopening()?;
+        self.trade_by_a_gateways_time(traders)
     }
 
     fn complaints(&mut self) -> Vec<String> {

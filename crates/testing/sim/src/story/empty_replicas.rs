@@ -14,7 +14,7 @@ use crate::{Random, run_many_of};
 const SEEDS: u64 = 24;
 
 /// `plot` gets a venue that has traded, and its replicas in any order.
-fn tell(seed: u64, plot: impl FnOnce(&mut Story, &[ReplicaId]) -> Result<(), Failure>) -> Outcome {
+pub(super) fn tell(seed: u64, plot: impl FnOnce(&mut Story, &[ReplicaId]) -> Result<(), Failure>) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
     let mut scenario = Scenario::draw(seed, Profile::Ambush, &mut random);
     scenario.strike_after_us = Some(4 * scenario.beat_us());
@@ -25,7 +25,7 @@ fn tell(seed: u64, plot: impl FnOnce(&mut Story, &[ReplicaId]) -> Result<(), Fai
     story.judge(failure)
 }
 
-fn assert_all_pass(story: fn(u64) -> Outcome) {
+pub(super) fn assert_all_pass(story: fn(u64) -> Outcome) {
     let mut failures = Vec::new();
     run_many_of(story, 0..SEEDS, |outcome| {
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
@@ -35,16 +35,20 @@ fn assert_all_pass(story: fn(u64) -> Outcome) {
 }
 
 impl Story<'_> {
-    fn epoch(&self) -> Epoch {
+    pub(super) fn epoch(&self) -> Epoch {
         self.world.witness.newest.height.epoch()
     }
 
-    fn wait_beats(&mut self, beats: u64) -> Result<(), Failure> {
+    pub(super) fn wait_beats(&mut self, beats: u64) -> Result<(), Failure> {
         self.world.run_for(beats * self.world.scenario.beat_us())
     }
 
     /// All lose power, and those that are `behind` first.
-    fn trade_until_a_disaster(&mut self, order: &[ReplicaId], behind: &[ReplicaId]) -> Result<(), Failure> {
+    pub(super) fn trade_until_a_disaster(
+        &mut self,
+        order: &[ReplicaId],
+        behind: &[ReplicaId],
+    ) -> Result<(), Failure> {
         self.start_trading();
         self.run_beats(2)?;
         self.stop(&self.nodes_of(behind));
@@ -55,7 +59,7 @@ impl Story<'_> {
         Ok(())
     }
 
-    fn start_by_force(&mut self, nodes: &[Index]) {
+    pub(super) fn start_by_force(&mut self, nodes: &[Index]) {
         for &index in nodes {
             self.world.nodes[index].is_forced = true;
             self.world.start_at(self.world.now_us(), index);
@@ -63,7 +67,7 @@ impl Story<'_> {
     }
 
     /// Stops every replica, and goes on with these until they have all caught up.
-    fn force(&mut self, survivors: &[ReplicaId], empty: &[ReplicaId]) -> Result<(), Failure> {
+    pub(super) fn force(&mut self, survivors: &[ReplicaId], empty: &[ReplicaId]) -> Result<(), Failure> {
         self.world.note(format_args!("replicas {survivors:?} force a start, beside the empty {empty:?}"));
         self.stop(&self.nodes_of(&Vec::from_iter(ReplicaId::all())));
         self.wipe(&self.nodes_of(empty));
@@ -73,7 +77,7 @@ impl Story<'_> {
         self.wait_beats(2)
     }
 
-    fn await_replicas(&mut self, replicas: &[ReplicaId]) -> Result<(), Failure> {
+    pub(super) fn await_replicas(&mut self, replicas: &[ReplicaId]) -> Result<(), Failure> {
         self.wait_for(&format!("replicas {replicas:?} to catch up"), |world, nemesis| {
             let ready = nemesis.take_stock(world);
             replicas.iter().all(|replica| ready.contains(replica))
@@ -81,7 +85,7 @@ impl Story<'_> {
     }
 
     /// Gateways and followers begin again with nothing.
-    fn replace_the_readers(&mut self) {
+    pub(super) fn replace_the_readers(&mut self) {
         let readers = Vec::from_iter(
             (0..self.world.nodes.len()).filter(|&it| self.world.nodes[it].id.replica().is_none()),
         );
@@ -93,30 +97,30 @@ impl Story<'_> {
 
 #[test]
 fn with_four_disks_lost_the_venue_waits_to_be_forced_whoever_restarts() {
-    assert_all_pass(|seed| {
-        tell(seed, |story, order| {
-            let ((lost, behind), kept) = (order.split_at(QUORUM), story.world.witness.newest);
-            story.wait_beats(1)?;
-            story.trade_until_a_disaster(order, behind)?;
-            story.wipe(&story.nodes_of(lost));
-            let term = story.world.witness.proposing;
-            story.start(&story.nodes_of(order));
-            for _ in 0..6 {
-                story.run_beats(6)?;
-                let replica = pick(&mut story.world.random, order);
-                story.world.note(format_args!("replica {replica} restarts"));
-                story.stop(&story.nodes_of(&[replica]));
-                story.start(&story.nodes_of(&[replica]));
-            }
-            story.wait_beats(8)?;
-            if story.world.witness.proposing != term {
-                return Err("the venue has started unforced".into());
-            }
-            story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
-            story.force(behind, lost)?;
-            story.settle_in(story.epoch())
-        })
-    });
+    assert_all_pass(|seed| tell(seed, lose_four_disks));
+}
+
+pub(super) fn lose_four_disks(story: &mut Story, order: &[ReplicaId]) -> Result<(), Failure> {
+    let ((lost, behind), kept) = (order.split_at(QUORUM), story.world.witness.newest);
+    story.wait_beats(1)?;
+    story.trade_until_a_disaster(order, behind)?;
+    story.wipe(&story.nodes_of(lost));
+    let term = story.world.witness.proposing;
+    story.start(&story.nodes_of(order));
+    for _ in 0..6 {
+        story.run_beats(6)?;
+        let replica = pick(&mut story.world.random, order);
+        story.world.note(format_args!("replica {replica} restarts"));
+        story.stop(&story.nodes_of(&[replica]));
+        story.start(&story.nodes_of(&[replica]));
+    }
+    story.wait_beats(8)?;
+    if story.world.witness.proposing != term {
+        return Err("the venue has started unforced".into());
+    }
+    story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+    story.force(behind, lost)?;
+    story.settle_in(story.epoch())
 }
 
 /// The witness is not told to go back, so it takes any commit that is undone for a fork.
@@ -156,46 +160,43 @@ fn four_survivors_that_get_their_flags_in_any_order_lose_nothing_beside_an_empty
 
 #[test]
 fn one_of_the_last_four_is_emptied_beside_three_machines_of_a_history_that_was_given_up() {
-    assert_all_pass(|seed| {
-        tell(seed, |story, order| {
-            let (strays, fourth, three) = (&order[..3], &order[3..4], &order[4..]);
-            let kept = story.world.witness.newest;
-            story.wait_beats(2)?;
-            // A forced start may pass over an epoch.
-            (0..3).try_for_each(|_| story.force(&order[..QUORUM], &[]))?;
-            story.stop(&story.nodes_of(order));
-            story.replace_the_readers();
-            story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
-            story.world.witness.forget_later_epochs();
-            story.force(three, fourth)?;
-            let epoch = story.epoch();
+    assert_all_pass(|seed| tell(seed, empty_one_beside_three_strays));
+}
 
-            story.world.note(format_args!("replicas {strays:?} of the first history boot"));
-            story.world.witness.strays = strays.to_vec();
-            story.start(&story.nodes_of(strays));
-            story.wait_beats(8)?;
-            story.stop(&story.nodes_of(fourth));
-            story.wipe(&story.nodes_of(fourth));
-            story.wait_beats(3)?;
-            // So the empty nodes hear the strays first.
-            let back_us = story.world.now_us() + seed % 4 * 2 * story.world.scenario.beat_us();
-            story
-                .nodes_of(three)
-                .into_iter()
-                .for_each(|index| story.world.nodes[index].paused_until_us = back_us);
-            story.replace_the_readers();
-            for _ in 0..story.world.random.random_range(1..=2) {
-                story.stop(&story.nodes_of(fourth));
-                story.start(&story.nodes_of(fourth));
-                story.run_beats(6)?;
-            }
-            story.await_replicas(&order[3..])?;
+pub(super) fn empty_one_beside_three_strays(story: &mut Story, order: &[ReplicaId]) -> Result<(), Failure> {
+    let (strays, fourth, three) = (&order[..3], &order[3..4], &order[4..]);
+    let kept = story.world.witness.newest;
+    story.wait_beats(2)?;
+    // A forced start may pass over an epoch.
+    (0..3).try_for_each(|_| story.force(&order[..QUORUM], &[]))?;
+    story.stop(&story.nodes_of(order));
+    story.replace_the_readers();
+    story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+    story.world.witness.forget_later_epochs();
+    story.force(three, fourth)?;
+    let epoch = story.epoch();
 
-            story.stop(&story.nodes_of(strays));
-            story.wipe(&story.nodes_of(strays));
-            story.world.witness.strays.clear();
-            story.start(&story.nodes_of(strays));
-            story.settle_in(epoch)
-        })
-    });
+    story.world.note(format_args!("replicas {strays:?} of the first history boot"));
+    story.world.witness.strays = strays.to_vec();
+    story.start(&story.nodes_of(strays));
+    story.wait_beats(8)?;
+    story.stop(&story.nodes_of(fourth));
+    story.wipe(&story.nodes_of(fourth));
+    story.wait_beats(3)?;
+    // So the empty nodes hear the strays first.
+    let back_us = story.world.now_us() + story.world.scenario.seed % 4 * 2 * story.world.scenario.beat_us();
+    story.nodes_of(three).into_iter().for_each(|index| story.world.nodes[index].paused_until_us = back_us);
+    story.replace_the_readers();
+    for _ in 0..story.world.random.random_range(1..=2) {
+        story.stop(&story.nodes_of(fourth));
+        story.start(&story.nodes_of(fourth));
+        story.run_beats(6)?;
+    }
+    story.await_replicas(&order[3..])?;
+
+    story.stop(&story.nodes_of(strays));
+    story.wipe(&story.nodes_of(strays));
+    story.world.witness.strays.clear();
+    story.start(&story.nodes_of(strays));
+    story.settle_in(epoch)
 }

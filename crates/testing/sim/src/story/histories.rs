@@ -62,7 +62,7 @@ impl Story<'_> {
     }
 
     /// Trades, and meanwhile copies the disks of the first replica. Returns those, with its newest block.
-    fn back_up(&mut self, order: &[ReplicaId]) -> Result<(Vec<FakeDisk>, BlockHeader), Failure> {
+    pub(super) fn back_up(&mut self, order: &[ReplicaId]) -> Result<(Vec<FakeDisk>, BlockHeader), Failure> {
         self.start_trading();
         self.run_beats(3)?;
         // The primary stops first, so that its workers hold all that it names.
@@ -79,7 +79,7 @@ impl Story<'_> {
         Ok((backup, kept))
     }
 
-    fn put_back(&mut self, replica: ReplicaId, backup: &[FakeDisk], lineage: Lineage) {
+    pub(super) fn put_back(&mut self, replica: ReplicaId, backup: &[FakeDisk], lineage: Lineage) {
         for (index, disk) in self.nodes_of(&[replica]).into_iter().zip(backup) {
             (self.world.nodes[index].disk, self.world.nodes[index].lineage) = (disk.copy(), lineage);
         }
@@ -87,7 +87,7 @@ impl Story<'_> {
 
     pub(super) fn wipe(&mut self, nodes: &[Index]) {
         for &index in nodes {
-            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = Default::default();
+            self.world.nodes[index].swap_volumes(Default::default());
         }
     }
 

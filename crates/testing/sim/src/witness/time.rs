@@ -74,7 +74,7 @@ impl Time {
         let Some(leap_ms) = anchor.time.checked_sub(parent.time) else {
             return Err(format!("the clock goes back at anchor {index}"));
         };
-        let is_new = parent.height == Height(0) || !anchor.seal.trading || !parent.seal.trading;
+        let is_new = parent.height == Height(0) || parent.rules < Rules::CURRENT;
         if leap_ms > LONGEST_LEAP_MS + self.now_us / MS && !is_new && !self.is_confirmed {
             return Err(format!("the clock leaps by {leap_ms} ms at anchor {index}, unconfirmed"));
         }

@@ -1,8 +1,8 @@
 //! What real nodes do about epochs: they link only within one, and start afresh when they hear of a newer.
 
 use tidewater_store::FakeDisk;
-use tidewater_types::NodeId;
-use tidewater_types::epoch::{EpochTag, Lineage};
+use tidewater_types::epoch::{EpochTag, Lineage, Stake};
+use tidewater_types::{NodeId, UnixMillis};
 
 use super::World;
 use crate::node::{Index, Program};
@@ -14,17 +14,25 @@ impl World<'_> {
             return false;
         }
         let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.greeting(index)));
-        for (index, (id, _), (peer, theirs)) in [(a, first, second), (b, second, first)] {
+        for (index, (id, Lineage { is_live, .. }), (peer, theirs)) in [(a, first, second), (b, second, first)]
+        {
             let (mine, now) = (self.nodes[index].lineage, self.nodes[index].now(self.now_us()));
-            let lineage = mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(peer, theirs));
+            let committed = match &self.nodes[index].program {
+                Some(Program::Primary(primary)) => primary.committed_time(),
+                _ => 0,
+            };
+            let stake = Stake::new(Lineage { is_live, ..mine }, committed, now.wall_ms);
+            let lineage =
+                mine.after_hearing(id, peer, self.nodes[index].greetings.weigh(id, peer, theirs, stake));
             if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
                 && mine.has_voted_for(primary.voted_epoch(), theirs)
             {
-                self.follow_commits(index, theirs.epoch_tag());
+                self.follow_commits(index, theirs.epoch_tag(), theirs.began);
             } else if lineage.epoch > mine.epoch {
                 self.start_afresh(index, lineage);
             } else if !matches!(id, NodeId::Executor(_)) {
                 self.nodes[index].lineage.tag = lineage.tag;
+                self.nodes[index].lineage.began = lineage.began;
                 self.nodes[index].lineage.begun |= lineage.begun && id.replica().is_none();
                 if let (Some(Program::Primary(primary)), NodeId::Primary(peer)) =
                     (&mut self.nodes[index].program, peer)
@@ -37,16 +45,14 @@ impl World<'_> {
     }
 
     fn greeting(&self, index: Index) -> Lineage {
-        let process = &self.nodes[self.index(self.nodes[index].process())].program;
-        let node = &self.nodes[index];
-        match process {
+        let process = &self.nodes[self.index(self.nodes[index].process())];
+        let (node, now_us) = (&self.nodes[index], process.now(self.now_us()).mono_us);
+        match &process.program {
             Some(Program::Primary(it)) => {
                 let visiting = it.visiting().filter(|_| node.id == node.process());
-                visiting.unwrap_or(node.lineage.as_greeting(it.is_live(), it.vouches()))
+                visiting.unwrap_or(node.lineage.as_greeting(it.is_live(now_us), it.vouches()))
             }
-            Some(Program::Relay(it)) => {
-                Lineage { is_live: it.is_live(node.now(self.now_us()).mono_us), ..node.lineage }
-            }
+            Some(Program::Relay(it)) => Lineage { is_live: it.is_live(now_us), ..node.lineage },
             _ => node.lineage,
         }
     }
@@ -61,15 +67,16 @@ impl World<'_> {
                 self.coverage.count("disks set aside");
                 node.disk = FakeDisk::default();
             }
-            node.lineage = lineage;
+            (node.lineage, node.survivors) = (lineage, Default::default());
             self.start_at(self.now_us(), index);
         }
     }
 
     /// The primary at `index` has that `commit`.
-    pub(super) fn follow_commits(&mut self, index: Index, commit: EpochTag) {
+    pub(super) fn follow_commits(&mut self, index: Index, commit: EpochTag, time: UnixMillis) {
         let before = self.nodes[index].lineage;
-        let lineage = before.after_commit(commit).expect("a primary has taken a rival history's commit");
+        let lineage =
+            before.after_commit(commit, time).expect("a primary has taken a rival history's commit");
         if lineage == before {
             return;
         }

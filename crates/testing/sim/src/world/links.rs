@@ -76,7 +76,7 @@ impl World<'_> {
 
     pub(super) fn send(&mut self, from: Index, to: NodeId, message: Message) {
         if to == witness::ID {
-            let is_discarded = self.witness.has_gone_back
+            let is_discarded = self.witness.gone_back.is_some()
                 && self.nodes[from].lineage.epoch.0 == 0
                 && self.nodes.iter().any(|node| node.lineage.backup != 0);
             if !is_discarded
@@ -91,7 +91,7 @@ impl World<'_> {
         let Some(session) = self.network.path(from, peer).session else { return };
         self.efforts[from].note_sent(&message);
         tracing::trace!(%to, "sends {message:?}");
-        if !self.witness.has_gone_back || self.nodes[from].lineage.epoch.0 > 0 {
+        if Some(self.nodes[from].lineage.epoch) > self.witness.gone_back {
             self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
         }
         let at_us = self.now_us().max(self.efforts[from].done_us);

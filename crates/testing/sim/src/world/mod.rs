@@ -276,11 +276,14 @@ impl<'a> World<'a> {
         match (program, id) {
             (Program::Executor(both), _) => self.witness.header(now_us, id, both.executor.header())?,
             (Program::Primary(primary), _) => {
-                if let Some(history) = primary.found_history(now.mono_us) {
+                node.survivors = primary.survivors();
+                if let Some((history, survivors)) = primary.found_history(now) {
                     self.start_afresh(index, self.nodes[index].lineage.joining(history));
+                    self.nodes[index].survivors = survivors;
                     return Ok(());
                 }
-                primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it))
+                let date = primary.date(now.mono_us);
+                primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it, date))
             }
             (Program::Gateway(_), NodeId::Gateway(gateway)) => self.serve_clients(index, gateway),
             _ => {}

@@ -1,0 +1,294 @@
+//! Disasters that end in a forced start, one at a time and in random rows. Each begins and ends with seven replicas that
+//! trade, in whichever epoch.
+
+use rand::Rng;
+use rand::seq::SliceRandom;
+use tidewater_types::{Epoch, Height, Micros, NodeId, QUORUM, REPLICAS, ReplicaId};
+
+use super::Story;
+use super::empty_replicas::{assert_all_pass, empty_one_beside_three_strays, lose_four_disks, tell};
+use crate::node::{Index, Volumes};
+use crate::scenario::pick;
+use crate::world::Failure;
+
+type Disaster = fn(&mut Story, &[ReplicaId]) -> Result<(), Failure>;
+
+const DISASTERS: [Disaster; 6] = [
+    lose_four_disks,
+    flag_the_survivors_slowly,
+    flag_the_survivors_slowly,
+    empty_one_beside_three_strays,
+    boot_four_strays,
+    empty_one_beside_three_that_ran_on,
+];
+/// Longer than any run.
+const FOR_GOOD_US: Micros = 1 << 50;
+
+#[test]
+fn disasters_in_any_order_lose_nothing_that_a_survivor_held_and_the_venue_trades_after_each() {
+    assert_all_pass(|seed| {
+        tell(seed, |story, order| {
+            let mut order = order.to_vec();
+            (0..3).try_for_each(|_| {
+                order.shuffle(&mut story.world.random);
+                pick(&mut story.world.random, &DISASTERS)(story, &order)
+            })
+        })
+    });
+}
+
+#[test]
+fn a_first_forced_start_waits_for_a_survivor_though_all_who_heard_it_restart() {
+    assert_all_pass(|seed| tell(seed, flag_the_survivors_slowly));
+}
+
+#[test]
+fn a_second_forced_start_waits_for_a_survivor() {
+    assert_all_pass(|seed| {
+        tell(seed, |story, order| {
+            story.force(&order[3..], &[])?;
+            story.start(&story.nodes_of(&order[..3]));
+            story.settle_in(story.epoch())?;
+            flag_the_survivors_slowly(story, order)
+        })
+    });
+}
+
+/// Nothing tells it from a machine that is lost (`journal/survivors.md`).
+#[test]
+#[should_panic(expected = "undoes block")]
+fn known_issue_a_forced_start_waits_for_a_survivor_that_has_not_run_since_the_venue_stopped() {
+    let outcome = tell(0, |story, order| {
+        story.stop(&story.nodes_of(&order[..1]));
+        story.wait_beats(4)?;
+        let kept = story.world.witness.newest;
+        story.trade_until_a_disaster(order, &[])?;
+        story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+        story.force(&order[..1], &order[2..=QUORUM])?;
+        story.expect_kept(kept.height)
+    });
+    assert_eq!(outcome.failure, None);
+}
+
+#[test]
+fn four_machines_of_a_history_that_was_given_up_take_nobody_with_them() {
+    assert_all_pass(|seed| tell(seed, boot_four_strays));
+}
+
+#[test]
+fn three_of_a_history_that_was_given_up_take_nobody_with_them_though_they_never_restarted() {
+    assert_all_pass(|seed| tell(seed, empty_one_beside_three_that_ran_on));
+}
+
+/// To those four, nothing tells this from the readmission that the last three owe a fourth (`journal/rival-histories.md`).
+#[test]
+#[should_panic(expected = "has left epoch")]
+fn known_issue_an_empty_replica_returns_to_the_venue_past_three_strays_that_have_run_on_and_never_heard_it() {
+    assert_all_pass(|seed| {
+        tell(seed, |story, order| {
+            let epoch = let_an_empty_one_hear_three_that_ran_on(story, order, false)?;
+            story.await_replicas(&order[3..])?;
+            story.expect_still_in(epoch, &order[3..])
+        })
+    });
+}
+
+/// The last survivor is heard after the disaster. Then it is away, while anybody restarts and the others
+/// get their flags.
+fn flag_the_survivors_slowly(story: &mut Story, order: &[ReplicaId]) -> Result<(), Failure> {
+    let count = story.world.random.random_range(2..=QUORUM);
+    // Four survivors and two more would start by themselves.
+    let in_reach =
+        story.world.random.random_range(QUORUM + 1..=if count == QUORUM { QUORUM + 1 } else { REPLICAS });
+    let (behind, last, empty) = (&order[..count - 1], order[count - 1], &order[count..in_reach]);
+    let [run_on, are_early, stay_off] = [0.3, 0.6, 0.6].map(|chance| story.world.random.random_bool(chance));
+    story.start_trading();
+    story.run_beats(2)?;
+    story.cut_off(behind, FOR_GOOD_US);
+    story.wait_beats(1)?;
+    let kept = story.world.witness.newest;
+    story.wait_beats(2)?;
+    let stopped = if run_on { count - 1 } else { 0 };
+    story.stop(&story.nodes_of(&order[stopped..]));
+    story.stop_trading();
+    story.world.note(format_args!("only {behind:?} and {last} survive, and {:?} run on", &order[..stopped]));
+    story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+    story.wipe(&story.nodes_of(&order[count..]));
+    story.cut_off(behind, 0);
+    // Empty replicas may be the only ones to hear it.
+    let first = if are_early && stay_off { count - 1 } else { stopped };
+    story.start(&story.nodes_of(&order[first..if are_early { in_reach } else { count }]));
+    story.wait_beats(20)?;
+
+    story.world.note(format_args!("primary {last} stops for its flag, beside the empty {empty:?}"));
+    story.stop(&story.primary_of(last));
+    story.start(&story.nodes_of(if are_early { &[] } else { empty }));
+    for _ in 0..story.world.random.random_range(0..3) {
+        story.run_beats(6)?;
+        let mut some = [behind, empty].concat();
+        some.retain(|_| story.world.random.random_bool(0.8));
+        story.world.note(format_args!("replicas {some:?} restart"));
+        story.stop(&story.nodes_of(&some));
+        story.start(&story.nodes_of(&some));
+    }
+    for &replica in behind {
+        story.stop(&story.nodes_of(&[replica]));
+        story.run_beats(6)?;
+        story.start_by_force(&story.nodes_of(&[replica]));
+    }
+    story.wait_beats(20)?;
+    if let Some(height) = story.world.witness.first_after(kept.height.epoch()) {
+        return Err(format!("block {height} was made without survivor {last}"));
+    }
+    story.start_by_force(&story.primary_of(last));
+    story.await_replicas(&order[..in_reach])?;
+    story.start(&story.nodes_of(&order[in_reach..]));
+    story.wait_beats(2)?;
+    story.expect_kept(kept.height)?;
+    story.settle_in(story.epoch())
+}
+
+/// The machine that the venue's fourth replica has replaced boots in its place, with the other three of its history.
+fn boot_four_strays(story: &mut Story, order: &[ReplicaId]) -> Result<(), Failure> {
+    let (fourth, three) = (order[3], &order[QUORUM..]);
+    let strays_own = story.give_a_history_up(order)?;
+    let epoch = story.epoch();
+    story.stop(&story.nodes_of(&order[..QUORUM]));
+    let venues_own = story.swap_volumes(fourth, strays_own);
+    if story.world.random.random() {
+        story.world.note("the power fails");
+        let all = Vec::from_iter(0..story.world.nodes.len());
+        let strays = story.nodes_of(&order[..QUORUM]);
+        story.stop(&all);
+        story.start(&Vec::from_iter(all.into_iter().filter(|it| !strays.contains(it))));
+    }
+    story.world.note(format_args!("replicas {:?} of the first history boot", &order[..QUORUM]));
+    story.world.witness.strays.push(fourth);
+    story.cut_off(&order[..3], 0);
+    story.start(&story.nodes_of(&order[..QUORUM]));
+    story.wait_beats(15)?;
+    story.expect_still_in(epoch, three)?;
+
+    story.stop(&story.nodes_of(&[fourth]));
+    story.swap_volumes(fourth, venues_own);
+    story.replace_strays(&order[..3]);
+    story.start(&story.nodes_of(&[fourth]));
+    story.settle_in(epoch)
+}
+
+/// They are still caught up, so they can take an empty replica in, unless they have heard the venue trade.
+fn empty_one_beside_three_that_ran_on(story: &mut Story, order: &[ReplicaId]) -> Result<(), Failure> {
+    let have_heard = story.world.random.random();
+    let epoch = let_an_empty_one_hear_three_that_ran_on(story, order, have_heard)?;
+    if have_heard {
+        story.await_replicas(&order[3..])?;
+        story.expect_still_in(epoch, &order[3..])?;
+    }
+    story.replace_strays(&order[..QUORUM]);
+    story.settle_in(epoch)
+}
+
+/// Returns the venue's epoch.
+fn let_an_empty_one_hear_three_that_ran_on(
+    story: &mut Story,
+    order: &[ReplicaId],
+    have_heard: bool,
+) -> Result<Epoch, Failure> {
+    let (fourth, three) = (story.nodes_of(&order[3..QUORUM]), &order[QUORUM..]);
+    story.give_a_history_up(order)?;
+    let epoch = story.epoch();
+    if have_heard {
+        story.cut_off(&order[..3], 0);
+        story.wait_beats(8)?;
+    }
+    story.world.note(format_args!("replica {} is emptied, and hears {:?} first", order[3], &order[..3]));
+    story.stop(&fourth);
+    story.wipe(&fourth);
+    story.world.witness.strays.push(order[3]);
+    story.wait_beats(3)?;
+    story.cut_off(&order[..3], 0);
+    let back_us = story.world.now_us() + 10 * story.world.scenario.beat_us();
+    story.nodes_of(three).into_iter().for_each(|index| story.world.nodes[index].paused_until_us = back_us);
+    story.start(&fourth);
+    story.wait_beats(20)?;
+    story.expect_still_in(epoch, three).map(|()| epoch)
+}
+
+impl Story<'_> {
+    fn primary_of(&self, replica: ReplicaId) -> [Index; 2] {
+        [NodeId::Primary(replica), NodeId::Executor(replica)].map(|node| self.world.index(node))
+    }
+
+    /// No link joins these replicas to any other node until then.
+    fn cut_off(&mut self, replicas: &[ReplicaId], until_us: Micros) {
+        let inside = self.nodes_of(replicas);
+        for far in (0..self.world.nodes.len()).filter(|it| !inside.contains(it)) {
+            for &near in &inside {
+                self.world.reset(near, far);
+                self.world.network.path(near, far).cut_until_us = until_us;
+                self.world.network.path(far, near).cut_until_us = until_us;
+            }
+        }
+    }
+
+    /// Gives a stopped replica's nodes these, and returns those that they had.
+    fn swap_volumes(
+        &mut self,
+        replica: ReplicaId,
+        others: impl IntoIterator<Item = Volumes>,
+    ) -> Vec<Volumes> {
+        let nodes = self.nodes_of(&[replica]).into_iter().zip(others);
+        nodes.map(|(index, other)| self.world.nodes[index].swap_volumes(other)).collect()
+    }
+
+    /// The first four force several starts. Three of them are then cut off, and the last three force a start in a lower
+    /// epoch, with a new machine for the fourth. Returns the volumes of its old one.
+    fn give_a_history_up(&mut self, order: &[ReplicaId]) -> Result<Vec<Volumes>, Failure> {
+        let kept = self.world.witness.newest;
+        self.wait_beats(2)?;
+        (0..3).try_for_each(|_| self.force(&order[..QUORUM], &[]))?;
+        self.await_a_strike()?;
+        self.world.note("that history is given up");
+        self.cut_off(&order[..3], FOR_GOOD_US);
+        self.stop(&self.nodes_of(&order[3..]));
+        self.wait_beats(2)?;
+        let old = self.swap_volumes(order[3], std::iter::repeat_with(Volumes::default));
+        self.replace_the_readers();
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        self.world.witness.forget_later_epochs();
+        self.world.witness.strays = order[..3].to_vec();
+        self.start_by_force(&self.nodes_of(&order[QUORUM..]));
+        self.start(&self.nodes_of(&order[3..QUORUM]));
+        self.await_replicas(&order[3..])?;
+        self.await_a_strike()?;
+        Ok(old)
+    }
+
+    fn await_a_strike(&mut self) -> Result<(), Failure> {
+        self.wait_for("a strike", |world, _| world.witness.proposal.as_ref().is_some_and(|it| it.is_few))?;
+        self.wait_beats(2)
+    }
+
+    fn replace_strays(&mut self, strays: &[ReplicaId]) {
+        self.world.note(format_args!("replicas {strays:?} are replaced"));
+        self.stop(&self.nodes_of(strays));
+        self.wipe(&self.nodes_of(strays));
+        self.world.witness.strays.clear();
+        self.start(&self.nodes_of(strays));
+    }
+
+    /// Of these replicas, and of every gateway and follower.
+    fn expect_still_in(&self, epoch: Epoch, replicas: &[ReplicaId]) -> Result<(), Failure> {
+        let mut nodes =
+            self.world.nodes.iter().filter(|it| it.id.replica().is_none_or(|it| replicas.contains(&it)));
+        let gone = nodes.find(|it| it.lineage.epoch != epoch);
+        gone.map_or(Ok(()), |it| Err(format!("{} has left epoch {epoch} for {}", it.id, it.lineage.epoch)))
+    }
+
+    fn expect_kept(&self, kept: Height) -> Result<(), Failure> {
+        match self.world.witness.first_after(kept.epoch()).ok_or("no epoch has begun")? {
+            first if first.number() > kept.number() => Ok(()),
+            first => Err(format!("block {first} undoes block {kept}, which a survivor held")),
+        }
+    }
+}

@@ -1,0 +1,26 @@
+# Whom a forced start waits for
+
+With fewer than four intact disks in reach, empty replicas make up the number, and all that the absent ones hold is lost. But a survivor
+must be stopped to get its flag, so for a while it is absent too. The first rule was to wait for whoever a restarted primary had heard,
+and that knowledge was in memory. [Any restart lost it](bugs/ordering/restart-forgot-a-survivor.md), and the procedure is made of restarts.
+
+| option | verdict |
+|---|---|
+| An empty primary stays a visitor while a survivor is away | Mends only the one restart that the program makes itself |
+| The flag must name the lost replicas, or the survivors | It would cover one that has never run. But the released command has no names and must go on working, and an operator who knows of such a survivor can as well start it |
+| **Each primary marks whom it hears while the venue stands still** | Chosen. No message changes: a vertex's echo says "heard, longer ago than can be said" |
+
+The marks go when the primary is caught up and commits. One that has run all along begins to mark after 2 s without a commit, so that machines
+which fail a moment apart are not awaited. A restart used to be the operator's word that a survivor was gone after all. It is now a
+replacement, or deleting a file, neither of which happens by accident. A stale mark, as 0.4.0 would leave, can only make a start wait.
+
+## A survivor that nobody has heard
+
+No rule can wait for it. Take two venues in which replica 0 has the flag, 2 to 4 are empty, and the rest have been silent since the disaster.
+In one, replica 1 has burnt. In the other it is sound, and switched off. Every disk and message in reach is the same. The manual promises that the
+first starts, so the second does. The flag is the operator's word that the silent are gone.
+
+## What the simulator draws
+
+`story/disasters.rs` plays three disasters in a row for each seed, and demands trading on all seven after each: four lost disks with
+repeated restarts, survivors that get their flags slowly, and three kinds of stray machines. It has seeds of its own.
