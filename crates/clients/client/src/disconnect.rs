@@ -11,8 +11,9 @@ use futures_util::stream::FuturesUnordered;
 use tidewater_types::{Action, Class, Effect, Entry, Key, Outcome, Refusal, TimeInForce, UnixMillis};
 use tokio::sync::{Mutex, watch};
 use tokio::task::JoinSet;
-use tokio::time::{self, MissedTickBehavior};
+use tokio::time;
 
+use crate::backoff::Backoff;
 use crate::fate::{Tracker, may_pass};
 use crate::{Failure, Sender};
 
@@ -78,11 +79,10 @@ impl Sender {
     }
 
     /// Each renewal leaves on time, whatever became of the others: the venue keeps the one with the greatest key. One is
-    /// dropped once the time that it would set has passed.
+    /// dropped once the time that it would set has passed. If the last in flight comes to nothing, the next does not wait its turn.
     async fn renew(self, timeout: Duration, covers: Covers) {
-        let mut turns = time::interval(timeout / RENEWALS_PER_TIMEOUT);
-        turns.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut in_flight, mut decided) = (FuturesUnordered::new(), 0);
+        let (mut in_flight, mut decided, mut backoff) = (FuturesUnordered::new(), 0, Backoff::new());
+        let mut due = time::Instant::now();
         for number in 1_u64.. {
             tokio::select! {
                 biased;
@@ -90,14 +90,20 @@ impl Sender {
                     let word = match fate {
                         Ok(Ok((Outcome { effect: Effect::Done, .. }, _))) => Ok(at),
                         Ok(Err(Failure::Refused(refusal))) if !may_pass(&refusal) => Err(refusal),
-                        _ => continue,
+                        _ => {
+                            if renewal > decided && in_flight.is_empty() {
+                                due = due.min(time::Instant::now() + backoff.next_wait());
+                            }
+                            continue;
+                        }
                     };
                     if renewal > decided {
-                        decided = renewal;
+                        (decided, backoff) = (renewal, Backoff::new());
                         _ = covers.send_replace(word);
                     }
                 }
-                _ = turns.tick() => {
+                () = time::sleep_until(due) => {
+                    due = time::Instant::now() + timeout / RENEWALS_PER_TIMEOUT;
                     // Keys may run a little ahead of the venue's clock.
                     let key = self.client().fresh_key();
                     let at = key.created().max(self.client().now()) + timeout.as_millis() as u64;

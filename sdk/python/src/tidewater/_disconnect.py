@@ -4,6 +4,7 @@ The switch is replicated, so it fires whatever has died. It stops only orders wh
 time, and fires once. Hence an order that may rest is sent only under a key that a confirmed switch covers."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Callable
 from functools import partial
@@ -12,7 +13,7 @@ from uuid import UUID
 from ._connection import Connection
 from ._fate import Tracker, may_pass
 from ._link import Link
-from ._time import created_ms
+from ._time import Backoff, created_ms
 from .actions import Action, Amend, DeadMan, Place, Replace, traffic_class
 from .errors import Failure, Refused
 from .outcomes import Done, Outcome, Problem
@@ -44,6 +45,9 @@ class Switch:
         self._in_flight = 0
         self._decided = 0
         """The number of the newest renewal that the venue has confirmed, or refused for good."""
+        self._missed = asyncio.Event()
+        """Set a little after the last renewal in flight came to nothing, to call the next before its turn."""
+        self._backoff = Backoff()
         self.renewer = asyncio.create_task(self._renew(timeout_s))
 
     def end(self) -> None:
@@ -73,7 +77,10 @@ class Switch:
                 self._in_flight += 1
                 fate = self._send(DeadMan(at_ms), key, way).fate
                 fate.add_done_callback(partial(self._renewed, number, at_ms))
-            await asyncio.sleep(timeout_s / _RENEWALS_PER_TIMEOUT)
+            self._missed.clear()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s / _RENEWALS_PER_TIMEOUT):
+                    await self._missed.wait()
 
     def _ways(self) -> list[Connection | None]:
         """While a renewal is late, the next goes to both gateways: the first may take longer to admit a fault
@@ -87,8 +94,10 @@ class Switch:
         if number <= self._decided or self.renewer.cancelling():
             return
         if isinstance(fate := renewal.result(), Outcome) and isinstance(fate.effect, Done):
-            self._decided = number
+            self._decided, self._backoff = number, Backoff()
             self._cover(at_ms)
         elif isinstance(fate, Refused) and not may_pass(fate):
             self._decided = number
             self._cover(fate.problem)
+        elif not self._in_flight:
+            asyncio.get_running_loop().call_later(self._backoff.next_wait_s(), self._missed.set)

@@ -49,6 +49,8 @@ class Peer:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
         self.height, self.ails = HEIGHT, False
         self.senders: set[int] = set()
+        self.is_busy = False
+        """Set it to call the next query of the newest header `busy`."""
         self.is_stuck = False
         """While it is, its newest block is from before this connection."""
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
@@ -97,6 +99,10 @@ class Peer:
         return copy
 
     async def answer_header(self, query: Json, time_ms: int) -> None:
+        if self.is_busy:
+            self.is_busy, error = False, {"code": "busy", "message": "busy"}
+            await self.reply("answer", id=query["id"], answer={"type": "error", "error": error})
+            return
         header: Json = {"height": self.height, "time_ms": time_ms, "executed": 0, "duplicates": 0}
         header |= dict.fromkeys(("hash", "parent", "body", "state"), "")
         await self.reply("answer", id=query["id"], answer={"type": "header", "header": header})

@@ -84,3 +84,11 @@ async def test_a_late_renewal_is_followed_on_time_and_at_both_gateways(tmp_path:
         async with asyncio.timeout(0.7):
             following, spare = await first.request("submit"), await second.request("submit")
         assert lost["key"] < following["key"] == spare["key"]
+
+
+async def test_a_renewal_that_came_to_nothing_is_followed_before_its_turn(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        arming = asyncio.create_task(sender.cancel_on_disconnect(3_600))
+        await peer.judge({"type": "expired"})
+        await asyncio.gather(arming, peer.judge(DONE))

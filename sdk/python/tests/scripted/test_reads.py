@@ -111,3 +111,11 @@ async def test_a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_
             await second.reply("feed_ended", id=asked["id"], next=None, error=UNAVAILABLE)
             assert (await first.request("subscribe"))["from"] == HEIGHT
         reading.cancel()
+
+
+async def test_an_answer_is_kept_while_the_query_that_dates_it_is_called_busy(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        peer.is_busy = True
+        markets, _ = await asyncio.gather(sender.markets(), answer(peer, NO_MARKETS))
+        assert (markets, peer.is_busy) == ({}, False)

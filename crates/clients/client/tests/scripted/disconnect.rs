@@ -106,3 +106,17 @@ async fn a_late_renewal_is_followed_on_time_and_at_both_gateways() {
     assert!(set.key < lost.key && lost.key < next.key);
     assert_eq!(next, spare);
 }
+
+#[tokio::test]
+async fn a_renewal_that_came_to_nothing_is_followed_before_its_turn() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let script = async {
+        peer.judge(client::Verdict::Expired).await;
+        peer.judge(RAN).await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        armed = sender.cancel_on_disconnect(HOUR) => assert_eq!(armed, Ok(())),
+        () = script => {}
+    }
+}

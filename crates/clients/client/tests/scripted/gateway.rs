@@ -46,6 +46,8 @@ pub struct Peer {
     pub height: Arc<AtomicU64>,
     /// While it is set, its newest block is from before this connection.
     pub is_stuck: Arc<AtomicBool>,
+    /// Set it to call the next query of the newest header `Busy`.
+    pub is_busy: Arc<AtomicBool>,
     /// How long it takes between the bytes that it writes, in milliseconds.
     pub byte_ms: Arc<AtomicU64>,
 }
@@ -205,6 +207,8 @@ impl Peer {
         let senders = Arc::<Mutex<Vec<SenderId>>>::default();
         let known = senders.clone();
         let is_stuck = Arc::new(AtomicBool::new(false));
+        let is_busy = Arc::new(AtomicBool::new(false));
+        let busy = is_busy.clone();
         let (stuck, cut_at) = (is_stuck.clone(), now() - 1);
         let reader = tasks.spawn(async move {
             let mut logged_in = false;
@@ -236,6 +240,15 @@ impl Peer {
                         automatic(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
                             .ok()?
                     }
+                    Request::Query { id, query: Query::Header { height: None }, .. }
+                        if busy.swap(false, Relaxed) =>
+                    {
+                        automatic(Reply::Answer {
+                            id,
+                            answer: Answer::Error(tidewater_types::query::QueryError::Busy),
+                        })
+                        .ok()?
+                    }
                     Request::Query { id, query: Query::Header { height: None }, .. } => {
                         let time = if stuck.load(Relaxed) { cut_at } else { now() };
                         let header =
@@ -262,6 +275,7 @@ impl Peer {
             senders,
             height,
             is_stuck,
+            is_busy,
             byte_ms,
         }
     }

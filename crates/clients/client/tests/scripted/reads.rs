@@ -103,3 +103,11 @@ async fn a_gateway_is_left_for_an_unavailable_feed_only_if_another_serves_it() {
         }
     }
 }
+
+#[tokio::test]
+async fn an_answer_is_kept_while_the_query_that_dates_it_is_called_busy() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    peer.is_busy.store(true, Relaxed);
+    assert_eq!(tokio::join!(sender.markets(), answer(&mut peer, NO_MARKETS)).0, Ok(Vec::new()));
+    assert!(!peer.is_busy.load(Relaxed));
+}
