@@ -215,6 +215,20 @@ tests:
         exp_samples:
           - { labels: '{alertname="OracleSilent", oracle="7"}', value: 1 }
           - { labels: '{alertname="OracleDisagrees", oracle="8"}', value: 1 }
+  # Wrong prices between two scrapes, and old ones that a replica counts as it catches up.
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_serving{node="executor-0"}', values: 1x20 }
+      - { series: 'tidewater_serving{node="executor-1"}', values: 0x4 1x15 }
+      - { series: 'tidewater_oracle_slips_total{node="executor-0",oracle="1"}', values: 3x10 4x5 }
+      - { series: 'tidewater_oracle_slips_total{node="executor-1",oracle="1"}', values: 0x4 3x5 4x5 }
+      - { series: 'tidewater_mark_jumps_total{node="executor-0",market="A"}', values: 1x10 3x5 }
+      - { series: 'tidewater_mark_jumps_total{node="executor-1",market="A"}', values: 0x4 1x5 3x5 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'ALERTS{alertname=~"OracleSlipped|MarkOutranMargin"}' }
+      - eval_time: 11m
+        expr: 'count(ALERTS{alertname=~"OracleSlipped|MarkOutranMargin", alertstate="firing"})'
+        exp_samples: [value: 2]
   # A drift, a replica that catches up, and then a fall of 11%.
   - interval: 1m
     input_series:

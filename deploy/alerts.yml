@@ -84,6 +84,12 @@ groups:
         annotations:
           summary: "Oracle {{ $labels.oracle }} is far from the others in {{ $value }} markets."
 
+      - alert: OracleSlipped
+        expr: max by (oracle) (increase(tidewater_oracle_slips_total[5m]) and on (node) min_over_time(tidewater_serving[5m]) == 1) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "Oracle {{ $labels.oracle }} has sent a far price, and taken it back. Check its source."
+
       - alert: InsuranceFundFalling
         expr: max(tidewater_insurance_fund) < 0.8 * max(max_over_time(tidewater_insurance_fund[1h]))
         labels: { severity: page }
@@ -141,6 +147,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The mark of {{ $labels.market }} has moved by over 5% within 2 minutes. Check the oracle."
+
+      - alert: MarkOutranMargin
+        expr: max by (market) (increase(tidewater_mark_jumps_total[2m]) and on (node) min_over_time(tidewater_serving[2m]) == 1) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "The mark of {{ $labels.market }} has jumped far enough to bankrupt a sound account. Check the oracle."
 
       - alert: LongOverload
         expr: sum by (class) (rate(tidewater_admission_throttled_total[5m])) > 0

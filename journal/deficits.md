@@ -124,8 +124,21 @@ Recognising the ring was not enough. One member closed against all the others, e
 So its members now close in order of account for the rest of the block. One may then take more than its deficit from another that has just done so, though they end with
 dust. The search's watcher objects to that in a ring of three, so rings of up to 256 keep the stricter rule. The reference model has eight accounts, and knows nothing of larger ones.
 
-The time still grows with the square of the ring: 10,000 accounts with few outsiders were not run to their end. An index of spent holders by market would mend that, but every
-change of equity would have to keep it right. It was not built.
+### A crowd
+
+That time grew with the square of the ring. It also hung on luck: when bankrupt accounts took their turns before the others, a ring of 256 went from 5 blocks or fewer to 43.
+An index of spent holders had been set aside, since every change of equity would have to keep it right. But it need only be right once in a block.
+
+Under rules 5, a block in which over 32 accounts have been cut finds the spent ones once. Those that have won as many lots as they have lost are a ring, even beside outsiders.
+It closes against itself at the settled values, its winners in proportion. That is done whole, since half way some members have shed their losses and the others would hand theirs to
+outsiders. Other returning deficits are dealt among the winners that were not spent when the block began.
+
+| blocks until all is settled | 400 alone | 2,000 alone | a ring through 1,022 markets | 10,000, and outsiders with 7% of the lots |
+|---|---|---|---|---|
+| Before | 18 | 109 | 21 | 16 |
+| Now | 2 | 3 | 2 | 7 |
+
+A crowd of over 65,536 positions would take one block too long, and is left to the rules above.
 
 ## What is left
 
@@ -158,9 +171,8 @@ and an outsider missed 260,000.
 
 The wait ends by itself: prices that act leave the account solvent, and those that are withdrawn no longer count. Nor does one that is 2 s old: without that, a silent oracle held an open market
 unsettled for 30 s in 2 of 21,000 seeds of the search. Its price is that the losing leg's market stays
-unsettled for that second, and that waiting accounts use turns of liquidation. It was first set aside because an account that is bankrupt at the pending prices by 1
-hands over as much as before. That is true, but it is the limit above: such a pair would keep the same leg by holding it in a second account from the start. The first three
-options are the ways to prevent it, and each costs more. `money::pending` has the bound.
+unsettled for that second, and that waiting accounts use turns of liquidation. One that is bankrupt at the pending prices too
+[hands nothing to the book](bugs/money/bankrupt-hedger-hands-over-its-leg.md).
 
 ## Rounding, and the worst cases
 
@@ -169,8 +181,7 @@ options are the ways to prevent it, and each costs more. `money::pending` has th
 - **Profit in doubt pays for no closing.** An account that has some closes only the lots that make up its deficit, nearer
   the settled value and rounded up to a lot. The others close at the mark once their markets are settled.
 - **A deficit that comes back** goes last to accounts that it has emptied. If it can reach no others, the whole position
-  closes at the settled value. A ring of 2,000 accounts ends in about 110 blocks. Beyond that its time grows with the
-  square of their number.
+  closes at the settled value.
 - **The venue charges nothing.** If funding has left the settled value between two ticks, a fill there has the one nearer
   the mark. The rest shows as a fee for the winner and a rebate for the loser.
 - **An owner's other accounts** take their full share of a deficit, lot for lot.
@@ -201,8 +212,8 @@ The figures are at a leverage of 50, with no cover.
 | A winner is hedged in another market | It bears its share of the deficit, though its hedge took that profit. So it can lose all that it has | A deficit of 600 takes a deposit of 420 |
 | The same, and its share is a pledge | It may be liquidated meanwhile. The pledge comes back, but not the penalty or the loss on the book | It loses 40 of 420, and none with margin for that leg alone |
 
-An account that is bankrupt both at the marks and at the pending prices is deleveraged at the marks. So winners miss the
-pending move on the lots that are closed, and whoever has the best order in the book gets that move on a hedger's winning leg.
+An account that is bankrupt, and does not wait for pending prices, is deleveraged at the marks. So winners miss the
+pending move on the lots that are closed.
 
 A winner never gives up more than its profit between the settled value and the mark. That is not measured from its entry:
 if it only won back a loss, or entered at a price that was still pending, the money is part of its deposit.

@@ -24,7 +24,6 @@ The rule that carries [deficits](deficits.md) now holds for each pool: at the se
 | A closing order allows one unit a lot for the rounding of fees | An early fill gives back most of any smaller allowance |
 | A closing order that cannot rest has its limit moved in | ccxt closes with 5% of slippage, which is all of the margin at a leverage of 20. It would always be rejected |
 | A pledge by an isolated winner goes back to the cross pool | An isolated pool could be a debtor, and the next position's margin would pay for the last one |
-| Its deficit skips the owner's other accounts | They would lose more than a stranger does. The owner so gains what two owners could, and `money::isolated` has that bound |
 
 The first draft recorded no move of margin, since no balance changes. Then neither a client nor the checker could tell which pool had paid a penalty. So each change has a record.
 

@@ -37,4 +37,5 @@ feeder had started by then.
 
 - Every oracle must price every market. A market that under half of them cover is stale.
 - A stolen private gateway can speak for all of them, since prices are not signed one by one.
-- The alerts read gauges, so they miss an oracle that is wrong for under 10 s.
+- A lone oracle that is wrong for over a second sends just what a true jump would. With one of three silent and one wrong, either of the two
+  may be the wrong one. No rule can tell, so the cure is more oracles.

@@ -29,14 +29,19 @@ def a_forced_fill_moves_money_between_its_sides(history: History) -> None:
     fill.maker.fee, fill.taker.fee = 1, -1
 
 
+def _one_tick(history: History, fill: Value) -> int:
+    """What a tick is worth on all of the fill's lots."""
+    listings = (it for _, it in history.records("Ran") if it.effect.kind == "Listed")
+    spec = next(it.entry.action.value.value for it in listings if it.effect.market == fill.market)
+    return int(fill.size * spec.tick_micros * spec.lot_micros // 10**6)
+
+
 def _deleverage_after_funding(history: History, height: int, fill: Value, rate_height: int) -> None:
     """Makes the fill pay what a rate of a millionth at its own price would leave between ticks."""
     records = history.blocks[height].records
     place = next(at for at, it in enumerate(records) if it.kind == "Fill" and it.value is fill)
     records[place + 1].value.cause.its_kind = variant("Deleveraging")
-    listings = (it for _, it in history.records("Ran") if it.effect.kind == "Listed")
-    spec = next(it.entry.action.value.value for it in listings if it.effect.market == fill.market)
-    value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
+    value = fill.price * _one_tick(history, fill)
     fill.maker.order = fill.taker.order = None
     fill.maker.fee, fill.taker.fee = value // 10**6, -(value // 10**6)
     rate_ppb = 1_000 if fill.taker_side.kind == "Sell" else -1_000
@@ -59,10 +64,10 @@ def deleveraging_pays_funding_on_a_price_that_never_was(history: History) -> Non
 
 
 @breaks(money.fees)
-def deleveraging_gives_back_more_than_a_tick(history: History) -> None:
+def deleveraging_gives_back_a_whole_tick(history: History) -> None:
     height, fill = first_fill(history)
     _deleverage_after_funding(history, height, fill, height)
-    fill.maker.fee, fill.taker.fee = -fill.size * 10**12, fill.size * 10**12
+    fill.maker.fee, fill.taker.fee = -_one_tick(history, fill), _one_tick(history, fill)
 
 
 @breaks(readers.mirror)

@@ -10,7 +10,6 @@
 of a block, and missed the takes.
 
 **Cost.** While a market is unsettled, a closing order that would meet a winner is rejected with `OpenInterest`, and a stop
-tries again 100 ms later. A loser below maintenance margin is excepted, or else it would pay a penalty for its liquidation's
-making the same trade. So its stop can still let a winner out.
+tries again 100 ms later. A loser below maintenance margin [was at first excepted](distressed-loser-lets-a-winner-out.md).
 
 **Test.** `fixes::money::winners_stay` in the engine's tests.

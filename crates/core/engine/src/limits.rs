@@ -58,6 +58,8 @@ pub const FUND_PARTS: i128 = 4;
 
 /// The most resting orders that one incoming order may meet. Its rest is then dropped.
 pub const MAX_MATCHES: usize = sized(4096, 4);
+/// An order reads so many beyond what its margin reaches, to see whether it could trade there.
+pub const MAX_LOOKS_BEYOND: u32 = 64;
 /// A message's list price covers this many steps, and each further step costs 1.
 pub const FREE_STEPS: usize = sized(32, 0);
 /// For each resting order that an order meets, and as many again if it goes on to trade.
@@ -94,6 +96,9 @@ pub const DEALT_PIECES: u64 = sized(256, 2) as u64;
 pub const MAX_CUT_ACCOUNTS: usize = sized(256, 3);
 /// An account that returns after it has been forgotten so often gets a place beyond those.
 pub const MOST_FORGETTINGS: u32 = sized(16, 1) as u32;
+/// More of them than this are a crowd, unless they have over [`MAX_CROWD_POSITIONS`], which one block may have to close.
+pub const CROWD: usize = sized(32, 2);
+pub const MAX_CROWD_POSITIONS: usize = sized(65_536, 12);
 /// Reading so many of their positions is one step.
 pub const READS_PER_STEP: usize = 16;
 /// Whatever the budget, each market with a passed liquidation price gets a turn within this many blocks.
@@ -118,12 +123,16 @@ pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
 pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
 pub const CLEARING_MS: u64 = 1_750;
 pub const EXPIRED_PER_BLOCK: usize = 4096;
+/// A block searches so many orders for expired ones that are in a message's way, and after that only up to [`SMALL_SWEEP`] at a time.
+pub const SEARCHED_PER_BLOCK: u32 = 1 << 18;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);
 
 /// A market with no oracle price for longer than this takes cancels only.
 pub const ORACLE_STALE_MS: u64 = 30_000;
+/// A short in a stale market must be able to bear so many times its mark before its account may open positions elsewhere.
+pub const STALE_RISE: i128 = 10;
 /// An oracle is reported as silent in a market that it has not priced for this long.
 pub const ORACLE_SILENT_MS: u64 = 5_000;
 /// An oracle's clock is judged by its keys of two such periods.
@@ -141,6 +150,8 @@ pub const IMPACT_LEVELS: usize = sized(256, 3);
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
 /// The longest that a liquidation waits for the price which ends that.
 pub const NEXT_PRICE_WAIT_MS: u64 = 2 * FAR_PRICE_WAIT_MS;
+/// The longest that a bankrupt pool waits if it may be sound. A slip makes the guard's second begin again.
+pub const SLIP_WAIT_MS: u64 = 2 * NEXT_PRICE_WAIT_MS;
 /// Prices that are replaced within one such period are remembered as one, until the last of them is forgotten.
 pub const PRICE_SLOT_MS: u64 = 100;
 pub const MIN_REOPENING_MS: u64 = 2_000;

@@ -31,10 +31,16 @@ pub fn report(engine: &Engine, status: &mut Status) {
         let number = oracle.sender.to_string();
         status.add("oracle_silent_markets", &[("oracle", &number)], oracle.silent_markets.into());
         status.add("oracle_far_markets", &[("oracle", &number)], oracle.far_markets.into());
+        status.add("oracle_slips_total", &[("oracle", &number)], engine.oracle_slips(oracle.sender) as f64);
     }
     if let Some(Answer::Markets(markets)) = engine.query(SenderId::OPERATOR, &Query::Markets) {
         for market in markets {
             status.add("mark_ticks", &[("market", &market.spec.symbol)], market.mark.0.into());
+            status.add(
+                "mark_jumps_total",
+                &[("market", &market.spec.symbol)],
+                engine.mark_jumps(market.id) as f64,
+            );
         }
     }
 }

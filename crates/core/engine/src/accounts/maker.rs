@@ -131,8 +131,8 @@ impl Maker {
         let covers =
             |margin: i128| after.equity + fee.max(0) >= margin + kept && after.slack() >= 0 && can_pay();
         let may_close = || {
-            let firm = accounts.without_debts(held.pool(), firm(before));
             let gain = pending_gain + market.pending_gain(self.lots) - market.pending_gain(self.first_lots);
+            let (firm, gain) = accounts.without_debts(markets, held.pool(), firm(before), gain);
             firm.may_close(market, &with(self.lots), lots as i64, [loss; 2], gain)
         };
         covers(first.initial)

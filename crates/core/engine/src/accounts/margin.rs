@@ -4,10 +4,13 @@
 //! share of equity, both at the marks and at any pending prices. Either way no run of trades adds up to more leverage than
 //! one could.
 
+use std::cell::OnceCell;
+
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Order, Price, Side, Size, TimeInForce};
 
 use super::Accounts;
-use super::account::{Position, closable};
+use super::account::{Position, Standing, closable};
 use crate::incoming::may_rest;
 use crate::limits::MAX_MATCHES;
 use crate::markets::{Market, Markets};
@@ -64,10 +67,33 @@ fn unless_lacking(margin: i128) -> Result<(), i128> {
     if margin > 0 { Err(margin) } else { Ok(()) }
 }
 
+/// What a closing order's pool has, whatever the order's price.
+struct Means {
+    equity: i128,
+    /// Without profit in doubt elsewhere, and without its debts.
+    firm: Standing,
+    pending_gain: i128,
+    position_margin: i128,
+}
+
 impl Accounts {
     #[inline]
     pub fn check_margin(
         &mut self,
+        markets: &Markets,
+        order: &Order,
+        position: Slot,
+        price: Price,
+        size: Size,
+    ) -> Result<(), Shortfall> {
+        self.check_margin_by(&OnceCell::new(), markets, order, position, price, size)
+    }
+
+    /// Checks of one order at many prices share `means`, so that they read the pool's positions once.
+    #[inline]
+    fn check_margin_by(
+        &mut self,
+        means: &OnceCell<Means>,
         markets: &Markets,
         order: &Order,
         position: Slot,
@@ -80,14 +106,17 @@ impl Accounts {
             || (before.open_lots[side as usize] + lots) as u64 <= closable(before.lots, side);
 
         let loss = match before.is_isolated {
-            true if only_closes => return Ok(self.check_closing(markets, order, &before, price, lots)?),
+            true if only_closes => {
+                return Ok(self.check_closing(means, markets, order, &before, price, lots)?);
+            }
             true => self.check_isolated(markets, order, &before, price, lots)?,
             false => loss_at(market, order, price, lots),
         };
         let added = added_margin(market, &before, side, lots);
         let needed = added + loss + self.debtors().owed_by(order.account.into(), self, markets);
         unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {
-            let may_close = only_closes && self.check_closing(markets, order, &before, price, lots).is_ok();
+            let may_close =
+                only_closes && self.check_closing(means, markets, order, &before, price, lots).is_ok();
             if may_close { Ok(()) } else { Err(lacking) }
         })?;
         let held = self.held_for_stale(markets, order.account);
@@ -110,7 +139,7 @@ impl Accounts {
     ) -> Result<i128, i128> {
         let (market, closed) = (&markets[order.market], lots.min(closable(position.lots, order.side) as i64));
         if closed > 0 {
-            self.check_closing(markets, order, position, price, closed)?;
+            self.check_closing(&OnceCell::new(), markets, order, position, price, closed)?;
         } else {
             let reached = position.lots + order.side.sign() * lots;
             unless_lacking(self.isolated(markets, *position).lacks_to_grow(markets, reached))?;
@@ -125,6 +154,7 @@ impl Accounts {
     #[cold]
     fn check_closing(
         &self,
+        means: &OnceCell<Means>,
         markets: &Markets,
         order: &Order,
         position: &Position,
@@ -132,64 +162,56 @@ impl Accounts {
         lots: i64,
     ) -> Result<(), i128> {
         let (market, pool) = (&markets[order.market], position.pool());
-        let mut standing = self.appraise(markets, pool);
-        standing.equity -= self.debtors().owed_by(pool, self, markets);
+        let &Means { equity, firm, pending_gain, position_margin } = means.get_or_init(|| {
+            let mut standing = self.appraise(markets, pool);
+            standing.equity -= self.debtors().owed_by(pool, self, markets);
+            let firm = self.without_doubt(markets, pool, standing, |it| it != order.market);
+            let (firm, pending_gain) =
+                self.without_debts(markets, pool, firm, self.pending_gain(markets, pool));
+            Means {
+                equity: standing.equity,
+                firm,
+                pending_gain,
+                position_margin: self.position_margin(markets, pool),
+            }
+        });
         let most_lost = loss_at(market, order, price, lots) + rounding(market, order, position, lots);
         let won =
             market.lot_value(Price((-ticks_lost(market, order, price)).max(0) as u32)) * i128::from(lots);
-        let firm =
-            self.without_debts(pool, self.without_doubt(markets, pool, standing, |it| it != order.market));
-        if firm.may_close(
-            market,
-            position,
-            lots,
-            [most_lost, most_lost - won],
-            self.pending_gain(markets, pool),
-        ) {
+        if firm.may_close(market, position, lots, [most_lost, most_lost - won], pending_gain) {
             return Ok(());
         }
-        let margin_left =
-            self.position_margin(markets, pool) - i128::from(lots) * position.lot_initial(market);
-        unless_lacking(margin_left + most_lost - standing.equity)
+        unless_lacking(position_margin - i128::from(lots) * position.lot_initial(market) + most_lost - equity)
     }
 
-    /// A market order's limit is usually further off than an isolated position's margin reaches. So if it would close one, and
-    /// cannot rest, its limit moves in to the worst price that the margin pays for. So does that of an order which closes a cross
-    /// position, if a [stale](super::stale) market is in its way.
+    /// A market order's limit is usually further off than margin reaches. So if an order would close a position, and cannot rest,
+    /// its limit moves in to the worst price that the margin pays for, and that a [stale](super::stale) market allows.
     #[inline]
-    pub fn affordable_limit(&self, markets: &Markets, order: &Order, slot: Slot, limit: Price) -> Price {
-        let (market, position) = (&markets[order.market], &self.positions[slot]);
+    pub fn affordable_limit(&mut self, markets: &Markets, order: &Order, slot: Slot, limit: Price) -> Price {
         if may_rest(order) {
             return limit;
         }
-        let lots = closable(position.lots, order.side).min(order.size.0.into()) as i64;
+        let (market, position) = (&markets[order.market], &self.positions[slot]);
+        let size = Size(closable(position.lots, order.side).min(order.size.0.into()) as u32);
         let (mut safe, mut most) = (0, ticks_lost(market, order, limit));
-        if lots == 0 || most <= 0 {
+        if size.0 == 0 || most <= 0 || !position.is_isolated && !markets.has(MoneyFix::CrossLimitMovesIn) {
             return limit;
         }
-        if !position.is_isolated {
-            let (held, pool) = (self.held_for_stale(markets, order.account), position.pool());
-            let free = || self.appraise(markets, pool).free() - self.debtors().owed_by(pool, self, markets);
-            let is_safe = held == 0
-                || market.is_thrifty(order.side, limit)
-                || held
-                    + loss_at(market, order, limit, lots)
-                    + added_margin(market, position, order.side, lots)
-                    <= free();
-            return if is_safe { limit } else { market.thrifty_limit(order.side) };
-        }
+        let closing = Order { reduce_only: true, ..*order };
+        let (mut ticks, means) = (most, OnceCell::new());
         while safe < most {
-            let ticks = (safe + most + 1) / 2;
-            match self.check_closing(
+            match self.check_margin_by(
+                &means,
                 markets,
-                order,
-                position,
+                &closing,
+                slot,
                 market.worse_by(order.side, ticks.into()),
-                lots,
+                size,
             ) {
                 Ok(()) => safe = ticks,
                 Err(_) => most = ticks - 1,
             }
+            ticks = (safe + most + 1) / 2;
         }
         market.worse_by(order.side, safe.into())
     }

@@ -29,6 +29,7 @@ use std::ops::Index;
 
 use smallvec::SmallVec;
 use tidewater_types::balance::FillKind;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use self::account::Guard;
@@ -268,9 +269,18 @@ impl Accounts {
         if pool.is_cross() { self.holdings[pool.account.0].owed } else { 0 }
     }
 
-    /// `standing` without what the pool has to give back, which no closing may lose. That makes no equity negative.
-    pub fn without_debts(&self, pool: Pool, standing: Standing) -> Standing {
-        Standing { equity: standing.equity - standing.equity.clamp(0, self.owed(pool)), ..standing }
+    /// `standing`, and the pool's `gain` by pending prices, without what it has to give back, which no closing may lose. That makes
+    /// no equity negative, so the rest comes out of the gain.
+    pub fn without_debts(
+        &self,
+        markets: &Markets,
+        pool: Pool,
+        standing: Standing,
+        gain: i128,
+    ) -> (Standing, i128) {
+        let held = standing.equity.clamp(0, self.owed(pool));
+        let rest = if markets.has(MoneyFix::DebtBindsPendingGain) { self.owed(pool) - held } else { 0 };
+        (Standing { equity: standing.equity - held, ..standing }, gain - rest)
     }
 
     /// What the pool would gain if all pending prices were the marks. A gain in a frozen market counts for nothing.

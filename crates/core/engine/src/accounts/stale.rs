@@ -1,14 +1,15 @@
 //! What a pool may spend while it has a position in a stale market.
 //!
 //! Its owner may know of a loss there that the venue does not. So no money leaves it, and its trades in other markets must
-//! leave the stale position's whole value beside their margin. Or else it could lose its money to a friend, or isolate it. A pool
+//! leave what the stale position could lose, beside their margin. Or else it could lose its money to a friend, or isolate it. A pool
 //! that has less can still close its other positions, near their marks.
 
 use tidewater_types::fixes::MoneyFix;
-use tidewater_types::{AccountId, Price, Rejection, Side};
+use tidewater_types::{AccountId, Order, Price, Rejection, Side};
 
 use super::Accounts;
 use super::pool::Pool;
+use crate::limits::STALE_RISE;
 use crate::markets::{Market, Markets, div_up, reaches};
 
 impl Market {
@@ -23,12 +24,13 @@ impl Market {
 }
 
 impl Accounts {
-    /// What the pool's positions in stale markets are worth at their last marks.
+    /// What the pool's positions in stale markets could lose: a long its whole value, and a short a rise by [`STALE_RISE`].
     #[inline]
-    fn stale_value(&self, markets: &Markets, pool: Pool) -> i128 {
+    fn stale_risk(&self, markets: &Markets, pool: Pool) -> i128 {
         let held = markets.stale().filter(|it| self.open_interest(it.id) > 0).filter_map(|market| {
             let position = self.positions.by_id((pool.account, market.id)).filter(|it| it.pool() == pool)?;
-            Some(i128::from(position.lots.abs()) * market.worth())
+            let times = if position.lots > 0 { 1 } else { STALE_RISE - 1 };
+            Some(i128::from(position.lots.abs()) * market.worth() * times)
         });
         held.sum()
     }
@@ -36,14 +38,20 @@ impl Accounts {
     /// What the account's trades must leave in its cross pool, beyond initial margin.
     #[inline]
     pub fn held_for_stale(&self, markets: &Markets, account: AccountId) -> i128 {
-        if markets.has(MoneyFix::StaleBindsTrades) { self.stale_value(markets, account.into()) } else { 0 }
+        if markets.has(MoneyFix::StaleBindsTrades) { self.stale_risk(markets, account.into()) } else { 0 }
+    }
+
+    /// Whether `price` is just where a stale market stops the order, if that closes a position.
+    pub fn is_stale_limit(&self, markets: &Markets, order: &Order, price: Price) -> bool {
+        price == markets[order.market].thrifty_limit(order.side)
+            && self.stale_risk(markets, self.pool_of(order.account, order.market)) > 0
     }
 
     /// The most that may leave a pool which has so much `free` margin once its funding is paid.
     ///
     /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
     pub fn spare(&self, markets: &Markets, pool: Pool, free: i128) -> Result<i128, Rejection> {
-        if self.stale_value(markets, pool) > 0 {
+        if self.stale_risk(markets, pool) > 0 {
             return Err(Rejection::StaleOracle);
         }
         let own = self.spendable(pool) - self.debtors().owed_by(pool, self, markets);

@@ -1,10 +1,13 @@
 //! Orders and stops that are good till a time. Nothing trades between seals, so they need end only there.
 //!
-//! Those that a seal has no time to remove are *overdue*. An order that meets them passes them, as it does the dead.
+//! Those that a seal has no time to remove are *overdue*. An order that meets them passes them, as it does the dead. They are
+//! removed out of turn if their margin, or their part of a limit, is in the way of their account or their sender.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use tidewater_types::UnixMillis;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::fixes::OrderFix;
@@ -12,7 +15,8 @@ use tidewater_types::fixes::OrderFix;
 use super::order::{Resting, order_id};
 use super::sweeps::{Book, Place, place};
 use super::{Books, Trading};
-use crate::limits::EXPIRED_PER_BLOCK;
+use crate::limits::{EXPIRED_PER_BLOCK, SEARCHED_PER_BLOCK, SMALL_SWEEP};
+use crate::scope::Scope;
 use crate::store::{Keyed, Ordered, Row, Slot, Table};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -41,9 +45,18 @@ pub struct Expiries {
     sorted: BTreeSet<Expiry>,
     /// The time of the last seal, if that left any overdue. Otherwise 0.
     overdue_before: UnixMillis,
+
+    // Empty at the end of a block.
+    /// These have no overdue order left, and finding that out has read so many orders.
+    searched: HashSet<Scope>,
+    orders_read: u32,
 }
 
 impl Expiries {
+    pub fn forget_searches(&mut self) {
+        (self.searched, self.orders_read) = Default::default();
+    }
+
     #[inline(always)]
     pub fn any_overdue(&self) -> bool {
         self.overdue_before > 0
@@ -105,11 +118,42 @@ impl Books {
 impl Trading<'_> {
     pub(super) fn remove_expired(&mut self) {
         for _ in 0..EXPIRED_PER_BLOCK {
-            let Some(OrderRef { sender, key }) = self.books.expiries.first_due(self.now) else { break };
-            self.fire_overdue_of(order_id(sender, key));
-            self.remove(order_id(sender, key), Removal::EXPIRED);
+            let Some(name) = self.books.expiries.first_due(self.now) else { break };
+            self.expire(name);
         }
         self.note_overdue_expiries();
+    }
+
+    /// Removes the overdue orders in `scope`, which is nobody's cost. False if there were none.
+    pub(super) fn remove_expired_in(&mut self, scope: Scope) -> bool {
+        if !self.books.expiries.any_overdue() || !self.books.expiries.searched.insert(scope) {
+            return false;
+        }
+        let Books { expiries, stakes, orders, .. } = &mut *self.books;
+        let stakes = stakes.in_scope(scope).into_iter().map(|(_, slot)| &stakes.slab[slot]);
+        let count: u32 = stakes.clone().map(|stake| stake.len()).sum();
+        if count > SMALL_SWEEP && expiries.orders_read >= SEARCHED_PER_BLOCK {
+            return false;
+        }
+        expiries.orders_read += count;
+        let names =
+            Vec::from_iter(stakes.flat_map(|stake| stake.orders.iter()).map(|slot| orders[slot].name()));
+        self.remove_expired_of(names)
+    }
+
+    /// Likewise, among these orders and stops.
+    pub(super) fn remove_expired_of(&mut self, mut names: Vec<OrderRef>) -> bool {
+        names.retain(|&name| self.books.expiries.has_passed(name, self.books.expiries.overdue_before));
+        names.sort_unstable();
+        let steps = mem::take(&mut self.block.meter.steps);
+        names.iter().for_each(|&name| self.expire(name));
+        self.block.meter.steps = steps;
+        !names.is_empty()
+    }
+
+    fn expire(&mut self, OrderRef { sender, key }: OrderRef) {
+        self.fire_overdue_of(order_id(sender, key));
+        self.remove(order_id(sender, key), Removal::EXPIRED);
     }
 
     fn note_overdue_expiries(&mut self) {

@@ -87,6 +87,11 @@ impl Labels {
 impl Trading<'_> {
     /// Orders that have ended must not hold the label.
     pub fn clear_ended_labelled(&mut self, sender: SenderId, label: Label) {
+        if self.books.expiries.any_overdue() {
+            self.remove_expired_of(
+                self.books.labels.keys(sender, label).map(|key| OrderRef { sender, key }).collect(),
+            );
+        }
         if self.any_ended() && self.books.sweeps.clear_labels.insert((sender, label)) {
             for key in Vec::from_iter(self.books.labels.keys(sender, label)) {
                 if self.books.stops.get(OrderRef { sender, key }).is_some() {

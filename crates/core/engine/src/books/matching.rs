@@ -27,6 +27,8 @@ pub struct Taker {
     pub limit: Price,
     pub lots: u64,
     pub self_trade: SelfTrade,
+    /// The orders of those who hold this side are removed, and not filled.
+    pub staying: Option<Side>,
 }
 
 /// How far a plan gets.
@@ -95,13 +97,16 @@ impl Trading<'_> {
                 if let Some(cause) = overdue {
                     reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
-                } else if order.account == taker.account
-                    || barred.is_some_and(|it| self.accounts.owner(order.account) == Ok(it))
-                {
+                } else if self.is_self_trade(taker, barred, order) {
                     if taker.self_trade != SelfTrade::CancelIncoming {
                         steps.push(Step::Remove(slot, Removal::SelfTrade));
                     }
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
+                } else if taker
+                    .staying
+                    .is_some_and(|it| self.accounts.positions()[order.position()].side() == Some(it))
+                {
+                    steps.push(Step::Remove(slot, Removal::Margin));
                 } else {
                     let maker = makers
                         .entry(order.account)

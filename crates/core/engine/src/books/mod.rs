@@ -7,6 +7,7 @@ mod authority;
 mod behind;
 mod exits;
 mod expiry;
+mod far_limits;
 mod idle;
 mod labels;
 mod levels;

@@ -36,12 +36,9 @@ impl Trading<'_> {
                 .is_some_and(|side| side != taker.side || self.block.has(MoneyFix::WinnersStay))
     }
 
-    /// A loser below maintenance margin may close against a winner, as its liquidation would.
     #[cold]
     fn changes_winners(&self, side: Side, taker: &Taker, lots: u64) -> bool {
-        let own = &self.accounts.positions()[taker.position];
-        let may_leave = !self.block.has(MoneyFix::WinnersStay)
-            || own.side() != Some(side) && self.accounts.appraise(self.markets, own.pool()).slack() < 0;
+        let may_leave = !self.block.has(MoneyFix::WinnersStay);
         let won = |lots: i64| (side.sign() * lots).max(0);
         let mut changes = self.planned(taker, lots).map(|(before, after)| won(after) - won(before));
         changes.any(|added| added > 0 || added < 0 && !may_leave)

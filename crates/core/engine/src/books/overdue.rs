@@ -54,6 +54,7 @@ impl Trading<'_> {
     pub fn note_overdue(&mut self) {
         self.access.note_overdue(self.now);
         self.books.searched_for_overdue = HashSet::default();
+        self.books.expiries.forget_searches();
         self.books.sweeps.forget_clear();
     }
 
@@ -105,6 +106,11 @@ impl Trading<'_> {
             .collect();
         overdue.iter().for_each(|&(account, sender, _)| self.fire_overdue(Some(account), sender));
         !overdue.is_empty()
+    }
+
+    /// Frees what is held by the orders in `scope` that a timer or their own expiry has ended. False if there were none.
+    pub fn release_overdue_in(&mut self, scope: Scope) -> bool {
+        self.fire_overdue_in(scope) | self.remove_expired_in(scope)
     }
 
     /// Takes orders that have ended off the books.

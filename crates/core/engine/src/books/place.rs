@@ -1,7 +1,6 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::fixes::OrderFix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
@@ -13,7 +12,7 @@ use super::ticks::Priority;
 use crate::accounts::{Shortfall, closable};
 use crate::incoming::{Incoming, may_rest};
 use crate::limits::{
-    MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
+    FREE_STEPS, MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
 };
 use crate::markets::reaches;
 use crate::scope::Scope;
@@ -48,10 +47,22 @@ impl Trading<'_> {
             self.pass_front((market, side.opposite()), price);
         }
 
-        let if_short = if price == asked {
-            Ok(())
-        } else {
-            self.check_beyond(sender, order, stake, [price, asked], size)
+        let taker = Taker {
+            account,
+            position,
+            order: Some(name),
+            market,
+            side,
+            limit: price,
+            lots: size.0.into(),
+            self_trade,
+            staying: None,
+        };
+        // An order whose limit was moved in must not be told that the book was thin, if more rests within its own.
+        let if_short = |trading: &mut Self| match price != asked && trading.is_held_back(order, &taker, asked)
+        {
+            true => trading.check_limits(sender, order, stake, asked, size).map(drop),
+            false => Ok(()),
         };
 
         let mut filled = 0;
@@ -63,25 +74,15 @@ impl Trading<'_> {
             if self.controls.is_reopening(self.now) {
                 return Err(Rejection::Reopening);
             }
-            let taker = Taker {
-                account,
-                position,
-                order: Some(name),
-                market,
-                side,
-                limit: price,
-                lots: size.0.into(),
-                self_trade,
-            };
             let reach = self.plan_take(order, &taker, if_short)?;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;
             rests &= !reach.stopped;
         } else if time_in_force == TimeInForce::FillOrKill {
-            return if_short.and(Err(Rejection::CannotFill));
+            return if_short(self).and(Err(Rejection::CannotFill));
         } else {
-            if_short?;
+            if_short(self)?;
         }
 
         let mut rest = Resting {
@@ -123,38 +124,13 @@ impl Trading<'_> {
         Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
     }
 
-    /// For an order whose margin does not reach its own limit: what it gets if it cannot fill within that reach. It must not
-    /// be told that the book was thin, if more rests within its limit. A market order that only closes takes what it can.
-    #[cold]
-    fn check_beyond(
-        &mut self,
-        sender: SenderId,
-        order: &Order,
-        stake: Slot,
-        [afforded, asked]: [Price; 2],
-        size: Size,
-    ) -> Result<(), Rejection> {
-        let is_way_out =
-            order.time_in_force == TimeInForce::Market && u64::from(size.0) <= self.closable_by(order);
-        if is_way_out || !self.block.has(OrderFix::LimitIsKept) {
-            return Ok(());
-        }
-        // It would be stopped before it got past more levels than this.
-        let has_more = (self.books.levels(order.market, order.side.opposite()))
-            .take_while(|&(price, _)| reaches(order.side, asked, price))
-            .filter(|(_, level)| self.books.live_lots(self.access, level, 1) > 0)
-            .take(MAX_MATCHES + 1)
-            .any(|(price, _)| !reaches(order.side, afforded, price));
-        if has_more { self.check_limits(sender, order, stake, asked, size).map(drop) } else { Ok(()) }
-    }
-
     /// Plans an order's trades as far as its holder's share pays for them, and counts their steps.
     #[inline]
     fn plan_take(
         &mut self,
         order: &Order,
         taker: &Taker,
-        if_short: Result<(), Rejection>,
+        if_short: impl FnOnce(&mut Self) -> Result<(), Rejection>,
     ) -> Result<Reach, Rejection> {
         let is_whole = order.time_in_force == TimeInForce::FillOrKill;
         // All but the last of the orders that a closing order meets leave the book, and their makers have paid for that.
@@ -170,8 +146,9 @@ impl Trading<'_> {
         let reach = self.plan(taker, MAX_MATCHES, paid_for);
         let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
         self.block.meter.steps += steps;
-        if reach.lots < taker.lots && !reach.stopped {
-            if_short?;
+        // A rejection removes no order, so nobody would pay for a closing order's long walk.
+        if reach.lots < taker.lots && !reach.stopped && !(is_closing && steps > FREE_STEPS) {
+            if_short(self)?;
         }
         if is_whole && reach.lots < taker.lots {
             self.block.meter.is_cut = reach.is_cut;
@@ -197,11 +174,11 @@ impl Trading<'_> {
             .is_some_and(|best| reaches(order.side, price, best))
     }
 
-    /// Fires the overdue timers whose orders may have made a check fail. False if there are none.
+    /// Ends the overdue orders that may have made a check fail. False if there are none.
     #[cold]
     fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
-        self.fire_overdue_in(Scope::of_account(account))
-            || rejection == Rejection::TooManyOrders && self.fire_overdue_in(Scope::of_sender(sender))
+        self.release_overdue_in(Scope::of_account(account))
+            || rejection == Rejection::TooManyOrders && self.release_overdue_in(Scope::of_sender(sender))
     }
 
     /// The checks that overdue orders can make fail, and never pass.

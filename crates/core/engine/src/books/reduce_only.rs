@@ -153,7 +153,7 @@ impl Trading<'_> {
         loop {
             let lots = self.books.reduce_only.lots(account, market, side);
             let excess = (lots + more).saturating_sub(closable(position, side));
-            if excess == 0 || !self.fire_overdue_in(Scope::of_account(account)) {
+            if excess == 0 || !self.release_overdue_in(Scope::of_account(account)) {
                 return excess;
             }
         }

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{Key, Rejection, SenderId};
 
+use super::order::Resting;
 use super::{Taker, Trading};
 use crate::store::{Keyed, Row};
 
@@ -45,6 +46,12 @@ impl Trading<'_> {
 
     pub fn forget_self_trade_choice(&mut self, owner: SenderId) {
         self.books.self_trades.take(owner);
+    }
+
+    #[inline]
+    pub(super) fn is_self_trade(&self, taker: &Taker, barred: Option<SenderId>, order: &Resting) -> bool {
+        order.account == taker.account
+            || barred.is_some_and(|it| self.accounts.owner(order.account) == Ok(it))
     }
 
     /// The owner with none of whose accounts the taker may trade. A liquidation is not its choice.

@@ -74,6 +74,11 @@ impl Books {
                 position.open_lots[exit.side as usize] += i64::from(exit.remaining.0);
             }
         }
+        for order in self.expired_on(access, account) {
+            let slot = order.position();
+            let (_, position) = exact.entry(order.market).or_insert((slot, accounts.positions()[slot]));
+            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
+        }
         let initial = |position: &Position| position.cross_initial(&markets[position.market]);
         exact.values().map(|(slot, exact)| initial(&accounts.positions()[*slot]) - initial(exact)).sum()
     }
@@ -81,7 +86,14 @@ impl Books {
     pub fn count_open(&self, access: &Access, account: AccountId) -> u32 {
         let ended =
             self.overdue_on(access, account).map(|it| it.len() - self.spared(access, it).count() as u32);
-        self.stakes.orders_on(account) - ended.sum::<u32>()
+        self.stakes.orders_on(account) - ended.sum::<u32>() - self.expired_on(access, account).count() as u32
+    }
+
+    /// Those that only their own expiries have ended.
+    fn expired_on(&self, access: &Access, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let stakes = if self.expiries.any_overdue() { self.stakes.of_account(account) } else { Vec::new() };
+        let orders = stakes.into_iter().flat_map(|stake| stake.orders.iter()).map(|slot| &self.orders[slot]);
+        orders.filter(|it| self.expiries.is_overdue(it) && !self.is_ended(access, it))
     }
 
     /// The orders of an overdue stake that its timers will leave.
@@ -95,16 +107,19 @@ impl Books {
         stakes.into_iter().filter(move |stake| access.is_overdue(account, stake.sender))
     }
 
+    pub(super) fn is_live(&self, access: &Access, order: &Resting) -> bool {
+        !self.is_dead(order) && self.why_due(access, order).is_none() && !self.expiries.is_overdue(order)
+    }
+
     /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
     pub fn live_lots(&self, access: &Access, level: &Level, enough: u64) -> u64 {
         if !self.sweeps.any() && !access.any_due() && !self.expiries.any_overdue() {
             return level.lots;
         }
-        let is_live = |it: &&Resting| {
-            !self.is_dead(it) && self.why_due(access, it).is_none() && !self.expiries.is_overdue(it)
-        };
         let mut lots = 0;
-        for order in self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {
+        for order in
+            self.levels.orders_at(level).map(|slot| &self.orders[slot]).filter(|it| self.is_live(access, it))
+        {
             lots += u64::from(order.remaining.0);
             if lots >= enough {
                 break;

@@ -3,6 +3,7 @@
 mod basis;
 mod bounds;
 mod funding;
+mod incidents;
 mod lags;
 mod leverage;
 mod market;
@@ -21,6 +22,7 @@ use tidewater_types::{MarketId, Rejection, SenderId, UnixMillis};
 pub use self::basis::Basis;
 pub use self::bounds::Bounds;
 pub use self::funding::Funding;
+use self::incidents::Incidents;
 use self::lags::Lags;
 pub use self::leverage::Leverage;
 pub use self::market::{BILLION, MILLION, Market, div_up, reaches};
@@ -48,6 +50,9 @@ pub struct Markets {
     /// As the last seal's prices left them.
     stale: Vec<MarketId>,
     switches: Switches,
+
+    // Local to this engine.
+    incidents: Incidents,
 }
 
 impl Default for Markets {
@@ -87,8 +92,8 @@ impl Markets {
     fn restore(table: Table<Market>, oracles: Vec<Oracle>, lags: Lags) -> Self {
         let terms = table.iter().map(OrderTerms::of).collect();
         let frozen = table.iter().filter(|market| market.is_frozen()).count();
-        let (stale, switches) = Default::default();
-        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, switches }
+        let (stale, switches, incidents) = Default::default();
+        Self { table, oracles, lags, version: 1, terms, bounded_since: 1, frozen, stale, switches, incidents }
     }
 
     /// Derives what depends on the rules, and on the last seal's time.
@@ -100,6 +105,10 @@ impl Markets {
     #[inline(always)]
     pub fn has(&self, fix: MoneyFix) -> bool {
         self.switches.has(fix)
+    }
+
+    pub fn incidents(&self) -> &Incidents {
+        &self.incidents
     }
 
     fn list_stale(&mut self, now: UnixMillis) {

@@ -127,6 +127,10 @@ impl Markets {
         if clock.is_overtaken(vote.key, newest) {
             return Ok(());
         }
+        let mark = market.mark;
+        if market.vote_of(vote.oracle).is_some_and(|old| market.is_retraction(old.price, vote.price)) {
+            *self.incidents.slips.entry(vote.oracle).or_default() += 1;
+        }
         self.oracles.iter_mut().for_each(|it| it.counts |= it.sender == vote.oracle);
         let majority = self.oracles.iter().filter(|it| it.counts).count() / 2 + 1;
         if majority > 1 && self.has(MoneyFix::OracleClocksAlign) {
@@ -140,6 +144,9 @@ impl Markets {
             market.follow_votes(majority, &lags, is_guarded, switches, clock.now());
         });
         self.lags = lags;
+        if self[id].has_jumped_from(mark) {
+            *self.incidents.jumps.entry(id).or_default() += 1;
+        }
         Ok(())
     }
 

@@ -1,7 +1,7 @@
 //! From the oracles' median to the mark.
 //!
 //! The mark follows at once a price that is near every mark of the last second. Otherwise it moves only as far as all prices of
-//! the last second agree, and the newest is *pending*. Liquidation also spares whoever is sound at those marks. So prices that are
+//! the last second agree, and the newest is *pending*. Liquidation also spares whoever is sound at those prices. So prices that are
 //! wrong for less than a second close no sound position, however many they are and however small their steps.
 //!
 //! That second must have passed both in the venue and by the oracle's keys. A delay on the way would stretch a slip, and a
@@ -131,12 +131,13 @@ impl Market {
         if now.saturating_sub(self.prices.heard_at) < NEXT_PRICE_WAIT_MS { gain } else { gain.min(0) }
     }
 
-    /// The best mark for a position on `side` since the last second of prices began. If the oracles fall silent, the newest
-    /// soon stands alone.
-    pub fn best_recent_mark(&self, side: Side, now: UnixMillis) -> Price {
+    /// The best for a position on `side` of the mark and the last second's prices, whether or not they acted. If the oracles fall
+    /// silent, the mark soon stands alone.
+    pub fn best_recent_price(&self, side: Side, now: UnixMillis) -> Price {
         let is_recent = |it: &&Replaced| !self.delisted && now.saturating_sub(it.at.ran) < NEXT_PRICE_WAIT_MS;
-        let marks = self.prices.replaced.iter().filter(is_recent).map(|it| it.marks);
-        let Range { low, high } = marks.fold(Range::at(self.mark), Range::join);
+        let newest = Range::at(self.prices.pending.unwrap_or(self.mark));
+        let prices = self.prices.replaced.iter().filter(is_recent).map(|it| it.prices.join(newest));
+        let Range { low, high } = prices.fold(Range::at(self.mark), Range::join);
         if side == Side::Buy { high } else { low }
     }
 

@@ -37,7 +37,7 @@ impl Engine {
         if is_overtaken && choice != (old.leverage, old.is_isolated) {
             return Err(Rejection::Superseded);
         }
-        self.trading().fire_overdue_in(Scope::of_account(account));
+        self.trading().release_overdue_in(Scope::of_account(account));
         let position = self.accounts.position_in(account, market);
         let has_margin = position.is_isolated && self.accounts.funds(position.pool()) != 0;
         if isolated != old.is_isolated && (position.worst_lots() > 0 || has_margin) {

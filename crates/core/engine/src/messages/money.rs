@@ -81,7 +81,7 @@ impl Engine {
         let most = loop {
             let free = self.accounts.standing(&self.markets, pool).free();
             // Overdue timers are fired only if their orders' margin is in the way.
-            if free >= wanted || !self.trading().fire_overdue_in(Scope::of_account(account)) {
+            if free >= wanted || !self.trading().release_overdue_in(Scope::of_account(account)) {
                 break free.min(wanted);
             }
         };

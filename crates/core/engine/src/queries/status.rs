@@ -3,7 +3,7 @@
 use tidewater_types::query::QueryError;
 use tidewater_types::query::market::{FullTicker, Ticker};
 use tidewater_types::risk::{MarketRisk, Status};
-use tidewater_types::{MarketId, Money, Side};
+use tidewater_types::{MarketId, Money, SenderId, Side};
 
 use crate::Engine;
 use crate::markets::Market;
@@ -73,6 +73,16 @@ impl Engine {
     /// The turns in which an account lost some of a position by force, since this engine was loaded.
     pub fn liquidations(&self) -> u64 {
         self.risk.liquidations()
+    }
+
+    /// How often the oracle has taken back a far price, since this engine was loaded.
+    pub fn oracle_slips(&self, oracle: SenderId) -> u64 {
+        self.markets.incidents().slips.get(&oracle).copied().unwrap_or(0)
+    }
+
+    /// Likewise, how often the mark has moved at once by over its maintenance rate.
+    pub fn mark_jumps(&self, market: MarketId) -> u64 {
+        self.markets.incidents().jumps.get(&market).copied().unwrap_or(0)
     }
 
     /// Every pledge, with its amount.

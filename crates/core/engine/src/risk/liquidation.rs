@@ -1,5 +1,6 @@
 //! Closes the positions of pools below maintenance margin: on the book, or else by deleveraging.
 
+mod crowds;
 mod dealing;
 mod deleveraging;
 mod returns;
@@ -10,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
 use tidewater_types::fixes::MoneyFix;
-use tidewater_types::{AccountId, MarketId};
+use tidewater_types::{AccountId, MarketId, Side};
 
+use self::crowds::Crowd;
 use self::dealing::Dealer;
 pub use self::deleveraging::part_of;
 pub use self::returns::CutAccounts;
@@ -32,6 +34,8 @@ struct Turn<'a> {
     /// Those to whom its deficit goes last, since it has [come back](returns), and the steps that they cost.
     spent: Vec<AccountId>,
     search_steps: usize,
+    /// Its deficit has come back.
+    is_back: bool,
     sequel: &'a mut Sequel,
 }
 
@@ -52,12 +56,16 @@ impl Distressed {
 /// What a block's turns share, and leave for later in it.
 struct Sequel {
     dealer: Dealer,
+    /// The steps that they have taken, and the markets that have had one.
+    steps: usize,
+    served: BTreeSet<MarketId>,
     /// Pools that were deleveraged against, and have negative equity.
     bankrupted: BTreeSet<Pool>,
     /// Those that were deleveraged while they had profit in doubt.
     unfinished: BTreeSet<Pool>,
-    /// The members of the [crowds](returns) that have been found.
-    crowd: BTreeSet<AccountId>,
+    /// The members of the large [closed rings](returns) that turns have found.
+    large_rings: BTreeSet<AccountId>,
+    crowd: Option<Crowd>,
 }
 
 impl<'a> Turn<'a> {
@@ -69,6 +77,7 @@ impl<'a> Turn<'a> {
             closings_left: most,
             spent: Vec::new(),
             search_steps: 0,
+            is_back: false,
             sequel,
         }
     }
@@ -106,8 +115,8 @@ impl RiskPass<'_> {
     pub fn liquidate(&mut self, Distressed { pools, budget }: Distressed, draw: u64) {
         if self.is_liquidating() && !pools.is_empty() {
             let dealer = Dealer::new(draw, self.accounts.bankrupt(), self.bankrupt_lots(&pools));
-            let (bankrupted, unfinished, crowd) = Default::default();
-            let mut sequel = Sequel { dealer, bankrupted, unfinished, crowd };
+            let (steps, served, bankrupted, unfinished, large_rings, crowd) = Default::default();
+            let mut sequel = Sequel { dealer, steps, served, bankrupted, unfinished, large_rings, crowd };
             self.take_turns_to_close(pools, budget, &mut sequel);
             self.settle_markets();
             self.finish_closing(budget, &mut sequel);
@@ -141,15 +150,42 @@ impl RiskPass<'_> {
             let ratio = self.worst_standing(pool).ratio_ppm();
             (ratio >= 0, ratio < 0 && self.has_doubt(pool), ratio, pool)
         });
-        let (mut steps, mut served) = (0, BTreeSet::new());
+        if self.block.has(MoneyFix::WinnersStay) {
+            let bankrupt = Vec::from_iter(pools.extract_if(.., |&mut it| self.worst_standing(it).equity < 0));
+            if !bankrupt.is_empty() {
+                self.give_turns(bankrupt, budget, sequel);
+                self.settle_before(&mut pools);
+            }
+        }
+        self.give_turns(pools, budget, sequel);
+    }
+
+    /// Lets the `solvent` pools trade with the winners of the markets whose deficits are now made up. One with a stop there waits
+    /// for the next block, since that stop could not trade with them either.
+    fn settle_before(&mut self, solvent: &mut Vec<Pool>) {
+        if !solvent.is_empty() {
+            let mut freed =
+                BTreeSet::from_iter(self.markets.ids().filter(|&id| self.markets[id].is_unsettled));
+            self.settle_markets();
+            freed.retain(|&id| !self.markets[id].is_unsettled);
+            solvent.retain(|&pool| {
+                let stops = self.trading().reached_stops(pool);
+                let mut stops = stops.into_iter().filter_map(|(name, _)| self.books.stops().get(name));
+                !stops.any(|it| freed.contains(&it.order.market))
+            });
+        }
+    }
+
+    fn give_turns(&mut self, mut pools: Vec<Pool>, budget: usize, sequel: &mut Sequel) {
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !pools.is_empty() {
+            self.gather_crowd(sequel);
             for pool in pools {
                 // Past the budget, each market that has had no turn still gets a short one.
                 let markets = self.accounts.positions_in(pool).map(|(_, position)| position.market);
-                let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
-                if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_pool(pool, self.budget(MAX_MATCHES), sequel);
+                let is_first = markets.filter(|&market| sequel.served.insert(market)).count() > 0;
+                if sequel.steps < LIQUIDATION_OVERRUN * budget {
+                    sequel.steps += self.liquidate_pool(pool, self.budget(MAX_MATCHES), sequel);
                 } else if is_first {
                     self.liquidate_pool(pool, self.budget(SHORT_TURN_FILLS), sequel);
                 }
@@ -220,18 +256,20 @@ impl RiskPass<'_> {
         if before.slack() < 0 && firm.equity >= 0 && !self.is_in_doubt(slot) {
             let position = self.accounts.positions()[slot];
             let (maintenance, lots) = (position.lot_maintenance(&self.markets[market]), position.lots.abs());
-            let firm = self.accounts.without_debts(turn.pool, firm);
             let gain = self.accounts.pending_gain(self.markets, turn.pool);
+            let (firm, gain) = self.accounts.without_debts(self.markets, turn.pool, firm, gain);
             let most = firm.most_to_lose_while_pending(gain, &self.markets[market], &position, lots);
             let share = firm.share_of_equity(maintenance).min(most.div_euclid(lots.into()));
-            let closed = self.close_on_book(turn, Part::all(slot), share);
+            // Winners must stay to share their market's deficit, and their orders must not bar the way.
+            let staying = self.markets[market].winners().filter(|_| self.block.has(MoneyFix::WinnersStay));
+            let closed = self.close_on_book(turn, Part::all(slot), share, staying);
             let left = closed * share + self.worst_standing(turn.pool).equity - before.equity;
             self.ledger().charge_penalty(turn.pool, market, left.min(closed * maintenance / 2));
         }
     }
 
     /// Offers lots to the book, for at most `loss` a lot against the mark. Returns the lots closed.
-    fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128) -> i128 {
+    fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128, staying: Option<Side>) -> i128 {
         let position = &self.accounts.positions()[part.slot];
         let (market, side) = (&self.markets[position.market], position.closing_side());
         let ticks = loss.div_euclid(market.tick_value.into());
@@ -250,6 +288,7 @@ impl RiskPass<'_> {
             limit,
             lots: self.lots_in(part),
             self_trade: SelfTrade::CancelResting,
+            staying,
         };
         let mut trading = self.trading();
         let reach = trading.plan(&taker, turn.orders_left, usize::MAX);

@@ -8,14 +8,14 @@ use crate::limits::sized;
 const WIDTH: usize = sized(31, 3);
 
 /// A B-tree whose nodes know their sums. Its shape depends on its history, and no answer does.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Tally {
     root: Node,
     total: u64,
     len: usize,
 }
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Node {
     /// In a branch, no key below a child is less than the child's. Its first child also takes all lesser keys.
     keys: [u32; WIDTH + 1],

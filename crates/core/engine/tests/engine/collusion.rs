@@ -35,6 +35,8 @@ struct Search {
     honest: Trader,
     /// What the oracle says, by market.
     prices: [u32; 3],
+    /// Those that have stood in the last second.
+    recent: [[u32; 3]; 4],
     side_jumps: bool,
     withdrawn: i128,
     /// The accounts that send a flood of closing orders in every block.
@@ -55,8 +57,19 @@ impl Search {
         venue.seal();
         let (rng, prices) = (Xoshiro256PlusPlus::seed_from_u64(seed), [10_000; 3]);
         let (flooders, overdue, findings) = Default::default();
-        let mut search =
-            Self { venue, rng, gang, honest, prices, side_jumps, withdrawn: 0, flooders, overdue, findings };
+        let mut search = Self {
+            venue,
+            rng,
+            gang,
+            honest,
+            prices,
+            recent: [prices; 4],
+            side_jumps,
+            withdrawn: 0,
+            flooders,
+            overdue,
+            findings,
+        };
         search.place(honest, CALM, Side::Buy, 10_000, 9_999, TimeInForce::PostOnly);
         search.place(honest, CALM, Side::Sell, 10_000, 10_001, TimeInForce::PostOnly);
         search.block();
@@ -101,6 +114,8 @@ impl Search {
     /// Sends the oracle's prices, ends a block, and looks for broken rules.
     fn block(&mut self) {
         self.venue.wait(400);
+        self.recent.rotate_right(1);
+        self.recent[0] = self.prices;
         let prices = (0..).zip(self.prices).map(|(market, price)| (MarketId(market), Price(price)));
         self.venue.send(SenderId::ORACLE, Action::Prices(prices.collect()));
         for (sender, account) in self.flooders.clone() {
@@ -145,6 +160,17 @@ impl Search {
         [CALM, THIN, SIDE].map(gain).iter().sum()
     }
 
+    /// Whether it has its maintenance margin if the last second's best prices are the true ones.
+    fn may_be_sound(&self, view: &AccountView) -> bool {
+        let best = |id: MarketId| {
+            let (lots, mark) = (i128::from(Self::held(view, id)), self.market(id).mark.0);
+            let slack =
+                |price: i128| (20 * lots * (price - i128::from(mark)) - lots.abs() * price) * TICK_VALUE / 20;
+            self.recent.iter().map(|it| it[usize::from(id.0)]).chain([mark]).map(|it| slack(it.into())).max()
+        };
+        view.equity.0 + [CALM, THIN, SIDE].into_iter().filter_map(best).sum::<i128>() >= 0
+    }
+
     fn inspect(&mut self, before: &AccountView, is_forced: bool) {
         let after = self.view(before.id);
         let has_grown =
@@ -157,9 +183,10 @@ impl Search {
         }
         let is_open = Self::held(&after, THIN) != 0 || Self::held(&after, CALM) != 0;
         let is_bankrupt = after.equity.0 + self.pending_gain(&after).max(0) < 0;
+        let most = if self.may_be_sound(&after) { 10 } else { 1 };
         let blocks = self.overdue.entry(after.id).or_default();
         *blocks = if is_bankrupt && is_open { *blocks + 1 } else { 0 };
-        if *blocks > 1 {
+        if *blocks > most {
             let is_shielded = self.market(SIDE).halted && Self::held(&after, SIDE) != 0;
             self.findings.insert(match () {
                 () if is_shielded => "a halt delays liquidation",

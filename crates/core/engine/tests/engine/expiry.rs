@@ -42,8 +42,7 @@ fn no_order_fills_and_no_stop_fires_after_its_time() {
 }
 
 #[test]
-#[should_panic(expected = "expired orders hold margin")]
-fn known_issue_orders_hold_no_margin_once_they_have_expired() {
+fn orders_hold_no_margin_once_they_have_expired() {
     let mut venue = Venue::new();
     let ann = venue.open(10_000_000 * DOLLAR);
     venue.seal();

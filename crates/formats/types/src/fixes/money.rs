@@ -6,6 +6,12 @@ fixes! {
     BankruptWaitsOnce,
     /// Cover that was cut to a quarter of the fund returns as the fund grows.
     CoverReturns,
+    /// An order that closes a cross position, and cannot rest, has its limit moved in as far as its margin needs.
+    CrossLimitMovesIn,
+    /// A large ring of spent accounts is found once in a block, and closed all at once.
+    CrowdsCloseAtOnce,
+    /// A debtor's closing may not give away a pending gain that would pay its pledges.
+    DebtBindsPendingGain,
     /// A position with a final price needs no maintenance margin.
     DelistedNeedsNoMargin,
     /// Deleveraging gives back what its price's tick takes beyond the deficit.
@@ -16,28 +22,34 @@ fixes! {
     GrowthInNotice,
     /// A far price waits in a market with no positions too.
     GuardEveryMarket,
+    /// An isolated position's deficit falls first on its owner's other accounts too.
+    IsolatedNetsWithOwner,
     /// A liquidation's maker pays no fee.
     LiquidationIsFree,
     /// The mark moves exactly as far as most of all oracles agree.
     MarkByMajority,
-    /// A pool that was sound at the marks of the last second is not yet liquidated.
+    /// A pool that is sound at its best prices of the last second is not yet liquidated.
     NearSlipWaits,
     /// A deficit falls first on all of its owner's accounts, however many.
     NetWithEveryAccount,
     /// Each oracle's keys are read with its clock's lag.
     OracleClocksAlign,
+    /// A bankrupt position that a pending price favours is not offered to the book.
+    PendingGainIsNotSold,
     /// Each market has its own pieces to deal, which its bankrupt positions share by their lots.
     PiecesByLots,
     /// No pledge is final while its debtor's market has a pending price, or has only just reopened.
     PledgeAwaitsPrices,
     /// What rounding leaves of a forced fill adds nothing to its market's cover.
     RoundingIsNoCover,
+    /// Every block has the whole budget to find out which markets can be settled.
+    SettlingNeverRests,
     /// In a halt, equity is set against the maintenance margin at the same prices.
     SoundAtBothPrices,
     /// No trade spends what a position in a stale market may have lost.
     StaleBindsTrades,
     /// A tier that is eased or removed stops binding the positions in it.
     TiersEase,
-    /// No take lets a winner out of an unsettled market.
+    /// No order, and no solvent pool's liquidation, lets a winner out of an unsettled market.
     WinnersStay,
 }

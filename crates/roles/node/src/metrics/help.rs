@@ -101,6 +101,7 @@ log_whole                    0 if this node started with an empty or damaged log
 loop_busy_seconds            Time for which the node's thread has worked
 loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
 loop_turns                   Turns of its event loop
+mark_jumps                   Times that a mark has moved at once by over its maintenance rate
 mark_ticks                   A market's mark price, in ticks
 markets_halted               Markets that the operator has halted
 markets_open                 Markets that are not halted, and have a fresh price
@@ -111,6 +112,7 @@ oldest_anchor                The index of the oldest anchor in the log
 open_interest                The value of all long positions at their mark prices, in the quote currency
 oracle_far_markets           Open markets in which an oracle's price is far from the median
 oracle_silent_markets        Open markets that an oracle has not priced for 5 s
+oracle_slips                 Times that an oracle has taken back a far price
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
 readmits_with_three          1 while so many are struck that three replicas can readmit a fourth

@@ -25,6 +25,11 @@ pub fn part_of(amount: i128, own: i128, all: i128) -> i128 {
 }
 
 impl Market {
+    /// The settled value, for a loser's lot that is closed on `side`.
+    pub(super) fn settled_price(&self, side: Side) -> ForcedPrice {
+        self.price_to_gain(side, div_up(self.unsettled_move().abs(), BILLION))
+    }
+
     /// Where a lot that is closed on `side` gains `relief` over the mark, rounded up to a tick or to the settled value.
     fn price_to_gain(&self, side: Side, relief: i128) -> ForcedPrice {
         let tick = i128::from(self.tick_value);
@@ -48,14 +53,17 @@ impl RiskPass<'_> {
         let pool = turn.pool;
         if self.has_doubt(pool) {
             turn.sequel.unfinished.insert(pool);
-            if !turn.is_in_crowd() {
-                (turn.spent, turn.search_steps) = self.note_cut(pool.account);
+            if !turn.is_in_large_ring() {
+                self.note_cut(turn);
             }
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
             closable.sort_by_key(|&slot| Reverse(self.loss_of(slot)));
         }
-        let dead_ends =
-            Vec::from_iter(closable.extract_if(.., |&mut slot| self.is_dead_end(slot, &turn.spent)));
+        let dead_ends = Vec::from_iter(closable.extract_if(.., |&mut slot| {
+            let crowd = turn.sequel.crowd.as_mut().filter(|_| turn.is_back);
+            self.is_dead_end(slot, &turn.spent)
+                || self.outsiders(crowd, slot).is_some_and(|it| it.total() == 0)
+        }));
         let mut all: i128 = self.accounts.positions_in(pool).map(|(slot, _)| self.loss_of(slot)).sum();
         let spared: i128 = dead_ends.iter().map(|&slot| self.loss_of(slot)).sum();
         for (slot, spared) in
@@ -82,7 +90,7 @@ impl RiskPass<'_> {
         let means = deficit + self.settled_equity(turn.pool, |_| true).max(0);
         let kept = if means >= own { 0 } else { held - (means * BILLION / moved) as u64 };
         let most = own + market.unsettled_gain(position.lots.signum() * kept as i64);
-        let settled = market.price_to_gain(position.closing_side(), div_up(moved, BILLION));
+        let settled = market.settled_price(position.closing_side());
         if deficit > 0 && self.has_doubt_in_closed_ring(turn) {
             return self.close_by_force(turn, Part::all(slot), settled);
         }
@@ -142,7 +150,11 @@ impl RiskPass<'_> {
         }
         let (market, equity) = (self.accounts.positions()[part.slot].market, self.standing(pool).equity);
         let uncovered = (deficit - self.accounts.treasury().cover(market)).max(0);
-        self.close_on_book(turn, part, -div_up(uncovered, lots.into()));
+        // Or else whoever has the best order would get a gain that the pool's creditors are denied.
+        let gain = self.markets[market].imminent_gain(self.accounts.positions()[part.slot].lots, self.now);
+        if gain <= 0 || !self.block.has(MoneyFix::PendingGainIsNotSold) {
+            self.close_on_book(turn, part, -div_up(uncovered, lots.into()), None);
+        }
         let mut deficit = (deficit + equity - self.standing(pool).equity).max(0);
         deficit -= self.draw_cover(pool, market, deficit);
         self.lots_in(part) == 0 || self.close_by_force(turn, part, self.price_to_gain(part, deficit))
@@ -159,13 +171,16 @@ impl RiskPass<'_> {
     fn close_by_force(&mut self, turn: &mut Turn, part: Part, price: ForcedPrice) -> bool {
         let position = self.accounts.positions()[part.slot];
         let (market, side) = (position.market, position.closing_side());
-        if turn.is_in_crowd() && self.loss_of(part.slot) > 0 {
+        if turn.is_in_large_ring() && self.loss_of(part.slot) > 0 {
             // The holders have next to nothing together, so there is nothing to share.
             while turn.closings_left > 0 && self.lots_in(part) > 0 {
                 let other = self.accounts.index_mut().first_holder(market, side).expect("longs equal shorts");
                 self.deleverage(turn, part, other, price);
             }
             return self.lots_in(part) == 0;
+        }
+        if turn.closings_left > 0 {
+            self.deal_to_outsiders(turn, part, price);
         }
         let spent = Vec::from_iter(self.opposite(part.slot, &turn.spent).map(|it| it.0));
         for passed in [&spent[..], &[]] {
@@ -178,12 +193,7 @@ impl RiskPass<'_> {
                 (dealer.deal(sizes, (turn.pool.account, market), lots, turn.most), lots.min(sizes.total()))
             };
             let (shares, due) = self.accounts.index_mut().with_sizes(market, side, passed, deal);
-            for (other, share) in shares {
-                let rest = Part { kept: part.kept + self.lots_in(part) - share, ..part };
-                while self.lots_in(rest) > 0 {
-                    self.deleverage(turn, rest, other, price);
-                }
-            }
+            self.close_shares(turn, part, shares, price);
             if lots - self.lots_in(part) < due {
                 break;
             }
@@ -191,12 +201,40 @@ impl RiskPass<'_> {
         self.lots_in(part) == 0
     }
 
+    pub(super) fn close_shares(
+        &mut self,
+        turn: &mut Turn,
+        part: Part,
+        shares: Vec<(AccountId, u64)>,
+        price: ForcedPrice,
+    ) {
+        for (other, share) in shares {
+            self.deleverage_all(
+                turn,
+                Part { kept: part.kept + self.lots_in(part) - share, ..part },
+                other,
+                price,
+            );
+        }
+    }
+
+    /// `other` must hold as many lots.
+    pub(super) fn deleverage_all(
+        &mut self,
+        turn: &mut Turn,
+        part: Part,
+        other: AccountId,
+        price: ForcedPrice,
+    ) {
+        while self.lots_in(part) > 0 {
+            self.deleverage(turn, part, other, price);
+        }
+    }
+
     /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
     /// own opposite positions take their part of the deficit first. Returns what is left of that.
-    ///
-    /// An isolated position's deficit is shared as if a stranger held it.
     fn net_with_owner(&mut self, turn: &mut Turn, part: Part, deficit: i128) -> i128 {
-        if !turn.pool.is_cross() {
+        if !turn.pool.is_cross() && !self.block.has(MoneyFix::IsolatedNetsWithOwner) {
             return deficit;
         }
         let (position, price) = (self.accounts.positions()[part.slot], self.price_to_gain(part, deficit));

@@ -7,8 +7,9 @@
 //! it would have in the end. All this takes two markets, so it concerns only cross pools.
 //!
 //! Finding the spent accounts reads all that are remembered, so a crash remembers only its latest. The memory grows by each
-//! account that keeps returning, until it holds a ring of any size. A closed ring that outgrew the usual memory is a *crowd*:
-//! it is not searched again in that block, and its members close against each other in order of account.
+//! account that keeps returning, until it holds a ring of any size. A closed ring that outgrew the usual memory is not
+//! searched again in that block, and its members close against each other in order of account. Under rules 5 that is needed only
+//! for more positions than a [crowd](super::crowds) may have.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -31,17 +32,25 @@ pub struct CutAccounts {
     forgotten: BTreeMap<AccountId, u32>,
 }
 
+impl CutAccounts {
+    /// Some may come twice.
+    pub(super) fn all(&self) -> impl Iterator<Item = AccountId> {
+        self.recent.iter().chain(self.forgotten.keys()).copied()
+    }
+}
+
 impl Turn<'_> {
-    pub(super) fn is_in_crowd(&self) -> bool {
-        self.pool.is_cross() && self.sequel.crowd.contains(&self.pool.account)
+    pub(super) fn is_in_large_ring(&self) -> bool {
+        self.pool.is_cross() && self.sequel.large_rings.contains(&self.pool.account)
     }
 }
 
 impl RiskPass<'_> {
-    /// Notes that the account is bankrupt with profit in doubt. If it was so before, returns the spent accounts, and the steps
-    /// that finding them and their positions will take.
-    pub(super) fn note_cut(&mut self, account: AccountId) -> (Vec<AccountId>, usize) {
-        let CutAccounts { recent, forgotten } = &mut self.risk.cut;
+    /// Notes that the turn's account is bankrupt with profit in doubt. If it was so before, and the block has no crowd, the turn
+    /// gets the spent accounts, and the steps that finding them and their positions will take.
+    pub(super) fn note_cut(&mut self, turn: &mut Turn) {
+        let (account, CutAccounts { recent, forgotten }) = (turn.pool.account, &mut self.risk.cut);
+        turn.is_back = forgotten.contains_key(&account);
         if !recent.contains(&account) {
             recent.push_front(account);
             let keeps_returning = forgotten.get(&account).is_some_and(|&times| times >= MOST_FORGETTINGS);
@@ -51,19 +60,24 @@ impl RiskPass<'_> {
             {
                 *forgotten.entry(oldest).or_default() += 1;
             }
-            return (Vec::new(), 0);
+            return;
+        }
+        turn.is_back = true;
+        if turn.sequel.crowd.is_some() {
+            return;
         }
         let (cut, count) =
             (&self.risk.cut.recent, |it: AccountId| self.accounts.positions_in(it.into()).count());
         let reads: usize = cut.iter().map(|&it| count(it) + count(account)).sum();
-        (cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect(), reads / READS_PER_STEP)
+        turn.spent = cut.iter().copied().filter(|&it| self.has_next_to_nothing(it)).collect();
+        turn.search_steps = reads / READS_PER_STEP;
     }
 
     fn losing_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
         self.accounts.positions_in(account.into()).filter(|&(slot, _)| self.loss_of(slot) > 0)
     }
 
-    fn has_next_to_nothing(&self, account: AccountId) -> bool {
+    pub(super) fn has_next_to_nothing(&self, account: AccountId) -> bool {
         let moves =
             self.losing_positions(account).map(|(_, it)| self.markets[it.market].unsettled_move().abs());
         self.frozen_equity(account.into()) < div_up(moves.max().unwrap_or(0), BILLION)
@@ -91,12 +105,12 @@ impl RiskPass<'_> {
 
     /// Whether the account has profit in doubt, and its deficit can reach only spent accounts.
     pub(super) fn has_doubt_in_closed_ring(&self, turn: &mut Turn) -> bool {
-        if turn.is_in_crowd() {
+        if turn.is_in_large_ring() {
             return self.has_doubt(turn.pool);
         }
         let Some(ring) = self.closed_ring(turn.pool, &turn.spent) else { return false };
         if ring.len() > MAX_CUT_ACCOUNTS {
-            turn.sequel.crowd.extend(ring);
+            turn.sequel.large_rings.extend(ring);
         }
         true
     }

@@ -5,16 +5,21 @@ use std::mem;
 use tidewater_types::fixes::MoneyFix;
 
 use crate::accounts::Pool;
-use crate::limits::NEXT_PRICE_WAIT_MS;
+use crate::limits::{NEXT_PRICE_WAIT_MS, SLIP_WAIT_MS};
 use crate::risk::RiskPass;
 
 impl RiskPass<'_> {
-    /// Whether a solvent pool is below maintenance margin only by prices that may yet be put right.
+    /// Whether a pool is below maintenance margin only by prices that may yet be put right, or by marks that a slip holds back. A
+    /// bankrupt one keeps its markets unsettled, so it gets that benefit only for a while.
     pub(super) fn may_have_slipped(&mut self, pool: Pool) -> bool {
+        self.block.has(MoneyFix::NearSlipWaits)
+            && self.is_sound_at_best_prices(pool)
+            && (self.worst_standing(pool).equity >= 0 || self.waited_ms(pool) < SLIP_WAIT_MS)
+    }
+
+    /// If prices are wrong for under a second, then a true one is among the last second's in each market.
+    fn is_sound_at_best_prices(&mut self, pool: Pool) -> bool {
         let (standing, swing) = (self.standing(pool), self.accounts.swing(self.markets, pool));
-        if !self.block.has(MoneyFix::NearSlipWaits) || swing.at_worst(standing).equity < 0 {
-            return false;
-        }
         let (mut at_marks, mut settled) = (swing.at_marks(standing).slack(), swing.settled_slack(standing));
         for (_, it) in self.accounts.positions_in(pool) {
             let market = &self.markets[it.market];
@@ -22,7 +27,7 @@ impl RiskPass<'_> {
                 i128::from(it.lots) * market.lot_value(mark)
                     - i128::from(it.lots.abs()) * market.maintenance_of(mark, it.tier)
             };
-            let lost = slack_at(market.best_recent_mark(it.closing_side().opposite(), self.now))
+            let lost = slack_at(market.best_recent_price(it.closing_side().opposite(), self.now))
                 - slack_at(market.mark);
             at_marks += lost;
             settled += if market.is_frozen() { 0 } else { lost };
@@ -38,9 +43,12 @@ impl RiskPass<'_> {
         let gain: i128 =
             positions.map(|(_, it)| self.markets[it.market].imminent_gain(it.lots, self.now)).sum();
         self.worst_standing(pool).equity + gain >= 0
-            && (!self.block.has(MoneyFix::BankruptWaitsOnce)
-                || self.now.saturating_sub(*self.risk.waits.entry(pool).or_insert(self.now))
-                    < NEXT_PRICE_WAIT_MS)
+            && (!self.block.has(MoneyFix::BankruptWaitsOnce) || self.waited_ms(pool) < NEXT_PRICE_WAIT_MS)
+    }
+
+    /// A bankrupt pool's wait begins with the first call.
+    fn waited_ms(&mut self, pool: Pool) -> u64 {
+        self.now.saturating_sub(*self.risk.waits.entry(pool).or_insert(self.now))
     }
 
     pub(super) fn forget_waits(&mut self) {

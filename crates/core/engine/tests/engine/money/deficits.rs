@@ -194,11 +194,15 @@ fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
     venue.trade(MarketId(2), weak, wes, 10);
     place(&mut venue, maker, B, Sell, 1, 9_710);
     venue.operate(Operation::Halt { market: A });
-    let records = venue.move_marks(&[(A, 7_000), (B, 9_700), (MarketId(2), 9_820)]);
+    let fall = Action::Prices(vec![(A, Price(7_000)), (B, Price(9_700)), (MarketId(2), Price(9_820))]);
+    venue.run(SenderId::ORACLE, fall.clone());
+    venue.wait(1_000);
+    venue.send(SenderId::ORACLE, fall);
+    // Tom waits for this rebound, so the profit is in doubt during the turn of `weak`.
+    venue.run(SenderId::ORACLE, Action::Prices(vec![(B, Price(10_000))]));
     let view = venue.account(weak);
-    // Tom was deleveraged in this block, so the profit was in doubt during the turn of `weak`.
-    let is_tom_s = |it: &block::Fill| (it.market, it.taker.account) == (B, tom.1) && it.price > Price(9_700);
-    assert!(records.iter().any(|record| matches!(record, block::Record::Fill(it) if is_tom_s(it))));
     assert!(view.equity < view.maintenance_margin);
-    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [0, -1, 1_001]);
+    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [10, -1, 1_001]);
+    venue.move_marks(&[(B, 9_700)]);
+    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [0, 0, 1_000]);
 }

@@ -213,10 +213,9 @@ fn a_reduce_only_market_lets_positions_close_and_be_liquidated_but_not_grow() {
     assert_eq!(venue.rests(eve, Buy, 1, 5_000), Ok(()));
 }
 
-/// The figures are those of two owners, in `limits`.
 #[test]
-fn an_owner_gains_no_more_by_an_isolated_position_than_by_a_friend() {
-    for (outside, gain) in [(0, 0), (1, 140_000), (3, 210_000)] {
+fn an_owner_gains_nothing_by_isolating_its_losing_side() {
+    for outside in [0, 1, 3] {
         let (mut venue, [long, outsider, bob]) = set_up(1, [20_000, RICH, RICH]);
         venue.operate(Operation::OpenAccount { owner: long.0, deposit: Money(20_000 * DOLLAR) });
         let short = (long.0, AccountId(3));
@@ -224,6 +223,6 @@ fn an_owner_gains_no_more_by_an_isolated_position_than_by_a_friend() {
         venue.trade(A, long, short, LOTS);
         venue.trade(A, bob, outsider, outside * LOTS);
         venue.move_marks(&[(A, 7_000)]);
-        assert_eq!(dollars(&venue, [long, short]), [0, 40_000 + gain]);
+        assert_eq!(dollars(&venue, [long, short]), [0, 40_000]);
     }
 }

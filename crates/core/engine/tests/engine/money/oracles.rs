@@ -115,3 +115,24 @@ fn only_the_operator_chooses_the_oracles_and_nine_at_most() {
     assert_eq!(administer(&mut venue, tenth), Effect::Rejected(Rejection::OutOfRange));
     assert_eq!((faults(&venue).len(), venue.engine.identify(&public_key(99))), (9, None));
 }
+
+#[test]
+fn a_price_that_is_wrong_for_too_short_a_time_for_any_gauge_is_counted() {
+    for (count, wrong, wrong_ms, slips, jumps) in
+        [(3, 1, 2_000, 1, 0), (1, 1, 100, 1, 0), (1, 1, 2_000, 0, 2), (3, 3, 9_000, 0, 1)]
+    {
+        let mut venue = Venue::new();
+        let oracles =
+            Vec::from_iter([SenderId::ORACLE].into_iter().chain((1..count).map(|_| venue.add_oracle())));
+        for ms in (0..6_000).step_by(100) {
+            for (at, &oracle) in oracles.iter().enumerate() {
+                let cents =
+                    if at < wrong && (1_000..1_000 + wrong_ms).contains(&ms) { 9_000 } else { 10_000 };
+                venue.run(oracle, Action::Prices(vec![(A, Price(cents))]));
+            }
+            venue.wait(100);
+        }
+        let counted = Vec::from_iter(oracles.iter().map(|&it| venue.engine.oracle_slips(it)));
+        assert_eq!((counted[0], counted.iter().sum(), venue.engine.mark_jumps(A)), (slips, slips, jumps));
+    }
+}

@@ -112,7 +112,7 @@ fn a_hedger_that_is_bankrupt_only_at_the_lagging_marks_hands_over_no_leg() {
 fn if_those_prices_were_wrong_it_ends_as_if_they_had_never_come() {
     let mut hedge = Hedge::with_a_leg_down_and_pending([7_000, 7_000]);
     assert_eq!(hedge.venue.lots(hedge.hal, A), i64::from(LOTS));
-    hedge.venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_500)), (B, Price(10_000))]));
+    hedge.venue.move_marks(&[(A, 9_500), (B, 10_000)]);
     assert_eq!([A, B].map(|market| hedge.venue.lots(hedge.hal, market)), [0, 0]);
     assert_eq!(hedge.others_bear(9_500), 10_000);
 }
@@ -126,28 +126,15 @@ fn nor_does_it_wait_for_an_oracle_that_has_fallen_silent() {
     assert_eq!([A, B].map(|market| hedge.venue.lots(hedge.hal, market)), [0, 0]);
 }
 
-/// A limit: with one leg in each of two accounts, the pair would keep the same winning leg, and lose only half the deposit.
 #[test]
-fn one_that_is_bankrupt_at_both_hands_over_the_pending_move_and_no_more() {
+fn one_that_is_bankrupt_at_both_pays_with_its_winning_leg() {
     for (a, b) in [(6_599, 7_000), (5_000, 7_000), (7_000, 9_000)] {
         let mut hedge = Hedge::with_a_leg_down_and_pending([a, b]);
         hedge.venue.move_marks(&[(A, a), (B, b)]);
         let won = i128::from((10_000 - b) * LOTS / 100);
-        assert_eq!(dollars(&hedge.venue, [hedge.hal, hedge.friend]), [0, 500_000 + won]);
-        assert_eq!(dollars(&hedge.venue, [hedge.outsider]), [540_000]);
+        assert_eq!(dollars(&hedge.venue, [hedge.hal, hedge.friend]), [0, 500_000]);
+        assert_eq!(dollars(&hedge.venue, [hedge.outsider]), [540_000 + won]);
     }
-}
-
-#[test]
-#[should_panic(expected = "known issue: a friend gets the winning leg")]
-fn known_issue_a_hedger_that_is_bankrupt_at_the_pending_prices_hands_over_nothing() {
-    let mut hedge = Hedge::with_a_leg_down_and_pending([6_599, 7_000]);
-    hedge.venue.move_marks(&[(A, 6_599), (B, 7_000)]);
-    assert_eq!(
-        dollars(&hedge.venue, [hedge.friend]),
-        [500_000],
-        "known issue: a friend gets the winning leg"
-    );
 }
 
 #[test]

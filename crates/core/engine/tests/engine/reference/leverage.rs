@@ -102,14 +102,17 @@ impl Exchange {
         self.size(holder, id).abs() * market.maintenance_of(price * market.tick(), self.tier(holder, id))
     }
 
-    /// The value of its positions in stale markets.
-    fn stale_value(&self, account: AccountId) -> i128 {
+    /// What its positions in stale markets lose at a price of 0, or of ten times the mark.
+    pub fn stale_value(&self, account: AccountId) -> i128 {
         let positions = self.account(account).positions.iter().map(|(&id, it)| (self.market(id), it.0));
-        positions.filter(|it| it.0.was_stale && !it.0.delisted).map(|it| it.1.abs() * it.0.lot()).sum()
+        positions
+            .filter(|it| it.0.was_stale && !it.0.delisted)
+            .map(|it| it.1.max(-9 * it.1) * it.0.lot())
+            .sum()
     }
 
     /// How many ticks a closing order may lose, whatever stale markets its account is in.
-    fn thrift(&self, id: MarketId) -> i128 {
+    pub fn thrift(&self, id: MarketId) -> i128 {
         ceil(self.market(id).maintenance_at(UNLIMITED), 2 * self.market(id).tick())
     }
 
@@ -329,7 +332,7 @@ impl Exchange {
         size * self.market(market).maintenance_at(reached.max(had)) - self.equity(holder)
     }
 
-    /// The limit of an order that would close an isolated position, as near the mark as its margin needs.
+    /// The limit of an order that would close a position, as near the mark as its margin needs.
     pub fn afforded(&self, order: &Order, limit: i128) -> i128 {
         let (holder, sign) = (self.holder(order.account, order.market), direction(order.side));
         let size = (-sign * self.size(holder, order.market)).min(order.size.0.into());
@@ -338,19 +341,11 @@ impl Exchange {
         if size <= 0 || rests || sign * (limit - mark) <= 0 {
             return limit;
         }
-        if holder == order.account {
-            let (closing, stale) = (Order { size: Size(size as u32), ..*order }, self.stale_value(holder));
-            let is_free =
-                stale == 0 || self.lacks_with(closing, self.losses(order, limit, size)[0]) + stale <= 0;
-            return if is_free {
-                limit
-            } else {
-                mark + sign * self.thrift(order.market).min(sign * (limit - mark))
-            };
-        }
+        let closing = Order { size: Size(size as u32), reduce_only: true, ..*order };
+        let mut trial = self.clone();
         (0..32).rev().fold(mark, |afforded, bit| {
             let further = afforded + (sign << bit);
-            if sign * (limit - further) >= 0 && self.lacks_to_close(order, further, size) <= 0 {
+            if sign * (limit - further) >= 0 && trial.check_margin(closing, further).is_ok() {
                 further
             } else {
                 afforded

@@ -136,14 +136,14 @@ impl Market {
         }
     }
 
-    /// The mark, and those that it may yet turn out to have slipped from.
+    /// The mark, and the prices that may yet turn out to be the true ones.
     pub fn marks(&self, now: u64) -> impl Iterator<Item = i128> {
         let slot_end = |at: u64| self.earlier.iter().rfind(|it| it.2 / 100 == at / 100).unwrap().2;
         let is_open = !self.delisted;
         self.earlier
             .iter()
             .filter(move |it| is_open && now - slot_end(it.2) < 2_000)
-            .map(|it| it.1)
+            .flat_map(|it| [it.0, self.pending.unwrap_or(self.mark)])
             .chain([self.mark])
     }
 

@@ -249,10 +249,10 @@ impl Exchange {
         market: MarketId,
         size: i128,
     ) -> Option<[i128; 2]> {
+        let then = equity - self.owed(account) + self.pending_gain(account, |it| it.is_frozen);
         let equity = Some(equity).filter(|&it| it >= 0).map(|it| (it - self.owed(account)).max(0))?;
         let released = size * self.lot_maintenance(account, market);
         let share = |equity| released * ratio(equity, maintenance).min(2_000_000) / 1_000_000;
-        let then = equity + self.pending_gain(account, |it| it.is_frozen);
         let spare = share(then).max(then - maintenance + released).max(0);
         let forgone = self.size(account, market).signum() * size * self.market(market).pending_move();
         Some([share(equity), spare - forgone])
@@ -342,6 +342,22 @@ impl Exchange {
                 ratio(equity, self.worst_maintenance(account)),
             )
         });
+        let (bankrupt, mut solvent): (Vec<_>, Vec<_>) =
+            accounts.iter().partition(|&&it| self.worst_equity(it) < 0);
+        let (has_both, before) = (!bankrupt.is_empty() && !solvent.is_empty(), self.clone());
+        self.close_in_turn(bankrupt, unfinished);
+        if has_both {
+            self.settle_markets();
+            let is_freed = |id| before.market(id).is_unsettled && !self.market(id).is_unsettled;
+            solvent.retain(|&it| {
+                !self.market_ids().into_iter().any(|id| is_freed(id) && self.has_ready_stop(it, id))
+            });
+        }
+        self.close_in_turn(solvent, unfinished);
+        self.settle_markets();
+    }
+
+    fn close_in_turn(&mut self, mut accounts: Vec<AccountId>, unfinished: &mut BTreeSet<AccountId>) {
         while !accounts.is_empty() {
             accounts = accounts
                 .into_iter()
@@ -354,7 +370,6 @@ impl Exchange {
             accounts.sort_by_key(|&it| (parent(it), it));
             accounts.dedup();
         }
-        self.settle_markets();
     }
 
     fn settle(&mut self, market: MarketId) {
@@ -385,7 +400,10 @@ impl Exchange {
         if self.worst_equity(account) >= self.worst_maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
-        if self.worst_equity(account) >= 0 && self.was_sound(account) {
+        if self.was_sound(account)
+            && (self.worst_equity(account) >= 0
+                || self.now - *self.controls.waits.entry(account).or_insert(self.now) < 4_000)
+        {
             return vec![];
         }
         self.sweep_holder(account);
@@ -436,10 +454,9 @@ impl Exchange {
     /// Returns the size filled, and what the account gained by it.
     fn offer(
         &mut self,
-        account: AccountId,
-        market: MarketId,
-        kept: i128,
+        (account, market, kept): Part,
         loss_per_lot: i128,
+        removes_winners: bool,
     ) -> (i128, i128) {
         let (size, before, terms) = (self.size(account, market), self.equity(account), self.market(market));
         if terms.delisted {
@@ -448,8 +465,16 @@ impl Exchange {
         let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs() - kept);
         let limit = terms.mark + direction(side) * floor(loss_per_lot, terms.tick());
         let self_trade = SelfTrade::CancelResting;
-        let (filled, _) =
-            self.take(&Take { name: None, account: parent(account), market, side, limit, size, self_trade });
+        let (filled, _) = self.take(&Take {
+            name: None,
+            account: parent(account),
+            market,
+            side,
+            limit,
+            size,
+            self_trade,
+            removes_winners,
+        });
         self.follow_trades();
         (filled, self.equity(account) - before)
     }
@@ -463,7 +488,7 @@ impl Exchange {
             && let Some([_, most]) = self.share_of([firm, needed], account, market, size)
         {
             let (share, maintenance) = (share.min(floor(most, size)), self.lot_maintenance(account, market));
-            let (filled, gain) = self.offer(account, market, 0, share);
+            let (filled, gain) = self.offer((account, market, 0), share, true);
             let penalty = (filled * maintenance / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
             self.share_out(penalty);
@@ -564,17 +589,16 @@ impl Exchange {
     fn make_up(&mut self, account: AccountId, market: MarketId, kept: i128, deficit: i128) -> Vec<AccountId> {
         let (part, sign) = ((account, market, kept), self.size(account, market).signum());
         let mut own = self.holders(market, -sign);
-        own.retain(|&other| {
-            account == parent(account) && self.account(other).owner == self.account(account).owner
-        });
+        own.retain(|&other| self.account(other).owner == self.account(account).owner);
         let (before, relief) = (self.equity(account), self.relief_for(account, market, kept, deficit));
         let mut bankrupted =
             Vec::from_iter(own.into_iter().flat_map(|other| self.force(part, relief, other)));
         let (deficit, size) =
             ((deficit + before - self.equity(account)).max(0), self.size(account, market).abs() - kept);
         if size > 0 {
-            let (_, gain) =
-                self.offer(account, market, kept, -ceil((deficit - self.cover(market)).max(0), size));
+            let (terms, each) = (self.market(market), ceil((deficit - self.cover(market)).max(0), size));
+            let is_about_to_win = sign * terms.pending_move() > 0 && !terms.is_silent(self.now);
+            let gain = if is_about_to_win { 0 } else { self.offer(part, -each, false).1 };
             let deficit = (deficit - gain).max(0);
             let paid = self.draw_cover(account, market, deficit);
             let relief = self.relief_for(account, market, kept, deficit - paid);

@@ -238,6 +238,24 @@ impl Exchange {
         self.stage(name, Stage::DueIn(current + before));
     }
 
+    fn is_ready(&self, it: &Waiting) -> bool {
+        (it.misses > 0 || self.has_reached(it)) && self.fires_in(it.order.market)
+    }
+
+    /// Those that would close the holder's positions now.
+    fn ready_stops(&self, holder: AccountId) -> Vec<Waiting> {
+        self.stops_by(|it| {
+            let closes = self.holder(it.order.account, it.order.market) == holder
+                && it.order.reduce_only
+                && it.stage != Stage::AwaitsEntry;
+            (closes && self.is_ready(it)).then_some((it.order.market, it.name))
+        })
+    }
+
+    pub fn has_ready_stop(&self, holder: AccountId, market: MarketId) -> bool {
+        self.ready_stops(holder).iter().any(|it| it.order.market == market)
+    }
+
     /// Goes as far from the mark towards the order's price as its margin and its grant allow.
     fn allowed_limit(&self, name: OrderRef, order: Order) -> Price {
         let (mark, sign) = (self.market(order.market).mark, direction(order.side));
@@ -386,11 +404,8 @@ impl Reference {
         }) {
             exchange.make_due(stop.name);
         }
-        let is_ready = |exchange: &Exchange, it: &Waiting| {
-            (it.misses > 0 || exchange.has_reached(it)) && exchange.fires_in(it.order.market)
-        };
         for stop in exchange
-            .stops_by(|it| (it.stage == Stage::Armed && is_ready(exchange, it)).then_some(it.nearness()))
+            .stops_by(|it| (it.stage == Stage::Armed && exchange.is_ready(it)).then_some(it.nearness()))
         {
             exchange.make_due(stop.name);
         }
@@ -406,12 +421,7 @@ impl Reference {
             }
         }
         for &account in distressed {
-            let mut stops = self.exchange.stops_by(|it| {
-                let closes = self.exchange.holder(it.order.account, it.order.market) == account
-                    && it.order.reduce_only
-                    && it.stage != Stage::AwaitsEntry;
-                (closes && is_ready(&self.exchange, it)).then_some((it.order.market, it.name))
-            });
+            let mut stops = self.exchange.ready_stops(account);
             let mut retried = BTreeSet::new();
             stops.retain(|it| {
                 it.misses == 0 && !matches!(it.stage, Stage::PausedUntil(_))

@@ -26,6 +26,7 @@ pub struct Take {
     pub limit: i128,
     pub size: i128,
     pub self_trade: SelfTrade,
+    pub removes_winners: bool,
 }
 
 #[derive(PartialEq)]
@@ -139,7 +140,8 @@ impl Exchange {
 
         self.check_margin(order, limit)?;
 
-        let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
+        let take =
+            Take { name: Some(name), account, market, side, limit, size, self_trade, removes_winners: false };
         let paid_for = self.cut_at.get(&name).and_then(|cost| match time_in_force {
             FillOrKill => Some((cost + 31) / 4),
             _ => (!order.reduce_only).then_some((cost + 31) / 8),
@@ -151,11 +153,15 @@ impl Exchange {
             let price = sign * i128::from(it.order.price.0);
             it.order.market == market
                 && it.order.side != side
+                && !self.is_own(&take, it.order.account)
                 && sign * limit < price
                 && price <= sign * asked
         };
+        let is_held_by_stale = time_in_force == ImmediateOrCancel
+            && self.stale_value(self.holder(account, market)) > 0
+            && sign * (limit - self.market(market).mark) == self.thrift(market);
         if self.open.iter().any(is_beyond)
-            && (time_in_force != Market || size > against)
+            && (time_in_force != Market && !is_held_by_stale || size > against)
             && matches!(self.clone().take_within(&take, paid_for), (filled, None) if filled < size)
         {
             self.check_grant(name.sender, &order, asked)?;
@@ -169,11 +175,9 @@ impl Exchange {
             let (open, terms) = (trial.open_interest(market), self.market(market));
             let winning =
                 |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
-            let holder = self.holder(account, market);
-            let must_close = self.slack(holder) < 0 && winning(self, holder) == 0;
             let mut changes =
                 self.account_ids().into_iter().map(|it| winning(&trial, it) - winning(self, it));
-            ensure(changes.all(|it| it == 0 || it < 0 && must_close), OpenInterest)?;
+            ensure(changes.all(|it| it == 0), OpenInterest)?;
             ensure(
                 open <= self.open_interest(market) || open * terms.lot() <= terms.max_open_interest,
                 OpenInterest,
@@ -200,6 +204,12 @@ impl Exchange {
         Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
     }
 
+    fn is_own(&self, take: &Take, account: AccountId) -> bool {
+        let owner = self.account(account).owner;
+        let is_as_one = take.name.is_some() && self.as_one.get(&owner).is_some_and(|it| it.1);
+        account == take.account || is_as_one && self.owner(take.account) == Ok(owner)
+    }
+
     /// The size filled, and what ended the taker early.
     pub fn take(&mut self, take: &Take) -> (i128, Option<Ending>) {
         self.take_within(take, None)
@@ -216,9 +226,7 @@ impl Exchange {
             }
             met += 1;
             let Open { name, order } = self.open[at].clone();
-            let owner = self.account(order.account).owner;
-            let is_as_one = take.name.is_some() && self.as_one.get(&owner).is_some_and(|it| it.1);
-            if order.account == take.account || is_as_one && self.owner(take.account) == Ok(owner) {
+            if self.is_own(take, order.account) {
                 match take.self_trade {
                     SelfTrade::CancelIncoming => return (filled, Some(Ending::MetItself)),
                     SelfTrade::CancelResting => self.drop_order(at, Removal::SelfTrade),
@@ -227,6 +235,10 @@ impl Exchange {
                         return (filled, Some(Ending::MetItself));
                     }
                 }
+                continue;
+            }
+            if take.removes_winners && self.is_winner(self.holder(order.account, take.market), take.market) {
+                self.drop_order(at, Removal::Margin);
                 continue;
             }
             let mut size = (take.size - filled).min(order.size.0.into());

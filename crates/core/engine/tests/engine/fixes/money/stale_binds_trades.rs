@@ -62,3 +62,31 @@ fn one_that_cannot_still_closes_its_other_positions_near_the_mark() {
     venue.trade(A, bob, ann, 200);
     assert_eq!(venue.lots(ann, A), 0);
 }
+
+#[test]
+fn a_closing_order_takes_what_is_near_the_mark_whatever_rests_further_off() {
+    for reduce_only in [true, false] {
+        let (mut venue, ann, bob) = long(3_000);
+        venue.trade(A, ann, bob, 100);
+        let_b_go_stale(&mut venue);
+        for (lots, cents) in [(99, 9_990), (1, 9_700)] {
+            venue.run(bob.0, Action::Place(post_only(bob.1, Buy, lots, cents)));
+        }
+        let sell = |time_in_force| {
+            Action::Place(Order { time_in_force, reduce_only, ..order(ann.1, Sell, 100, 9_500) })
+        };
+        assert_eq!(venue.run(ann.0, sell(TimeInForce::FillOrKill)), STALE);
+        venue.run(ann.0, sell(TimeInForce::ImmediateOrCancel));
+        assert_eq!(venue.lots(ann, A), 1);
+    }
+}
+
+#[test]
+fn a_stale_short_must_be_able_to_bear_ten_times_its_price() {
+    let (mut venue, ann, bob) = long(0);
+    venue.trade(B, bob, ann, 100);
+    let_b_go_stale(&mut venue);
+    assert_eq!(venue.run(ann.0, Action::Place(post_only(ann.1, Buy, 900, 10_000))), STALE);
+    venue.trade(A, ann, bob, 890);
+    assert_eq!(venue.lots(ann, A), 890);
+}

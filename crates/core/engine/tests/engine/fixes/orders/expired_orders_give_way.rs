@@ -31,3 +31,40 @@ fn orders_that_have_expired_keep_nobody_from_the_live_ones_or_from_resting() {
         assert_eq!(venue.engine.resting_orders(), 2 - filled as usize);
     }
 }
+
+/// Bob's orders use up two blocks' time. Ann's hold all of her margin, and all of her position's room for reduce-only orders.
+fn behind_others() -> (Venue, (SenderId, AccountId)) {
+    let mut venue = Venue::new();
+    let [ann, bob] = [1_001, 10_000_000].map(|dollars| venue.open(dollars * DOLLAR));
+    venue.seal();
+    venue.trade(A, ann, bob, 10);
+    let exit = Order { reduce_only: true, ..post_only(ann.1, Side::Sell, 10, 10_100) };
+    let others =
+        std::iter::repeat_n((bob.0, post_only(bob.1, Side::Buy, 1, 9_000), 0), 3 * EXPIRED_PER_BLOCK);
+    for (sender, order, ms) in
+        others.chain([(ann.0, exit, 1), (ann.0, post_only(ann.1, Side::Buy, 90, 9_000), 1)])
+    {
+        let placement = Placement { order, after: None, deadline: None };
+        venue.send(sender, Expiring { placement, label: None, expires: venue.now + ms }.into());
+    }
+    venue.wait(10);
+    venue.seal();
+    (venue, ann)
+}
+
+#[test]
+fn nor_do_they_hold_their_account_s_margin_or_position() {
+    let (venue, ann) = behind_others();
+    let view = venue.account(ann);
+    assert_eq!((view.initial_margin, view.open_orders), (Money(100 * DOLLAR), 0));
+    let rests = |lots| Effect::Placed { market: A, filled: Size(0), resting: Size(lots) };
+    let choice = margin::LeverageChoice { account: ann.1, market: A, leverage: Some(1), isolated: false };
+    for (action, effect) in [
+        (Action::Place(post_only(ann.1, Side::Buy, 90, 9_100)), rests(90)),
+        (Action::Place(Order { reduce_only: true, ..post_only(ann.1, Side::Sell, 10, 10_200) }), rests(10)),
+        (Action::Withdraw { account: ann.1, amount: Money(900 * DOLLAR) }, Effect::Done),
+        (choice.into(), Effect::Done),
+    ] {
+        assert_eq!(behind_others().0.run(ann.0, action), effect);
+    }
+}

@@ -56,3 +56,24 @@ fn a_market_stop_that_only_closes_takes_what_it_can() {
     }
     assert_eq!(venue.lots(ann, A), 5);
 }
+
+#[test]
+fn its_own_far_bid_is_nothing_that_it_would_have_to_trade_with() {
+    let (mut venue, ann) = with_bids(0);
+    venue.run(ann.0, Action::Place(post_only(ann.1, Side::Buy, 1, 9_000)));
+    let close = Order { time_in_force: ImmediateOrCancel, ..order(ann.1, Side::Sell, 10, 9_000) };
+    venue.run(ann.0, Action::Place(close));
+    assert_eq!(venue.lots(ann, A), 5);
+}
+
+#[test]
+fn a_reduce_only_order_is_not_rejected_after_more_orders_than_its_price_pays_for() {
+    let (mut venue, ann) = with_bids(100);
+    let cat = venue.open(1_000 * DOLLAR);
+    venue.run(cat.0, Action::Place(order(cat.1, Side::Sell, 5, 10_000)));
+    (0..9).for_each(|_| _ = venue.run(cat.0, Action::Place(post_only(cat.1, Side::Buy, 1, 9_999))));
+    let close =
+        Order { time_in_force: ImmediateOrCancel, reduce_only: true, ..order(ann.1, Side::Sell, 10, 9_000) };
+    venue.run(ann.0, Action::Place(close));
+    assert_eq!(venue.lots(ann, A), 1);
+}

@@ -64,8 +64,9 @@ impl Watch {
             let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
                 if matches!(it.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }))
                 && (self.pools.real(fill.taker.account) != fill.taker.account
+                    && engine.rules() == seal::Rules::V4
                     || owner(engine, self.pools.real(fill.maker.account))
-                        != owner(engine, fill.taker.account));
+                        != owner(engine, self.pools.real(fill.taker.account)));
             let goes_on = |it: &mut Deal| {
                 is_dealt && (it.0.market, it.0.taker.account) == (fill.market, fill.taker.account)
             };
