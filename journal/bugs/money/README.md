@@ -51,6 +51,7 @@
 | A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](rebound-blames-the-wrong-market.md) |
 | A rebound closed a sound backer just before it got its pledge back | [rebound-closes-a-sound-backer](rebound-closes-a-sound-backer.md) |
 | A rebound in one market repaid another market's backer | [rebound-repays-another-market](rebound-repays-another-market.md) |
+| Accounts that a price had saved still counted as bankrupt | [recovered-accounts-count-as-bankrupt](recovered-accounts-count-as-bankrupt.md) |
 | A tier that had been removed liquidated a sound account | [removed-tier-liquidates](removed-tier-liquidates.md) |
 | Resuming a market while its price was pending forgave a pledge | [resume-forgives-a-pledge](resume-forgives-a-pledge.md) |
 | Two accounts hedged against each other kept every pledge from standing | [ring-is-never-pledged](ring-is-never-pledged.md) |

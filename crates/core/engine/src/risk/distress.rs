@@ -13,6 +13,7 @@ use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, MarketId, Side};
 
 use super::RiskPass;
@@ -44,9 +45,15 @@ impl RiskPass<'_> {
     /// As many as `budget` allows to close. Each source has a part of it that the others can't use up.
     pub(super) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
         let mut found = BTreeSet::new();
-        let steps = self.review_markets((budget * 3 / 4).max(1), &mut found)
+        let most = (budget * 3 / 4).max(1);
+        let mut steps = self.review_markets(most, &mut found)
             + self.review_again(0, BANKRUPT, self.budget(MIN_LIQUIDATION_STEPS / 8), &mut found);
-        self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8).max(1), &mut found);
+        steps +=
+            self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8).max(1), &mut found);
+        // No liquidation price says when a bankrupt pool recovers, and until that is seen it keeps its markets unsettled.
+        if steps < most && self.block.has(MoneyFix::RecoveryIsNoticed) {
+            self.review_again(0, BANKRUPT, most - steps, &mut found);
+        }
         found
     }
 

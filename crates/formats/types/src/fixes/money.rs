@@ -40,6 +40,8 @@ fixes! {
     PiecesByLots,
     /// No pledge is final while its debtor's market has a pending price, or has only just reopened.
     PledgeAwaitsPrices,
+    /// A block's spare steps review the pools that were bankrupt, which a price may have saved.
+    RecoveryIsNoticed,
     /// What rounding leaves of a forced fill adds nothing to its market's cover.
     RoundingIsNoCover,
     /// Every block has the whole budget to find out which markets can be settled.

@@ -27,7 +27,7 @@ fn a_debtor_cannot_give_away_the_leg_that_is_about_to_pay_its_pledge() {
         let mut sides = [(friend, Side::Sell), (hal, Side::Buy)];
         sides.rotate_left(is_maker.into());
         for (trader, side) in sides {
-            venue.run(trader.0, Action::Place(Order { market: B, ..order(trader.1, side, 100, 10_000) }));
+            venue.run(trader.0, Action::Place(Order { market: B, ..order(trader.1, side, 100, 9_900) }));
         }
         (0..3).for_each(|_| drop(venue.move_marks(&[(A, 7_000), (B, 7_000)])));
         assert_eq!(venue.account(backer).equity.0 - before, 3_000 * DOLLAR);

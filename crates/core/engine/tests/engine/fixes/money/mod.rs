@@ -17,6 +17,7 @@ mod oracle_clocks_align;
 mod pending_gain_is_not_sold;
 mod pieces_by_lots;
 mod pledge_awaits_prices;
+mod recovery_is_noticed;
 mod rounding_is_no_cover;
 mod settling_never_rests;
 mod sound_at_both_prices;
