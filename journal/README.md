@@ -87,6 +87,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Relays, and books at the gateway | [relays](relays.md) |
 | Market data, labels and details | [market-data](market-data.md) |
 | Keys, idempotency and privacy for Hyperliquid's clients | [hyperliquid](hyperliquid.md) |
+| How Hyperliquid's clients cancel while the clock is unconfirmed | [cancels-ahead-of-the-clock](cancels-ahead-of-the-clock.md) |
 | Hyperliquid's fills and funding, worked back from the present | [fills-and-funding-from-the-present](fills-and-funding-from-the-present.md) |
 | Showing a fine tick in a larger unit | [coin-units](coin-units.md) |
 | How a client skips what a later release adds | [skipping-what-is-unknown](skipping-what-is-unknown.md) |
@@ -105,6 +106,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
 | Telling two histories of one epoch apart | [rival-histories](rival-histories.md) |
+| Whom a forced start waits for | [survivors](survivors.md) |
 | Giving each history its own place in the store | [claims-in-the-store](claims-in-the-store.md) |
 | Making the reserve of nearly full disks last | [the-reserve](the-reserve.md) |
 | Changing the number of workers | [changing-shards](changing-shards.md) |

@@ -61,9 +61,8 @@ Unknown tokens queue by address, 256 at a time, so they can delay the first requ
 
 - A modify gives a new `oid`. It ends its old order at once, even if the new one is rejected. Until the new one runs, at a
   seal, it is shown as open. Another holder's shows only once it has run.
-- A trigger order that has fired and rests is a plain `Limit` among the open orders. Its status and history say `triggered`.
+- A trigger order that has fired and rests keeps its type among the open orders, if it fired under rules 5. Its status and history say `triggered`.
 - A modify by `cloid` that loses a race with another changes nothing.
-- `historicalOrders` searches the last 2,048 blocks with a change for older orders, and leaves out mass quotes.
 - An approved agent replaces that of the same name, and the address 0 removes it.
 - A coin's name that an earlier market has gains the market's number. Names and units never change at a link's URL.
 - In the venue's other interfaces, a link's order shows a deadline 50 to 100 days off, which tells equal orders of two
@@ -79,7 +78,7 @@ Unknown tokens queue by address, 256 at a time, so they can delay the first requ
 | `users` | Two addresses of 0, since traders are private |
 | `startPosition`, `dir` | Null, and `Buy` or `Sell`, if over 256,000 of the account's fills follow, or blocks since were lost |
 | A fill's `cloid` | For a link's order, unless the block that placed it was lost |
-| A liquidation's fill | The penalty is in its `fee`. Its `markPx` is the fill's price, and its `oid` names no order |
+| A liquidation's fill | The penalty is in its `fee`. Its `markPx` is 0 if no block has it, and its `oid` names no order |
 | `cumFunding` | Summed from the ledger. It says `incomplete` if blocks were lost, or it would take over 256,000 rows. It is absent while the index cannot be read |
 | `liquidationPx` | Holds while the account's other marks stand still |
 | `marginTables` | Tiers go by size, so their bounds follow the mark. A tier's rate has no deduction |

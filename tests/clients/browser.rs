@@ -1,9 +1,13 @@
 //! The example page in a real browser, from another origin than the gateway's.
 
+use std::process::Command;
+
 use ed25519_dalek::Signer;
 use serde_json::json;
+use tidewater_cluster::{Disk, Target};
 use tidewater_types::client::{CertificateHash, login_message};
-use tidewater_types::{Side, TimeInForce};
+use tidewater_types::stops::{Stop, Trigger};
+use tidewater_types::{Price, Side, TimeInForce};
 
 use crate::page::browser::Browser;
 use crate::support::{ALICE, BOB, MARK, Venue, WebSocket, catch_up, order};
@@ -125,4 +129,140 @@ async fn a_page_lists_and_cancels_orders_and_says_what_went_wrong() {
          document.forms[0].requestSubmit()",
     );
     browser.await_text("#outcome", "Expired: it did not reach the venue in time");
+}
+
+/// The page, once it follows Alice's account.
+async fn following_alice(venue: &Venue) -> Browser {
+    let (browser, gateway) = (Browser::start(), &venue.cluster.file().gateways[0].http);
+    browser.open(&format!("file://{}/sdk/browser/index.html?gateway={gateway}", env!("CARGO_MANIFEST_DIR")));
+    browser.await_text("#ticker", "mark 50000");
+    let secret = hex::encode(venue.key("alice").to_bytes());
+    browser.run(&format!(
+        "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.list.click()"
+    ));
+    crate::eventually("her feed", async || {
+        browser.run("return !!document.querySelector('.following')") == true
+    })
+    .await;
+    browser
+}
+
+fn command(venue: &Venue, words: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.args(words.split(' ')).env("TIDEWATER_DIR", venue.path()).current_dir(venue.path());
+    let output = command.output().unwrap();
+    assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_lists_and_cancels_stops_and_keeps_the_focus() {
+    let venue = Venue::start().await;
+    let (alice, browser) = (venue.login("alice", 0).await, following_alice(&venue).await);
+    let buy = *order(ALICE, Side::Buy, MARK + 500, TimeInForce::GoodTillCancelled).order().unwrap();
+    alice.execute(Stop::new(buy, Trigger::stop(Price(MARK + 400))).into()).await.unwrap();
+    browser.await_text("#orders", "stop at 50400: buy 0.001 BTC-PERP at 50500");
+
+    browser.run("document.querySelector('#orders button').focus()");
+    alice.execute(order(ALICE, Side::Buy, MARK - 5, TimeInForce::PostOnly)).await.unwrap();
+    browser.await_text("#orders", "at 49995");
+    assert_eq!(browser.text(":focus"), "Cancel");
+    browser.run("document.activeElement.click()");
+    browser.await_text("#outcome", "Cancelled");
+    crate::eventually("the stop's end", async || browser.text("#orders").starts_with("buy")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_reads_its_list_again_after_an_outage_and_a_restore() {
+    let venue = Venue::start().await;
+    let bid = async |price| {
+        let bid = order(ALICE, Side::Buy, price, TimeInForce::PostOnly);
+        venue.cluster.wait_ready(std::time::Duration::from_secs(120)).unwrap();
+        command(&venue, "operator price BTC-PERP 50000");
+        venue.login("alice", 0).await.execute(bid).await.unwrap();
+    };
+    bid(MARK - 1).await;
+    let browser = following_alice(&venue).await;
+    let await_list = async |prices: &[u32]| {
+        let rows = Vec::from_iter(prices.iter().map(|price| format!("buy 0.001 BTC-PERP at {price} Cancel")));
+        let is_shown = async || {
+            browser.text("#orders") == rows.join("\n") && !browser.text("body").contains("out of date")
+        };
+        crate::eventually(&format!("a list of {prices:?}"), is_shown).await;
+    };
+    await_list(&[MARK - 1]).await;
+    command(&venue, "backup saved");
+
+    venue.cluster.kill(Target::All).unwrap();
+    browser.await_text("body", "This list may be out of date");
+    browser.run("document.forms[0].elements.list.click()");
+    browser.await_text("#orders", "is down");
+    venue.cluster.restart(Target::All, Disk::Kept).unwrap();
+    await_list(&[MARK - 1]).await;
+
+    bid(MARK - 2).await;
+    await_list(&[MARK - 1, MARK - 2]).await;
+    venue.cluster.kill(Target::All).unwrap();
+    command(&venue, "restore saved");
+    venue.cluster.restart(Target::All, Disk::Kept).unwrap();
+    await_list(&[MARK - 1]).await;
+    bid(MARK - 3).await;
+    await_list(&[MARK - 1, MARK - 3]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_follows_a_venue_with_lower_heights_than_the_last_at_its_address() {
+    let venue = Venue::start().await;
+    let (alice, browser) = (venue.login("alice", 0).await, following_alice(&venue).await);
+    // Its connection is shown the heights of an older venue, and ends.
+    browser.run(
+        "const send = WebSocket.prototype.send;
+         WebSocket.prototype.send = function () {
+             WebSocket.prototype.send = send;
+             const pass = this.onmessage;
+             pass({ data: JSON.stringify({ type: 'pong', id: 0, height: 1e9 }) });
+             this.onmessage = ({ data }) => {
+                 if (!JSON.parse(data).update?.records) return;
+                 pass({ data: JSON.stringify({ ...JSON.parse(data), height: 1e9 }) });
+                 this.close();
+             };
+             window.pings = 0;
+             WebSocket.prototype.send = function (text) {
+                 if (text.includes('ping')) window.pings = this.pings = (this.pings ?? 0) + 1;
+                 send.call(this, text);
+             };
+         }",
+    );
+    // It gives a connection up after six pings that show no new block.
+    crate::eventually("a connection that lasts", async || browser.run("return window.pings > 8") == true)
+        .await;
+    alice.execute(order(ALICE, Side::Buy, MARK - 5, TimeInForce::PostOnly)).await.unwrap();
+    browser.await_text("#orders", "at 49995");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_names_a_wrong_field_and_a_closed_market_and_fits_a_phone() {
+    let venue = Venue::start().await;
+    let browser = following_alice(&venue).await;
+    for (size, price, outcome) in
+        [("0.001", "0", "the price must"), ("x", "1", "the size must"), ("0.001 ", " 49000", "Placed")]
+    {
+        browser.run(&format!(
+            "const it = document.forms[0].elements; it.size.value = '{size}'; it.price.value = '{price}';
+             document.forms[0].requestSubmit()"
+        ));
+        browser.await_text("#outcome", outcome);
+    }
+    assert_eq!(
+        browser.run("const it = document.forms[0].account; it.value = -1; return it.checkValidity()"),
+        false
+    );
+
+    browser.await_text("#feed", "49000");
+    let narrowed = "document.body.style.width = '300px'; return document.body.scrollWidth";
+    assert_eq!(browser.run(narrowed), 300);
+
+    for (words, state) in [("reduce-only", "Reduce-only"), ("halt", "Halted"), ("delist", "Delisted")] {
+        command(&venue, &format!("operator {words} BTC-PERP"));
+        browser.await_text("#ticker", state);
+    }
 }

@@ -134,10 +134,20 @@ def test_another_links_order_is_not_called_gone_by_its_cloid(link: Link, other: 
     second = Exchange(Account.from_key(made["private_key"]), made["url"])
     assert "another key" in status(second.cancel_by_cloid("BTC", cloid))["error"]
     assert "another key" in status(second.modify_order(cloid, "BTC", True, 0.001, 49_000, GTC))["error"]
-    assert second.info.query_order_by_cloid(made["address"], cloid)["order"]["status"] == "open"
     other.take(False, 0.001, 49_900)
-    assert second.info.query_order_by_cloid(made["address"], cloid)["order"]["status"] == "filled"
     assert "never placed" in status(second.cancel_by_cloid("BTC", cloid))["error"]
+
+
+def test_a_cloid_is_shown_only_to_its_own_link(link: Link, other: Link) -> None:
+    cloid = Cloid.from_int(1)
+    link.rest(True, 0.001, 49_900, cloid=cloid)
+    made = json.loads(link.as_owner("link", "--account", link.account, "--json"))
+    second, address = Info(made["url"], skip_ws=True), made["address"]
+    assert [it["cloid"] for it in second.open_orders(address)] == [None]
+    assert second.query_order_by_cloid(address, cloid)["status"] == "unknownOid"
+    other.take(False, 0.001, 49_900)
+    assert second.query_order_by_cloid(address, cloid)["status"] == "unknownOid"
+    assert [it.get("cloid") for it in second.user_fills(address)] == [None]
 
 
 def test_accounts_are_private_and_their_owner_can_end_a_link(link: Link, other: Link) -> None:

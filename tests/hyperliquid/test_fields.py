@@ -98,3 +98,9 @@ def test_a_page_can_call_the_printed_url(link: Link) -> None:
         assert answer.headers["Access-Control-Allow-Origin"] == "*"
     lost = requests.post(urljoin(link.url.rstrip("/"), "info"), json={"type": "allMids"}, timeout=PATIENCE_S)
     assert lost.status_code == 401 and "slash" in lost.json()["msg"]
+
+
+def test_an_open_order_is_the_same_by_its_oid_and_its_cloid(link: Link) -> None:
+    cloid = Cloid.from_int(1)
+    oid = link.rest(True, 0.001, 49_000, cloid=cloid)
+    assert link.info.query_order_by_oid(link.address, oid) == link.info.query_order_by_cloid(link.address, cloid)

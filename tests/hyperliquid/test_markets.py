@@ -168,7 +168,7 @@ def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) 
     assert Decimal(before[0]["fee"]) > 10_000 and client(link).fetch_my_liquidations()
     # NautilusTrader drops a fill that lacks one of these.
     forced = before[0]
-    assert (forced["dir"], forced["liquidation"]["markPx"], type(forced["oid"])) == ("Close Long", "965.0", int)
+    assert (forced["dir"], forced["liquidation"]["markPx"], type(forced["oid"])) == ("Close Long", "972.0", int)
     assert forced["startPosition"] == forced["sz"]
 
 

@@ -158,8 +158,14 @@ def test_ccxt_places_a_group_that_has_one_cloid_and_only_once(desk: Desk, groupi
     assert sorted(it["cloid"] or "" for it in desk.open()) == [""] * (count - 1) + [cloid]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the engine keeps no trigger for an order that rests")
-def test_known_issue_a_fired_stop_limit_is_listed_as_a_plain_limit(desk: Desk) -> None:
+def test_an_exit_is_answered_only_with_a_cloid_that_it_has(desk: Desk) -> None:
+    desk.sdk.order(desk.coin, True, 2, 100, IOC)
+    exits = [{**it, "cloid": Cloid.from_int(1)} for it in (desk.exit("tp", 105), desk.exit("sl", 95))]
+    answered = [it["resting"] for it in statuses(desk.sdk.bulk_orders(exits, grouping="positionTpsl"))]
+    assert {it["oid"]: it.get("cloid") for it in answered} == {it["oid"]: it["cloid"] for it in desk.open()}
+
+
+def test_a_fired_stop_limit_is_listed_as_one(desk: Desk) -> None:
     oid = status(desk.sdk.bulk_orders([{**desk.exit("sl", 99, limit=101), "reduce_only": False}]))["resting"]["oid"]
     desk.mark("99")
     until(lambda: desk.state(oid) == "triggered")

@@ -43,6 +43,7 @@ impl Terms {
             Record::Duplicate { sender, key } | Record::Expired { sender, key } => sent((*sender, *key)),
             Record::Detail { message, .. } => sent(message.name()),
             Record::Fill(Fill { market, .. })
+            | Record::Mark(Mark { market, .. })
             | Record::Level { market, .. }
             | Record::Funding { market, .. }
             | Record::FundingRate { market, .. } => *market < markets,

@@ -68,3 +68,15 @@
 | After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](upgrade-changed-a-coins-unit.md) |
 | A close that was larger than its position was `canceled`, with a remainder | [whole-close-was-canceled](whole-close-was-canceled.md) |
 | A stop was answered with a cloid that it did not have | [reply-named-a-dropped-cloid](reply-named-a-dropped-cloid.md) |
+| Before `set-clock`, a cancel could run twice or out of order, and later "never ran" | [stand-ins-lost-order-and-fate](stand-ins-lost-order-and-fate.md) |
+| `orderStatus` called an order that never ran `filled`, by another link's cloid | [cloid-showed-another-links-order](cloid-showed-another-links-order.md) |
+| A market trigger order traded up to a basis point beyond its price | [market-stop-passed-its-price](market-stop-passed-its-price.md) |
+| A bracket that had filled was called failed by a gateway of 0.4.0 | [bracket-resent-in-an-upgrade](bracket-resent-in-an-upgrade.md) |
+| A stop-limit that had fired was listed as a plain `Limit` | [fired-stop-was-a-limit](fired-stop-was-a-limit.md) |
+| A liquidation's `markPx` was its fill's price | [liquidations-mark-was-its-price](liquidations-mark-was-its-price.md) |
+| A `cancelByCloid` did not stop an order with the same nonce | [cancel-lost-to-its-own-millisecond](cancel-lost-to-its-own-millisecond.md) |
+| Channels and `historicalOrders` could leave rows out in silence | [answers-were-cut-short](answers-were-cut-short.md) |
+| An open order had another `tif` and time by its cloid, and a modify at another gateway missed it | [open-order-differed-by-cloid](open-order-differed-by-cloid.md) |
+| One large answer got a link's other requests HTTP 429 | [large-answer-made-a-link-busy](large-answer-made-a-link-busy.md) |
+| Unread sockets could hold any amount of memory | [unread-sockets-had-no-limit](unread-sockets-had-no-limit.md) |
+| `userFills` and `orderUpdates` fell ever further behind at a gateway with no replica nearby | [channels-fell-ever-further-behind](channels-fell-ever-further-behind.md) |

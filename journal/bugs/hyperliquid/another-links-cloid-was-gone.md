@@ -13,3 +13,5 @@ other keys' open orders and recent fills.
 **Cost.** A request that misses an order reads the open orders once, after its cancel has run.
 
 **Test.** `test_another_links_order_is_not_called_gone_by_its_cloid`, in `tests/hyperliquid/test_authority.py`.
+
+**Since.** [The fallback is gone](cloid-showed-another-links-order.md), and another key's cloids are not shown.

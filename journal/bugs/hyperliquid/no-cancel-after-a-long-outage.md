@@ -14,5 +14,4 @@ history would not find it. Nor could the shift come from the gateway's wall cloc
 clock still waits, when it can find no newer order, but a `scheduleCancel` then sets the switch again. So does one that
 is resent just after the leap to a gateway that did not see the wait, or is of release 0.4.0.
 
-**Test.** `a_cancel_runs_once_while_the_clock_is_unconfirmed_and_not_again_after_its_leap`, in
-`crates/roles/hyperliquid/src/tests/copies.rs`.
+**Since.** [That fix was wrong, and has been replaced](stand-ins-lost-order-and-fate.md), with its test.

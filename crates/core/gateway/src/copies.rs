@@ -14,6 +14,7 @@
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
 mod checks;
+mod early;
 mod hedging;
 mod refusals;
 
@@ -23,6 +24,7 @@ use std::mem;
 use tidewater_admission::{Offer, Shedder};
 use tidewater_policy::planted::Bug;
 use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Notice, Throttle};
@@ -54,6 +56,7 @@ pub struct Copies {
     same_key: Vec<Ticket>,
     retries: Retries,
     full_disks: FullDisks,
+    early: early::Early,
     pub shedder: Shedder,
     pub tally: Tally,
 }
@@ -93,6 +96,7 @@ impl Copies {
             same_key: Vec::new(),
             retries: Retries::default(),
             full_disks: FullDisks::default(),
+            early: Default::default(),
             shedder: Shedder::default(),
             tally: Tally::default(),
         }
@@ -111,7 +115,7 @@ impl Copies {
         connection: ConnectionId,
         id: u32,
         mut entry: Entry,
-        link: LinkTerms,
+        link: Option<LinkTerms>,
         cx: &mut Context,
     ) {
         // One that the venue does not take for now is treated alike: it is only looked up, since its key may have run.
@@ -119,7 +123,7 @@ impl Copies {
             cx.venue.is_unconfirmed() && matches!(entry.action.class(), Some(Class::Make | Class::Take));
         let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred;
         let (Login { identity: Identity { holder, .. }, generation, .. }, alone) =
-            match self.accept(connection, &mut entry, overdue, cx) {
+            match self.accept(connection, &mut entry, overdue, link.is_some(), cx) {
                 Ok(accepted) => accepted,
                 Err(refusal) => return self.refuse(connection, id, refusal, cx),
             };
@@ -141,7 +145,7 @@ impl Copies {
             timed: is_typical || cx.routes.workers_of(holder).lacks_cancels(cx.now.mono_us),
             is_typical,
             entry,
-            signatory: Signatory { generation, link }.unless_default(),
+            signatory: Signatory { generation, link: link.unwrap_or_default() }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
             retry: overdue.then_some(Retry::Overdue),
@@ -187,6 +191,7 @@ impl Copies {
         connection: ConnectionId,
         entry: &mut Entry,
         overdue: bool,
+        is_link: bool,
         cx: &mut Context,
     ) -> Result<(Login, bool), Refusal> {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
@@ -194,8 +199,16 @@ impl Copies {
         let holder = login.identity.holder;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         let clock = clock.ok_or(Refusal::Unavailable)?;
+        let is_early = is_link
+            && cx.venue.is_unconfirmed()
+            && entry.key.created() > clock + KEY_FUTURE_MS
+            && self.early.admit(holder, entry, cx.now.wall_ms);
         // A barred key may be by the wall clocks, and should be told the true cause.
-        shape::check(entry, login.identity, if overdue { clock.max(entry.key.created()) } else { clock })?;
+        shape::check(
+            entry,
+            login.identity,
+            if overdue || is_early { clock.max(entry.key.created()) } else { clock },
+        )?;
         if self.full_disks.hold(cx.now.mono_us)
             && !overdue
             && matches!(entry.action.class(), Some(Class::Make | Class::Take))
@@ -399,6 +412,9 @@ impl Copies {
     /// Sends what is waiting, followed by `watermark`. Returns when it must be called again, if soon.
     pub fn poll(&mut self, watermark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
         let mut more = self.check_on_copies(cx);
+        if !cx.venue.is_unconfirmed() {
+            self.early.forget();
+        }
         let queues = &mut self.queues;
         self.shedder
             .report(cx.now.mono_us, |shed| queues[usize::from(cx.routes.shard(shed.holder).0)].report(shed));

@@ -14,6 +14,7 @@ use tidewater_types::login::LinkTerms;
 use tidewater_types::login::Login;
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::{
     Action, Entry, FollowerId, GatewayId, Height, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
@@ -193,7 +194,7 @@ impl Gateway {
             }
             Request::Submit { id, entry } => {
                 let (copies, mut cx) = self.copies(now);
-                copies.submit(connection, id, entry, LinkTerms::default(), &mut cx);
+                copies.submit(connection, id, entry, None, &mut cx);
             }
             // A client that was sent away calls its nearest gateway first, and would bring its traffic back.
             Request::Login { .. } if self.draining.is_some() && !session.can_move && session.pending == 0 => {
@@ -288,7 +289,7 @@ impl Gateway {
         let Some(session) = self.sessions.get(connection) else { return };
         session.heard_us = now.mono_us;
         let (copies, mut cx) = self.copies(now);
-        copies.submit(connection, id, entry, link, &mut cx);
+        copies.submit(connection, id, entry, Some(link), &mut cx);
     }
 
     /// Says whether a client has much left to read. While it has, its feeds pause and its queries fail.
@@ -319,9 +320,9 @@ impl Gateway {
         self.watermarks.due_us()
     }
 
-    /// The venue's time, while its operator has yet to confirm a leap of the clock.
-    pub fn unconfirmed_time(&self, now: Now) -> Option<UnixMillis> {
-        self.venue.clock(now).filter(|_| self.venue.is_unconfirmed())
+    /// Those that every node is known to have.
+    pub fn rules(&self) -> Rules {
+        self.venue.rules
     }
 
     /// The newest block that clients of this gateway can see.
@@ -363,7 +364,7 @@ impl Gateway {
             Purpose::Mint { id, entry, arrived, .. } if holds => {
                 let (copies, mut cx) = self.copies(now);
                 cx.arrived = arrived;
-                copies.submit(connection, id, *entry, LinkTerms::default(), &mut cx);
+                copies.submit(connection, id, *entry, None, &mut cx);
             }
             Purpose::Mint { id, .. } => {
                 let reason = "the proof is not the new key's signature for this minter".to_owned();
@@ -440,6 +441,9 @@ impl Gateway {
             SenderId::PUBLIC if is_public => session.read_publicly(now.mono_us)?,
             _ => *session.senders.get(&asker).ok_or(QueryError::Forbidden)?,
         };
+        if query.is_some_and(|it| it.rules() > self.venue.rules) {
+            return Err(QueryError::NotFound);
+        }
         let allowed = !session.congested && self.queries.allow(now.mono_us, login.identity, query);
         allowed.then_some(login).ok_or(QueryError::Busy)
     }

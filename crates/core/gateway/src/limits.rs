@@ -30,6 +30,10 @@ pub const MAX_COPIES_PER_KEY: usize = 64;
 pub const MAX_OVERDUE_PER_HOLDER: u32 = 1024;
 /// Those, and retries of keys that a batch holds, at one gateway. A holder may have as many as are left.
 pub const MAX_RETRIES: u32 = 1 << 17;
+/// Copies with keys from the future that one holder's links may send while the clock is unconfirmed.
+pub const MAX_EARLY_PER_HOLDER: u32 = 1 << 18;
+/// What one of those counts for if its time is not that of the last, since keys are kept in a table for each time.
+pub const EARLY_TIME_COST: u32 = 32;
 /// Markets in one grant.
 pub const MAX_GRANT_MARKETS: usize = 1024;
 

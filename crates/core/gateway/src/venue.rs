@@ -4,6 +4,7 @@ use tidewater_policy::failover::{LONGEST_WAIT_US, UsualWait};
 use tidewater_policy::timers::Timers;
 use tidewater_types::clock::{ClockState, Reading};
 use tidewater_types::machine::Now;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Epoch, Height, Micros, UnixMillis};
 
 use crate::clock::Clock;
@@ -22,6 +23,8 @@ pub struct Venue {
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
     epoch: Epoch,
+    /// Those that every node is known to have.
+    pub rules: Rules,
     /// The cold start that `clock` runs from.
     start: u64,
     clock: Clock,
@@ -52,6 +55,7 @@ impl Venue {
             has_moved: false,
             time: 0,
             epoch: Epoch(0),
+            rules: Rules::CURRENT,
             start: 0,
             clock: Clock::default(),
             stated: Height(0),

@@ -145,6 +145,19 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
     Ok(())
 }
 
+/// The answer to [`PastQuery::Marks`](tidewater_types::query::past::PastQuery::Marks).
+pub(crate) fn marks(block: &Block, account: AccountId) -> Vec<(u32, tidewater_types::Price)> {
+    let (mut marks, mut mark) = (Vec::new(), None);
+    for (place, record) in (0..).zip(block.records().map_while(Result::ok)) {
+        match (record, mark.take()) {
+            (Record::Mark(it), _) => mark = Some(it.0.price),
+            (Record::Fill(fill), Some(mark)) if fill.taker.account == account => marks.push((place, mark)),
+            _ => {}
+        }
+    }
+    marks
+}
+
 fn side_of(fill: Fill, party: Party, is_maker: bool, line: Option<Record>) -> PastFill {
     let (kind, realised) = match line {
         Some(Record::Balance(BalanceChange { balance, cause: Cause::Fill { kind, profit, .. }, .. })) => {

@@ -78,6 +78,10 @@ impl Index {
                 )?;
                 index.page_of_blocks(&reach, rows).map(PastAnswer::Blocks)
             }
+            PastQuery::Marks { account, height } => {
+                let block = Some(blocks.block(height.number())?).filter(|it| it.header.height == height);
+                Ok(PastAnswer::Marks(crate::events::marks(&block.ok_or(QueryError::EpochEnded)?, account)))
+            }
             PastQuery::KeyBlocks { key } => index.blocks_of_key(blocks, key).map(PastAnswer::Blocks),
             PastQuery::Ledger { account, lines, span } => {
                 index.ledger(account, lines, &index.reach_of(blocks, account, span)?).map(PastAnswer::Ledger)

@@ -295,12 +295,12 @@ impl Answer {
             A::Past(PastAnswer::Fills(page)) => {
                 Self::FillHistory { fill_history: Page::describe(page, catalog, FillRow::describe)? }
             }
-            A::LabelledOrders { orders, more, .. } | A::WorkingOrders { orders, more, .. } => {
-                Self::OpenOrders {
-                    orders: each(orders, |it| OpenOrder::describe_full(it, None, catalog))?,
-                    more: *more,
-                }
-            }
+            A::LabelledOrders { orders, more, .. }
+            | A::WorkingOrders { orders, more, .. }
+            | A::FullWorkingOrders { orders, more, .. } => Self::OpenOrders {
+                orders: each(orders, |it| OpenOrder::describe_full(it, None, catalog))?,
+                more: *more,
+            },
             A::FullOpenOrders { orders, more, .. } => Self::OpenOrders {
                 orders: each(orders, |it| OpenOrder::describe_full(&it.order, it.expires, catalog))?,
                 more: *more,
@@ -333,6 +333,7 @@ impl Answer {
             A::Past(
                 PastAnswer::OrderStates(_)
                 | PastAnswer::OrderNames(_)
+                | PastAnswer::Marks(_)
                 | PastAnswer::LabelledFills(_)
                 | PastAnswer::Blocks(_),
             ) => {

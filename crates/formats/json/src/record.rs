@@ -143,6 +143,11 @@ pub enum Record {
     Capacity {
         per_s: Option<u32>,
     },
+    /// The mark at which a position is liquidated. Its fill is the next record.
+    Mark {
+        market: String,
+        price: Decimal,
+    },
     /// A stop fired, and ran as `order`. Its fills come before this. If it `waits_again`, the rest is a stop once more.
     Fired {
         name: OrderName,
@@ -367,6 +372,10 @@ impl Record {
                 waits_again: it.waits_again,
                 withheld: Decimal(catalog.spec(it.order.market)?.format_lots(it.withheld.0)),
             },
+            R::Mark(Delimited(block::Mark { market, price })) => {
+                let spec = catalog.spec(market)?;
+                Self::Mark { market: spec.symbol.clone(), price: Decimal(spec.format_price(price)) }
+            }
             R::Capacity { per_s } => Self::Capacity { per_s },
             R::IsolatedMargin(it) => Self::IsolatedMargin {
                 account: it.0.account.0,

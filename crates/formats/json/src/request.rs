@@ -378,7 +378,8 @@ impl Query {
             Q::OpenOrders { account, after }
             | Q::LabelledOrders { account, after }
             | Q::FullOpenOrders { account, after }
-            | Q::WorkingOrders { account, after } => {
+            | Q::WorkingOrders { account, after }
+            | Q::FullWorkingOrders { account, after } => {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
@@ -402,6 +403,7 @@ impl Query {
                 PastQuery::OrderStates { .. }
                 | PastQuery::FullOrders { which: Which::Labelled { .. } | Which::Named(_), .. }
                 | PastQuery::OrderChanges { .. }
+                | PastQuery::Marks { .. }
                 | PastQuery::LabelledFills { .. }
                 | PastQuery::Withdrawals { .. }
                 | PastQuery::OperatorBlocks { .. }

@@ -130,6 +130,14 @@ pub enum Record {
     Fired(Delimited<Box<crate::stops::Fired>>),
     /// Every change of an isolated position's margin has one. Those of a fill follow both of its `Balance`s.
     IsolatedMargin(crate::later::Delimited<crate::margin::MarginChange>),
+    /// The mark at which a position is liquidated. Its `Fill` is the next record. Rules 4 have none.
+    Mark(Delimited<Mark>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Mark {
+    pub market: MarketId,
+    pub price: Price,
 }
 
 /// An order's name.

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::label::Label;
-use crate::{Key, PublicKey, UnixMillis};
+use crate::{Action, Key, PublicKey, UnixMillis};
 
 /// The signers that a link may have. One that has ended counts until the deadline of the message that set it.
 pub const MAX_SIGNERS: usize = 16;
@@ -33,6 +33,15 @@ impl Key {
     #[inline]
     pub fn is_of_link_order(self) -> bool {
         self.as_u128() as u64 == 1 << 63
+    }
+}
+
+impl Action {
+    /// Whether a link may send it with a key from the future, while the clock is
+    /// [unconfirmed](crate::clock::ClockState::Unconfirmed). Its clients make keys by their own wall clocks, which are
+    /// then ahead by a whole outage.
+    pub fn may_be_early(&self) -> bool {
+        matches!(self, Self::Cancel { .. } | Self::CancelLabelled(_) | Self::DeadMan { .. })
     }
 }
 

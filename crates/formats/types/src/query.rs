@@ -12,6 +12,7 @@ use crate::block::{Block, BlockHeader, Fill, OrderRef};
 use crate::detail::Detail;
 use crate::label::LabelledOrder;
 use crate::risk::{MarketRisk, Status};
+use crate::seal::Rules;
 use crate::venue::{MarketSpec, Policy};
 use crate::{AccountId, Fate, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis};
 
@@ -109,9 +110,22 @@ pub enum Query {
         account: AccountId,
         after: Option<OrderRef>,
     },
+    /// As `WorkingOrders`, with the trigger of each that was a stop.
+    FullWorkingOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
 }
 
 impl Query {
+    /// Until these rules are required, some node may not know it, and would close the link that brought it.
+    pub fn rules(&self) -> Rules {
+        match self {
+            Self::FullWorkingOrders { .. } | Self::Past(past::PastQuery::Marks { .. }) => Rules::V5,
+            _ => Rules::V4,
+        }
+    }
+
     /// Whether [`SenderId::PUBLIC`] may ask it.
     pub fn is_public(&self) -> bool {
         matches!(
@@ -189,6 +203,13 @@ pub enum Answer {
         height: Height,
         orders: Vec<FullOpenOrder>,
         more: bool,
+    },
+    FullWorkingOrders {
+        height: Height,
+        orders: Vec<LabelledOrder>,
+        more: bool,
+        queued: Vec<LabelledOrder>,
+        fired: Vec<(OrderRef, crate::stops::Trigger)>,
     },
 }
 

@@ -5,16 +5,14 @@
 //! All connections share one queue to the gateway's thread, and each may have only a window of
 //! requests in it. That bounds the queue, and how long a noisy connection can make a quiet one wait.
 
-mod unconfirmed;
-
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, Ordering};
 
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::login::LinkTerms;
-use tidewater_types::{Entry, Height, PublicKey, UnixMillis};
+use tidewater_types::seal::Rules;
+use tidewater_types::{Entry, Height, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-pub use unconfirmed::Unconfirmed;
 
 /// Requests of one connection that may wait for the gateway's thread.
 pub const REQUEST_WINDOW: usize = 256;
@@ -28,15 +26,15 @@ pub type Replies = mpsc::Receiver<Reply>;
 pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Bridge, Port) {
     let (sender, receiver) = mpsc::unbounded_channel();
     let woken = Arc::new(AtomicBool::new(false));
-    let unconfirmed = Arc::new(Mutex::default());
+    let rules = Arc::new(AtomicU16::new(Rules::CURRENT.0));
     let shared = Shared {
         queue: sender,
         woken: woken.clone(),
         wake: Box::new(wake),
         next_id: AtomicU64::new(0),
-        unconfirmed: unconfirmed.clone(),
+        rules: rules.clone(),
     };
-    (Bridge(Arc::new(shared)), Port { queue: receiver, woken, unconfirmed, was_unconfirmed: false })
+    (Bridge(Arc::new(shared)), Port { queue: receiver, woken, rules })
 }
 
 /// Names a connection of one bridge. It is never reused.
@@ -50,6 +48,8 @@ pub enum Event {
     Request(Request),
     Vouched(PublicKey),
     CatchUp(Height),
+    /// The replies are taken as they come, whatever any client reads. So a large one must not turn queries away.
+    KeepsUp,
     /// A `Submit` for a link, with what else its client signed.
     SubmittedForLink {
         id: u32,
@@ -70,11 +70,7 @@ struct Shared {
     woken: Arc<AtomicBool>,
     wake: Box<dyn Fn() + Send + Sync>,
     next_id: AtomicU64,
-    unconfirmed: Arc<Mutex<Unconfirmed>>,
-}
-
-fn lock(unconfirmed: &Mutex<Unconfirmed>) -> MutexGuard<'_, Unconfirmed> {
-    unconfirmed.lock().expect("no holder of this lock panics")
+    rules: Arc<AtomicU16>,
 }
 
 /// The async end.
@@ -92,8 +88,9 @@ impl Bridge {
         (Requests(Arc::new(Connection { id, bridge: self.clone(), window })), replies)
     }
 
-    pub fn unconfirmed(&self) -> Unconfirmed {
-        *lock(&self.0.unconfirmed)
+    /// Those that every node is known to have. No gateway of a release that lacks them can trade any more.
+    pub fn rules(&self) -> Rules {
+        Rules(self.0.rules.load(Ordering::Relaxed))
     }
 
     fn push(&self, queued: Queued) -> Result<(), Stopped> {
@@ -137,6 +134,11 @@ impl Requests {
         self.push(Event::CatchUp(height)).await
     }
 
+    /// See [`Event::KeepsUp`]. The caller must limit its own queries, and subscribe to nothing.
+    pub async fn keep_up(&self) -> Result<(), Stopped> {
+        self.push(Event::KeepsUp).await
+    }
+
     /// Sends a link's copy, which runs only if these terms still hold by then.
     pub async fn submit(&self, id: u32, entry: Entry, link: LinkTerms) -> Result<(), Stopped> {
         self.push(Event::SubmittedForLink { id, entry, link }).await
@@ -152,15 +154,14 @@ impl Requests {
 pub struct Port {
     queue: mpsc::UnboundedReceiver<Queued>,
     woken: Arc<AtomicBool>,
-    unconfirmed: Arc<Mutex<Unconfirmed>>,
-    was_unconfirmed: bool,
+    rules: Arc<AtomicU16>,
 }
 
 impl Port {
-    /// Call it once a turn, with the venue's time if its clock is unconfirmed.
-    pub fn note_unconfirmed(&mut self, now: Option<UnixMillis>) {
-        if std::mem::replace(&mut self.was_unconfirmed, now.is_some()) || now.is_some() {
-            lock(&self.unconfirmed).note(now);
+    /// See [`Bridge::rules`].
+    pub fn set_rules(&self, rules: Rules) {
+        if self.rules.load(Ordering::Relaxed) != rules.0 {
+            self.rules.store(rules.0, Ordering::Relaxed);
         }
     }
 

@@ -2,8 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
+use std::ops::RangeInclusive;
 
 use axum::extract::ws::Utf8Bytes;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::json;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Record};
@@ -15,14 +17,17 @@ use tidewater_types::stops::Fired;
 use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
 
 use crate::accounts::Account;
-use crate::channel::unpack;
+use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::history::shown;
 use crate::http::Caller;
+use crate::outbox::Outbox;
 use crate::positions::Positions;
 use crate::shapes::Standing;
-use crate::socket::{Outbox, message, outlast};
+use crate::socket::{message, outlast};
+
+const BLOCKS_AT_ONCE: usize = 256;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum Private {
@@ -95,10 +100,19 @@ impl Private {
     }
 }
 
+fn is_payment(record: &Record) -> bool {
+    matches!(record, Record::Balance(BalanceChange { cause: Cause::Funding { .. }, .. }))
+}
+
+async fn time_of(account: &Account, height: Height) -> Result<UnixMillis> {
+    let answer = account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
+    Ok(unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time))
+}
+
 impl Follower {
     pub async fn follow(mut self, caller: Caller, out: Outbox) -> Failure {
         if let Some(snapshot) = self.snapshot.take() {
-            _ = out.send(snapshot).await;
+            out.send(snapshot).await;
         }
         loop {
             let Err(failure) = self.pass_on(&caller, &out).await;
@@ -110,34 +124,73 @@ impl Follower {
 
     async fn pass_on(&mut self, caller: &Caller, out: &Outbox) -> Result<Infallible> {
         let (token, from) = (self.account.link.token, Some(Height(self.height.0 + 1)));
-        let mut feed =
+        let feed =
             Feed::open(&caller.service.bridge, Some(token.public_key()), Topic::Account(token.account), from)
                 .await?;
+        let blocks = stream::unfold(feed, async |mut feed| Some((feed.next().await, feed)));
+        let mut runs = std::pin::pin!(blocks.ready_chunks(BLOCKS_AT_ONCE));
         loop {
-            let (height, update) = feed.next().await?;
-            if let Update::Account(records) = update
-                && !records.is_empty()
-            {
-                if !self.account.link.channel.is_usable() {
-                    self.account.link = caller.link().await?;
-                }
-                // These come first, since reading them can fail and changes nothing here.
-                let payments = self.payments(height, &records).await?;
-                let text = match self.private {
-                    Private::Orders => self.orders(height, &records).await?,
-                    Private::Fills | Private::Events => self.fills(height, &records).await?,
-                    Private::Fundings => None,
-                };
-                for text in payments.into_iter().chain(text) {
-                    _ = out.send(text).await;
+            let (mut blocks, mut end) = (Vec::new(), Ok(()));
+            for block in runs.next().await.expect("the feed has no end") {
+                match block {
+                    Ok((height, Update::Account(records))) => blocks.push((height, records)),
+                    Ok((height, _)) => blocks.push((height, Vec::new())),
+                    Err(failure) => {
+                        end = Err(failure);
+                        break;
+                    }
                 }
             }
-            self.height = height;
+            if blocks.iter().any(|it| !it.1.is_empty()) && !self.account.link.channel.is_usable() {
+                self.account.link = caller.link().await?;
+            }
+            // A payment is sent after the fills of the blocks before its own.
+            for run in blocks.chunk_by(|_, next| !next.1.iter().any(is_payment)) {
+                self.send(run, out).await?;
+            }
+            end?;
         }
     }
 
+    /// Sends the messages of some blocks, of which only the first may have payments. What the feed lacks is read for all
+    /// at once, since a replica may be further away than blocks are apart.
+    pub async fn send(&mut self, run: &[(Height, Vec<Record>)], out: &Outbox) -> Result<()> {
+        let ((first, records), last) = (&run[0], run[run.len() - 1].0);
+        // These come first, since reading them can fail and changes nothing here.
+        let mut texts = self.payments(*first, records).await?;
+        match self.private {
+            Private::Orders => {
+                let changes = Vec::from_iter(run.iter().filter(|it| !it.1.is_empty()));
+                let times = Vec::from_iter(changes.iter().map(|it| time_of(&self.account, it.0)));
+                let times: Vec<_> = stream::iter(times).buffered(QUERIES_AT_ONCE).try_collect().await?;
+                for ((height, records), time) in changes.into_iter().zip(times) {
+                    if let Some(text) = self.orders(*height, time, records).await? {
+                        out.send(text).await;
+                    }
+                    self.height = *height;
+                }
+            }
+            Private::Fills | Private::Events => {
+                let count =
+                    run.iter().flat_map(|it| &it.1).filter(|it| matches!(it, Record::Fill(_))).count();
+                texts.extend(self.fills(*first..=last, count).await?);
+            }
+            Private::Fundings => {}
+        }
+        for text in texts {
+            out.send(text).await;
+        }
+        self.height = last;
+        Ok(())
+    }
+
     /// The channel's message for one block.
-    pub async fn orders(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
+    pub async fn orders(
+        &mut self,
+        height: Height,
+        time: UnixMillis,
+        records: &[Record],
+    ) -> Result<Option<Utf8Bytes>> {
         // What can fail comes first, since a block must not be applied twice. A rejected order may name any market.
         let traded = records.iter().filter_map(|record| match *record {
             Record::Ran { effect: Effect::Placed { market, .. }, .. } => Some(market),
@@ -151,8 +204,6 @@ impl Follower {
         let ended = self.ended_in_gap(height, records).await?;
         let known = ended.iter().map(|(order, ..)| order.market);
         let coins = self.account.coins(traded.chain(known).max().into_iter()).await?;
-        let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
-        let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
         let (mut looked_up, mut inherited) = (Vec::new(), HashMap::new());
         for record in records {
             // No record says what an amendment has inherited, and so whether one that did not rest is complete, or how
@@ -266,9 +317,7 @@ impl Follower {
     }
 
     pub async fn payments(&self, height: Height, records: &[Record]) -> Result<Vec<Utf8Bytes>> {
-        let is_payment =
-            |it: &&Record| matches!(it, Record::Balance(BalanceChange { cause: Cause::Funding { .. }, .. }));
-        let count = records.iter().filter(is_payment).count();
+        let count = records.iter().filter(|it| is_payment(it)).count();
         if count == 0 || matches!(self.private, Private::Orders | Private::Fills) {
             return Ok(Vec::new());
         }
@@ -282,13 +331,16 @@ impl Follower {
         })
     }
 
-    pub async fn fills(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
-        let count = records.iter().filter(|record| matches!(record, Record::Fill(_))).count();
+    pub async fn fills(
+        &mut self,
+        heights: RangeInclusive<Height>,
+        count: usize,
+    ) -> Result<Option<Utf8Bytes>> {
         if count == 0 {
             return Ok(None);
         }
         // The feed has neither their places nor their time.
-        let fills = self.account.fills_of(height, count).await?;
+        let fills = self.account.fills_of(heights, count).await?;
         let starts = match self.positions.clone().filter(|_| fills.len() == count) {
             Some(positions) => Some(positions.through(&fills)),
             None => self.account.starts_of(&fills).await?,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use axum::http::StatusCode;
 use tidewater_api::limits::ANSWER_TIME;
-use tidewater_bridge::{Bridge, Replies, Requests, Stopped, Unconfirmed};
+use tidewater_bridge::{Bridge, Replies, Requests, Stopped};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{Reply, Request, Verdict};
@@ -120,7 +120,6 @@ struct Shared {
 }
 
 pub struct Channel {
-    bridge: Bridge,
     queries: Semaphore,
     requests: Requests,
     shared: Arc<Mutex<Shared>>,
@@ -176,6 +175,9 @@ impl Channel {
         ended: impl FnOnce() + Send + 'static,
     ) -> Result<Self> {
         let Connected { requests, replies, identity, time, .. } = connect(bridge, link).await?;
+        if link.is_some() {
+            requests.keep_up().await.map_err(|_| Failure::unavailable())?;
+        }
         let shared = Shared {
             waiting: Some(HashMap::new()),
             last_id: 0,
@@ -189,8 +191,8 @@ impl Channel {
             ending.send_replace(Some(delivering.await));
             ended();
         });
-        let (bridge, queries) = (bridge.clone(), Semaphore::new(QUERIES_PER_CHANNEL));
-        Ok(Self { bridge, queries, requests, shared, identity, unsettled: Unsettled::default(), end })
+        let queries = Semaphore::new(QUERIES_PER_CHANNEL);
+        Ok(Self { queries, requests, shared, identity, unsettled: Unsettled::default(), end })
     }
 
     /// Waits until the gateway closes the connection.
@@ -211,10 +213,6 @@ impl Channel {
     /// By the venue's clock.
     pub fn now(&self) -> UnixMillis {
         lock(&self.shared).clock.now()
-    }
-
-    pub fn unconfirmed(&self) -> Unconfirmed {
-        self.bridge.unconfirmed()
     }
 
     /// Asks the gateway for the venue's time.

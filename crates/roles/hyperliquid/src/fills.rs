@@ -1,5 +1,7 @@
 //! The fills of a link's account.
 
+use std::ops::RangeInclusive;
+
 use axum::http::StatusCode;
 use serde_json::{Value, json};
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
@@ -9,7 +11,7 @@ use tidewater_types::{Height, UnixMillis};
 
 use crate::accounts::Account;
 use crate::failure::{Failure, Result};
-use crate::pages::{MOST_SHOWN, between, newest, newest_first, of_blocks};
+use crate::pages::{MOST_SHOWN, all_of_blocks, between, newest, newest_first, of_blocks};
 use crate::positions::Starts;
 
 /// With its order's label.
@@ -51,9 +53,9 @@ impl Account {
         between(MOST_SHOWN, since, last, |span| self.labelled_fills(span)).await?.ok_or_else(not_all_kept)
     }
 
-    /// The `count` fills of one block.
-    pub async fn fills_of(&self, height: Height, count: usize) -> Result<Vec<FillRow>> {
-        of_blocks(&(height..=height), count, |span| self.labelled_fills(span)).await
+    /// The `count` fills of these blocks.
+    pub async fn fills_of(&self, heights: RangeInclusive<Height>, count: usize) -> Result<Vec<FillRow>> {
+        all_of_blocks(&heights, count, |span| self.labelled_fills(span)).await
     }
 
     /// A liquidation's penalty is a line of the ledger, which this API lacks. It counts as the fee of the fill before it.
@@ -64,7 +66,7 @@ impl Account {
         let Some((first, last)) = forced.first().zip(forced.last()) else { return Ok(()) };
         let read = |span| self.ledger(Lines::Transfers, span);
         let lines = of_blocks(&(first.cursor.height..=last.cursor.height), MOST_SHOWN, read).await?;
-        for line in lines.iter().filter(|line| line.item.cause == Cause::Penalty) {
+        for line in lines.rows.iter().filter(|line| line.item.cause == Cause::Penalty) {
             let before = forced.partition_point(|row| row.cursor < line.cursor);
             if let Some(fill) = forced[..before].last_mut() {
                 fill.item.0.fee.0 -= line.item.amount.0;
@@ -84,10 +86,18 @@ impl Account {
         starts: Option<&Starts>,
     ) -> Result<Vec<Value>> {
         self.add_penalties(&mut fills).await?;
+        let marks = self.marks_of(&fills).await?;
         let coins = self.coins(fills.iter().map(|row| row.item.0.market)).await?;
         let show = |row: &FillRow| {
             let start = starts.and_then(|starts| starts.before.get(&row.cursor).copied());
-            Ok(json!(coins.of(row.item.0.market)?.fill(row, start, self.sender(), self.link.token.wallet)))
+            let mark = marks.get(&row.cursor).copied().flatten();
+            Ok(json!(coins.of(row.item.0.market)?.fill(
+                row,
+                start,
+                mark,
+                self.sender(),
+                self.link.token.wallet
+            )))
         };
         fills.iter().map(show).collect()
     }

@@ -14,7 +14,7 @@ use crate::channel::unpack;
 use crate::failure::{Failure, Result};
 use crate::market_data::MarketData;
 use crate::names::trade_hash;
-use crate::pages::{back_from, between, newest, of_blocks};
+use crate::pages::{all_of_blocks, back_from, between, newest};
 
 /// As at Hyperliquid.
 const MOST_SHOWN: usize = 500;
@@ -68,7 +68,8 @@ impl Account {
 
     /// The `count` payments of one block.
     pub async fn payments_of(&self, height: Height, count: usize) -> Result<Vec<Value>> {
-        let lines = of_blocks(&(height..=height), count, |span| self.ledger(Lines::Funding, span)).await?;
+        let lines =
+            all_of_blocks(&(height..=height), count, |span| self.ledger(Lines::Funding, span)).await?;
         self.show_payments(&lines).await
     }
 

@@ -10,7 +10,9 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::QuoteSlot;
-use tidewater_types::query::past::{FullOrder, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
+use tidewater_types::query::past::{
+    Cursor, FullOrder, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which,
+};
 use tidewater_types::{Height, Key, UnixMillis};
 
 use crate::accounts::Account;
@@ -18,7 +20,7 @@ use crate::channel::QUERIES_AT_ONCE;
 use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName, key_of, oid};
 use crate::open_orders::Working;
-use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages};
+use crate::pages::{MOST_SHOWN, back_from, newest, newest_first, pages, pages_up_to};
 use crate::shapes::{Standing, text};
 
 /// An order, its status, and since when it has had that.
@@ -45,6 +47,18 @@ fn is_quote(name: OrderRef) -> bool {
 
 fn not_kept() -> Failure {
     Failure::new(StatusCode::GONE, "some of these orders may be in history that is not kept")
+}
+
+/// Fails unless these pages held all that was sought: they `sufficed`, or were the last.
+fn check_whole<T>(page: &Page<T>, sufficed: bool) -> Result<()> {
+    match page {
+        Page { incomplete: true, .. } => Err(not_kept()),
+        Page { more: true, .. } if !sufficed => Err(Failure::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "the account's orders have changed in too many blocks to be listed. Use orderStatus or orderUpdates",
+        )),
+        _ => Ok(()),
+    }
 }
 
 impl Account {
@@ -137,15 +151,9 @@ impl Account {
     }
 
     async fn open_named(&self, is_named: impl Fn(&Standing) -> bool) -> Result<Option<Shown>> {
-        let Some(mut open) = self.all_open().await?.into_iter().rfind(is_named) else { return Ok(None) };
-        // Only the history knows that an order which rests was a stop.
-        if open.trigger.is_none()
-            && !is_quote(open.name)
-            && let Ok(Some(FullOrder { trigger: trigger @ Some(_), .. })) = self.order(open.name).await
-        {
-            (open.trigger, open.is_triggered) = (trigger, true);
-        }
-        Ok(Some(shown_open(open)))
+        let Some(open) = self.all_open().await?.into_iter().rfind(is_named) else { return Ok(None) };
+        let past = if is_quote(open.name) { None } else { self.order(open.name).await.ok().flatten() };
+        Ok(Some(past.map_or(shown_open(open), |past| shown_open_with(open, past))))
     }
 
     /// It shows every outcome that the link has had.
@@ -173,24 +181,49 @@ impl Account {
     /// The orders that were placed before all of `newest`, and have changed since the first of those, up to this block.
     async fn changed_since(&self, newest: &[Row<FullOrder>], height: Height) -> Result<Vec<FullOrder>> {
         let Some(first) = newest.last() else { return Ok(Vec::new()) };
-        let mut known: BTreeSet<_> = newest.iter().map(|row| row.item.order.name).collect();
+        // A quote's name passes from order to order. This keeps where the first of them was placed.
+        let mut known = BTreeMap::new();
+        known.extend(newest.iter().map(|row| (row.item.order.name, row.cursor)));
         let page_of = |answer| if let PastAnswer::OrderNames(page) = answer { Some(page) } else { None };
         let read =
             |span| self.link.channel.past(PastQuery::OrderChanges { account: self.id(), span }, page_of);
-        let mut names = Vec::new();
+        let mut names = BTreeSet::new();
         let enough = |rows: &mut Vec<Row<OrderRef>>| {
-            names.extend(
-                rows.iter().map(|row| row.item).filter(|&name| !is_quote(name) && known.insert(name)),
-            );
-            rows.clear();
-            names.len() >= MOST_SHOWN
+            for Row { item: name, cursor, .. } in rows.drain(..) {
+                let is_older = match is_quote(name) {
+                    true => cursor > first.cursor && known.get(&name).is_none_or(|&placed| cursor < placed),
+                    false => !known.contains_key(&name),
+                };
+                if is_older && names.len() < MOST_SHOWN {
+                    names.insert(name);
+                }
+            }
+            names.len() == MOST_SHOWN
         };
-        if pages(Span { since: Some(first.time), ..back_from(height) }, read, enough).await?.incomplete {
-            return Err(not_kept());
-        }
-        names.truncate(MOST_SHOWN);
+        let span = Span { since: Some(first.time), ..back_from(height) };
+        let page = pages_up_to(MOST_SHOWN, span, read, enough).await?;
+        check_whole(&page, names.len() == MOST_SHOWN)?;
+        let (quotes, names): (BTreeSet<_>, _) = names.into_iter().partition(|&name| is_quote(name));
         let found = stream::iter(names).map(|name| self.order(name)).buffered(QUERIES_AT_ONCE);
-        Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+        let found = found.try_collect::<Vec<_>>().await?.into_iter().flatten();
+        Ok(found.chain(self.quotes_before(first.cursor, quotes).await?).collect())
+    }
+
+    /// The last order that had each of these names before this row.
+    async fn quotes_before(&self, row: Cursor, mut names: BTreeSet<OrderRef>) -> Result<Vec<FullOrder>> {
+        let mut found = Vec::new();
+        if !names.is_empty() {
+            let enough = |rows: &mut Vec<Row<FullOrder>>| {
+                found.extend(rows.drain(..).map(|row| row.item).filter(|it| names.remove(&it.order.name)));
+                names.is_empty()
+            };
+            let span = Span { after: Some(row), ..newest_first() };
+            let page = pages_up_to(MOST_SHOWN, span, |span| self.orders(Which::All, span), enough).await?;
+            if !names.is_empty() {
+                check_whole(&page, false)?;
+            }
+        }
+        Ok(found)
     }
 
     /// The newest orders that were placed up to this block, newest first, and older ones that have changed since.
@@ -217,12 +250,9 @@ impl Account {
             channel.wait_for_block(|header| header.height > height).await?;
             past = self.placed_by(height).await?;
         }
-        let show = |state: FullOrder| match (open.remove(&state.order.name), shown(state)) {
-            (None, ended) => ended,
-            (Some(order), (Standing { time_in_force, trigger, is_triggered, .. }, status, changed)) => {
-                let since = if status.is_live() { changed } else { order.name.key.created() };
-                (Standing { time_in_force, trigger, is_triggered, ..order }, OrderStatus::Open, since)
-            }
+        let show = |state: FullOrder| match open.remove(&state.order.name) {
+            None => shown(state),
+            Some(order) => shown_open_with(order, state),
         };
         let mut orders: Vec<_> = past.into_iter().map(show).collect();
         self.cut_closes(&mut orders).await?;
@@ -236,6 +266,15 @@ impl Account {
 
 fn shown_open(order: Standing) -> Shown {
     (order, OrderStatus::Open, order.name.key.created())
+}
+
+/// With what only the history knows of it.
+fn shown_open_with(order: Standing, past: FullOrder) -> Shown {
+    let (Standing { time_in_force, trigger, is_triggered, .. }, status, changed) = shown(past);
+    let since = if status.is_live() { changed } else { order.name.key.created() };
+    // Only a stop that waits has a time in force among the open orders.
+    let is_triggered = is_triggered || trigger.is_some() && order.time_in_force.is_none();
+    (Standing { time_in_force, trigger, is_triggered, ..order }, OrderStatus::Open, since)
 }
 
 pub fn shown(FullOrder { state, trigger, .. }: FullOrder) -> Shown {

@@ -26,8 +26,10 @@ mod links;
 mod market_data;
 mod market_feeds;
 mod markets;
+mod marks;
 mod names;
 mod open_orders;
+mod outbox;
 mod pages;
 mod positions;
 mod shapes;
@@ -62,13 +64,14 @@ struct Service {
     gates: authority::Gates,
     markets: [markets::Markets; 2],
     feeds: market_feeds::Hub,
+    outboxes: Arc<outbox::Outboxes>,
 }
 
 impl Service {
     fn new(bridge: Bridge) -> Arc<Self> {
-        let (links, gates, feeds) = Default::default();
+        let (links, gates, feeds, outboxes) = Default::default();
         let markets = [Units::Listed, Units::Fitted].map(markets::Markets::new);
-        Arc::new(Self { bridge, links, gates, markets, feeds })
+        Arc::new(Self { bridge, links, gates, markets, feeds, outboxes })
     }
 
     fn markets(&self, units: Units) -> &markets::Markets {

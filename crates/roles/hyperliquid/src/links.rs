@@ -35,6 +35,7 @@ pub struct Link {
     agents: Mutex<Option<(Instant, Vec<Signer>)>>,
     fetching: tokio::sync::Mutex<()>,
     pub funding: Mutex<Vec<Arc<Funding>>>,
+    pub marks: crate::marks::Marks,
 }
 
 #[derive(Default)]
@@ -67,7 +68,7 @@ impl Service {
             if channel.is_err() {
                 sleep(LOGIN_PAUSE).await;
             }
-            let (signs_as_mainnet, agents, fetching, funding) = Default::default();
+            let (signs_as_mainnet, agents, fetching, funding, marks) = Default::default();
             let link = Arc::new(Link {
                 token,
                 channel: Arc::new(channel?),
@@ -75,6 +76,7 @@ impl Service {
                 agents,
                 fetching,
                 funding,
+                marks,
             });
             // Of logins side by side only the first is kept, so that each read follows the outcomes before it.
             let mut open = lock(open);

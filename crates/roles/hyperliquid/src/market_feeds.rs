@@ -21,8 +21,9 @@ use crate::coins::{Coin, Coins, Units};
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::market_data::MarketData;
-use crate::pages::of_blocks;
-use crate::socket::{Outbox, RESUME_AFTER, error, message};
+use crate::outbox::Outbox;
+use crate::pages::all_of_blocks;
+use crate::socket::{RESUME_AFTER, error, message};
 use crate::{Service, lock};
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
@@ -113,7 +114,7 @@ pub fn follow(
         let _source = source;
         loop {
             if let Some(text) = next.take() {
-                _ = out.send(text).await;
+                out.send(text).await;
             }
             match messages.recv().await {
                 Ok(text) => next = Some(text),
@@ -227,7 +228,7 @@ async fn trades(
         if count > 0 {
             // The feed has neither their places nor their time.
             let channel = usable(service, &mut channel).await?;
-            let rows = of_blocks(&heights, count, |span| channel.trades(coin.id, span)).await?;
+            let rows = all_of_blocks(&heights, count, |span| channel.trades(coin.id, span)).await?;
             let trades: Vec<_> = rows.iter().map(|row| coin.public_trade(row)).collect();
             _ = board.messages.send(message("trades", &trades));
         }

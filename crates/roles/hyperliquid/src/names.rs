@@ -62,11 +62,6 @@ impl Keys {
         key(self.nonce, item as u64, self.salt | 1 << 63)
     }
 
-    /// As if the request had been signed at another time.
-    pub fn at(self, nonce: UnixMillis) -> Self {
-        Self { nonce, ..self }
-    }
-
     /// A cancel of an order that never was. Each request has its own.
     pub fn void(self, why: Void) -> Action {
         Action::Cancel { order: key(EPOCH_MS, why as u64, self.salt | 1 << 63) }

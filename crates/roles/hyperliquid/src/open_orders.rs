@@ -3,8 +3,11 @@
 //! A modify ends its old order at its commit, and places the new one at a seal. In between it counts as open, since its
 //! client would otherwise take the order for gone. That holds only within one answer of the engine's.
 
+use std::collections::BTreeMap;
+
 use axum::http::StatusCode;
 use tidewater_types::block::OrderRef;
+use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::{Answer, MOST_WORKING_ORDERS, Query};
 use tidewater_types::{AccountId, Height};
 
@@ -56,13 +59,28 @@ impl Account {
     }
 
     async fn resting_after(&self, after: Option<OrderRef>) -> Result<Working> {
-        let answer =
-            self.link.channel.query_patiently(Query::WorkingOrders { account: self.id(), after }).await?;
-        let Answer::WorkingOrders { height, orders, more, queued } = answer else {
-            return Err(Failure::unavailable());
+        let (account, full) = (self.id(), Query::FullWorkingOrders { account: self.id(), after });
+        let query = if self.service.bridge.rules() >= full.rules() {
+            full
+        } else {
+            Query::WorkingOrders { account, after }
+        };
+        let (height, orders, more, queued, fired) = match self.link.channel.query_patiently(query).await? {
+            Answer::WorkingOrders { height, orders, more, queued } => {
+                (height, orders, more, queued, Vec::new())
+            }
+            Answer::FullWorkingOrders { height, orders, more, queued, fired } => {
+                (height, orders, more, queued, fired)
+            }
+            _ => return Err(Failure::unavailable()),
+        };
+        let fired = BTreeMap::from_iter(fired);
+        let show = |order: LabelledOrder| {
+            let trigger = fired.get(&order.open.order).copied();
+            Standing { trigger, is_triggered: trigger.is_some(), ..Standing::of_open(order) }
         };
         let more_after = orders.last().map(|last| last.open.order).filter(|_| more);
-        let mut orders: Vec<_> = orders.into_iter().chain(queued).map(Standing::of_open).collect();
+        let mut orders: Vec<_> = orders.into_iter().chain(queued).map(show).collect();
         orders.sort_by_key(|it| it.name);
         orders.dedup_by_key(|it| it.name);
         Ok(Working { height, orders, more_after })

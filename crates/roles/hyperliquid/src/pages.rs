@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 
+use axum::http::StatusCode;
 use tidewater_types::query::market::{MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{Cursor, MOST_ROWS, Page, PastAnswer, PastQuery, Row, Span};
 use tidewater_types::query::{Answer, Query};
@@ -41,7 +42,7 @@ pub async fn pages<T, F: Future<Output = Result<Page<T>>>>(
     pages_up_to(MOST_PAGES, span, read, enough).await
 }
 
-async fn pages_up_to<T, F: Future<Output = Result<Page<T>>>>(
+pub async fn pages_up_to<T, F: Future<Output = Result<Page<T>>>>(
     most: usize,
     mut span: Span,
     read: impl Fn(Span) -> F,
@@ -108,16 +109,31 @@ pub async fn between<T, F: Future<Output = Result<Page<T>>>>(
     }
 }
 
-/// The rows of these blocks, oldest first. About `count` are expected.
-pub async fn of_blocks<T, F: Future<Output = Result<Page<T>>>>(
+/// The `count` rows that a feed has shown in these blocks, oldest first.
+pub async fn all_of_blocks<T, F: Future<Output = Result<Page<T>>>>(
     heights: &RangeInclusive<Height>,
     count: usize,
     read: impl Fn(Span) -> F,
 ) -> Result<Vec<Row<T>>> {
+    let Page { rows, incomplete, .. } = of_blocks(heights, count, read).await?;
+    if incomplete && rows.len() < count {
+        let why = "this channel has fallen behind the history that is kept, and would have a gap";
+        return Err(Failure::new(StatusCode::GONE, why));
+    }
+    Ok(rows)
+}
+
+/// The rows of these blocks, oldest first. About `count` are expected. They are `incomplete` also for what was lost
+/// before them.
+pub async fn of_blocks<T, F: Future<Output = Result<Page<T>>>>(
+    heights: &RangeInclusive<Height>,
+    count: usize,
+    read: impl Fn(Span) -> F,
+) -> Result<Page<T>> {
     let span = Span { limit: (count + 1).min(MOST_ROWS.into()) as u16, ..back_from(*heights.end()) };
     let is_before = |row: &Row<T>| row.cursor.height < *heights.start();
-    let page = pages(span, read, |rows| rows.last().is_some_and(is_before)).await?;
-    Ok(page.rows.into_iter().rev().skip_while(is_before).collect())
+    let page = pages_up_to(usize::MAX, span, read, |rows| rows.last().is_some_and(is_before)).await?;
+    Ok(Page { rows: page.rows.into_iter().rev().skip_while(is_before).collect(), ..page })
 }
 
 impl Channel {

@@ -30,8 +30,10 @@ fn side(side: Side) -> &'static str {
     if side == Side::Buy { "B" } else { "A" }
 }
 
-fn cloid(label: Option<Label>) -> Option<String> {
-    label.map(|label| label.to_string()).filter(|text| Cloid::parse(text).is_some())
+/// A cloid names an order only within its link, so a client would take another key's for its own.
+fn cloid(order: OrderRef, label: Option<Label>, own: SenderId) -> Option<String> {
+    let text = label.filter(|_| order.sender == own)?.to_string();
+    Cloid::parse(&text).map(|_| text)
 }
 
 /// What a fill did to a position of `start` lots, if that is known.
@@ -304,19 +306,26 @@ impl Coin {
         PublicTrade { trade, users: Default::default() }
     }
 
-    /// `start` is the position before it.
-    pub fn fill(&self, row: &FillRow, start: Option<i64>, own: SenderId, user: Address) -> Fill<'_> {
+    /// `start` is the position before it, and `mark` is that of a liquidation.
+    pub fn fill(
+        &self,
+        row: &FillRow,
+        start: Option<i64>,
+        mark: Option<Price>,
+        own: SenderId,
+        user: Address,
+    ) -> Fill<'_> {
         let (fill, label) = &row.item;
         Fill {
             trade: self.trade((fill.side, fill.price, fill.size), row),
-            // No block records the mark of a liquidation, and NautilusTrader drops a fill that gives none.
+            // NautilusTrader drops a fill whose mark is null, so 0 stands for one that is not known.
             liquidation: (fill.kind == FillKind::Liquidation).then(|| {
-                json!({ "liquidatedUser": user, "markPx": self.format_mark(fill.price), "method": "market" })
+                json!({ "liquidatedUser": user, "markPx": self.format_mark(mark.unwrap_or(Price(0))), "method": "market" })
             }),
             start_position: start.map(|lots| self.spec.format_lots(lots)),
             dir: direction(fill, start),
             oid: fill.order.map_or_else(|| forced_oid(row.cursor), |order| oid(order, own)),
-            cloid: cloid(*label),
+            cloid: fill.order.and_then(|order| cloid(order, *label, own)),
             twap_id: (),
             crossed: !fill.is_maker,
             fee: fill.fee.to_decimal(),
@@ -335,7 +344,7 @@ impl Coin {
             sz: self.spec.format_lots(order.unfilled.0),
             orig_sz: self.spec.format_lots(order.size.0),
             oid: oid(order.name, own),
-            cloid: cloid(order.label),
+            cloid: cloid(order.name, order.label, own),
             timestamp: order.name.key.created(),
             reduce_only: order.reduce_only,
             order_type: match (trigger.map(|it| it.kind), is_market) {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::ws::{Message, Utf8Bytes, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
+use futures_util::FutureExt;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use serde_json::{Value, json};
@@ -15,6 +16,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::failure::{Failure, Result};
 use crate::http::Caller;
+use crate::outbox::{Outbox, Unsent};
 use crate::shapes::text;
 use crate::subscriptions::{self, Change, MAX_SUBSCRIPTIONS};
 
@@ -22,14 +24,10 @@ use crate::subscriptions::{self, Change, MAX_SUBSCRIPTIONS};
 pub const RESUME_AFTER: Duration = Duration::from_secs(1);
 /// Posts under way. Beyond these the socket is not read.
 const MAX_POSTS: usize = 256;
-/// Messages that wait to be written.
-const OUTBOX: usize = 16;
 const IDLE_TIME: Duration = Duration::from_secs(300);
 /// How long a client has to answer the closing of its socket.
 const CLOSE_TIME: Duration = Duration::from_secs(1);
 const BUFFER_BYTES: usize = 4 << 10;
-
-pub type Outbox = mpsc::Sender<Utf8Bytes>;
 
 pub fn message(channel: &str, data: &impl Serialize) -> Utf8Bytes {
     format!(r#"{{"channel":"{channel}","data":{}}}"#, text(data)).into()
@@ -40,7 +38,7 @@ pub async fn outlast(failure: Failure, out: &Outbox) -> std::result::Result<(), 
     if !failure.is_passing() {
         return Err(failure);
     }
-    _ = out.send(error(&failure)).await;
+    out.send(error(&failure)).await;
     tokio::time::sleep(RESUME_AFTER).await;
     Ok(())
 }
@@ -95,15 +93,16 @@ pub async fn upgrade(
         .max_frame_size(limits::MESSAGE_BYTES)
         .max_message_size(limits::MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
-        let ((out, outbox), (changes, asked)) = (mpsc::channel(OUTBOX), mpsc::channel(MAX_SUBSCRIPTIONS));
+        let ((out, outbox), (changes, asked)) =
+            (caller.service.outboxes.open(), mpsc::channel(MAX_SUBSCRIPTIONS));
         let (place, mut tasks) = (caller.place.clone(), JoinSet::new());
-        tasks.spawn(subscriptions::serve(caller.clone(), asked, out));
+        tasks.spawn(subscriptions::serve(caller.clone(), asked, out.clone()));
         if caller.has_token() {
             tasks.spawn(logged_out(caller.clone()));
         }
-        let client = Client { caller, changes, tasks, posts: JoinSet::new() };
+        let client = Client { caller, out: out.clone(), changes, tasks, posts: JoinSet::new() };
         // The gateway does not exit while `closing` is held.
-        place.while_held(client.serve(socket, outbox, &closing)).await;
+        place.while_held(out.unless_evicted(client.serve(socket, outbox, &closing))).await;
     }))
 }
 
@@ -123,10 +122,11 @@ async fn logged_out(caller: Caller) -> Failure {
 
 struct Client {
     caller: Caller,
+    out: Outbox,
     changes: mpsc::Sender<Change>,
     /// One ends only if the connection must.
     tasks: JoinSet<Failure>,
-    posts: JoinSet<Vec<Utf8Bytes>>,
+    posts: JoinSet<Vec<Unsent>>,
 }
 
 async fn write(socket: &mut WebSocket, message: Message) -> Option<()> {
@@ -137,7 +137,7 @@ impl Client {
     async fn serve(
         mut self,
         mut socket: WebSocket,
-        mut outbox: mpsc::Receiver<Utf8Bytes>,
+        mut outbox: mpsc::Receiver<Unsent>,
         closing: &Closing,
     ) -> Option<()> {
         let mut idle = std::pin::pin!(sleep_until(Instant::now() + IDLE_TIME));
@@ -154,21 +154,21 @@ impl Client {
                 read = socket.recv(), if has_room => {
                     idle.as_mut().reset(Instant::now() + IDLE_TIME);
                     let Message::Text(text) = read?.ok()? else { continue };
-                    let handled = handle(&self.caller, &mut self.posts, &self.changes, &text).await;
-                    Vec::from_iter(handled.unwrap_or_else(|failure| Some(error(&failure))))
+                    let handled = handle(&self.caller, &self.out, &mut self.posts, &self.changes, &text).await;
+                    Vec::from_iter(handled.unwrap_or_else(|failure| Some(error(&failure))).map(|it| self.out.count(it)))
                 }
                 () = &mut idle => break Some(Failure::declined("nothing was sent for 300 s")),
                 () = closing.no_requests.cancelled() => break None,
             };
             for text in texts {
-                write(&mut socket, Message::Text(text)).await?;
+                write(&mut socket, Message::Text(text.text())).await?;
             }
         };
         // Every post that was read gets its reply, and no other is read.
         self.tasks.abort_all();
         while let Some(texts) = self.posts.join_next().await {
             for text in texts.unwrap_or_default() {
-                write(&mut socket, Message::Text(text)).await?;
+                write(&mut socket, Message::Text(text.text())).await?;
             }
         }
         if let Some(failure) = last {
@@ -183,7 +183,8 @@ impl Client {
 /// Nothing here waits for a replica, so that no subscription holds up a cancel.
 async fn handle(
     caller: &Caller,
-    posts: &mut JoinSet<Vec<Utf8Bytes>>,
+    out: &Outbox,
+    posts: &mut JoinSet<Vec<Unsent>>,
     changes: &mpsc::Sender<Change>,
     text: &str,
 ) -> Result<Option<Utf8Bytes>> {
@@ -192,7 +193,8 @@ async fn handle(
         Method::Ping => return Ok(Some(r#"{"channel":"pong"}"#.into())),
         Method::Post => {
             let post = request.ok_or_else(|| Failure::invalid("a post needs a request"))?;
-            posts.spawn(answer(caller.clone(), id, post));
+            let (texts, out) = (answer(caller.clone(), id, post), out.clone());
+            posts.spawn(texts.map(move |texts| texts.into_iter().map(|it| out.count(it)).collect()));
         }
         Method::Subscribe | Method::Unsubscribe => {
             let change =

@@ -13,7 +13,8 @@ use crate::accounts::Account;
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
 use crate::http::Caller;
-use crate::socket::{Outbox, message, outlast};
+use crate::outbox::Outbox;
+use crate::socket::{message, outlast};
 
 /// Between two reads. Marks move equity with no record on the account, so it is read again after the longest.
 const LEAST_WAIT: Duration = Duration::from_millis(100);
@@ -54,7 +55,7 @@ impl State {
                     Some(field) => json!({ "dex": "", "user": user, field: state }),
                     None => state,
                 };
-                _ = out.send(message(channel, &data)).await;
+                out.send(message(channel, &data)).await;
                 sent = Some(timeless);
             }
             sleep(LEAST_WAIT).await;

@@ -4,8 +4,6 @@
 //! gone, only once a [`Void`] has taken the item's key: no copy can run after that. The engine holds each copy to
 //! `expiresAfter`.
 
-mod stand_ins;
-
 use std::time::Duration;
 
 use axum::http::StatusCode;
@@ -50,6 +48,8 @@ pub struct Ran {
     /// They come only to the copy that ran.
     pub details: Vec<Detail>,
     pub is_retry: bool,
+    /// Which of the forms that [`Signed::claim_as`] was given.
+    pub form: usize,
 }
 
 pub fn nonce_is_taken() -> Failure {
@@ -102,7 +102,7 @@ impl Signed<'_> {
         }
         let (verdict, details) = self.verdict(key, action).await;
         let is_retry = !matches!(verdict, Verdict::Outcome { duplicate: false, .. });
-        let ran = |Outcome { height, effect }| Ran { key, height, effect, details, is_retry };
+        let ran = |Outcome { height, effect }| Ran { key, height, effect, details, is_retry, form: 0 };
         match verdict {
             Verdict::KeyReused => Ok(None),
             Verdict::Outcome { outcome, .. } => Ok(Some(ran(outcome))),
@@ -133,7 +133,7 @@ impl Signed<'_> {
         };
         let first = first.await.map_err(|why| if why.is_in_doubt() { why } else { Failure::in_doubt() })?;
         let (content, Outcome { height, effect }) = first.ok_or_else(|| unknown_signer(wallet))?;
-        let ran = Ran { key, height, effect, details: Vec::new(), is_retry: true };
+        let ran = Ran { key, height, effect, details: Vec::new(), is_retry: true, form: 0 };
         Ok((content == action.fingerprint()).then_some(ran))
     }
 
@@ -162,14 +162,22 @@ impl Signed<'_> {
         Ok(None)
     }
 
+    /// As [`Self::claim`], for a message that another copy may have sent in any of these forms. Only the first can run.
+    pub async fn claim_as(&self, key: Key, forms: &[Action]) -> Result<Option<Ran>> {
+        for (form, action) in forms.iter().enumerate() {
+            if let Some(ran) = self.claim(key, action).await? {
+                return Ok(Some(Ran { form, ..ran }));
+            }
+        }
+        Ok(None)
+    }
+
     /// Uses the first of `keys` that no other request has. A key that is taken stays taken, so every copy of a request
-    /// ends at the same one, provided that `forms` has all that a copy may have sent. Only the first form can run.
+    /// ends at the same one, provided that `forms` has all that a copy may have sent.
     pub async fn send(&self, keys: impl IntoIterator<Item = Key>, forms: &[Action]) -> Result<Ran> {
         for key in keys {
-            for action in forms {
-                if let Some(ran) = self.claim(key, action).await? {
-                    return Ok(ran);
-                }
+            if let Some(ran) = self.claim_as(key, forms).await? {
+                return Ok(ran);
             }
         }
         Err(nonce_is_taken())
@@ -198,10 +206,7 @@ impl Signed<'_> {
 
     /// Sends a message that places nothing.
     pub async fn outcome(&self, item: usize, action: Action) -> Result<Ran> {
-        match self.by_stand_in(item, &action).await? {
-            Some(ran) => Ok(ran),
-            None => self.send([self.keys.of_other(item)], &[action]).await,
-        }
+        self.send([self.keys.of_other(item)], &[action]).await
     }
 
     pub async fn effect(&self, item: usize, action: Action) -> Result<Effect> {

@@ -20,7 +20,8 @@ use crate::http::Caller;
 use crate::info::Options;
 use crate::market_data::minutes;
 use crate::market_feeds::{self, Public};
-use crate::socket::{Outbox, RESUME_AFTER, error, message};
+use crate::outbox::Outbox;
+use crate::socket::{RESUME_AFTER, error, message};
 use crate::state_feeds::State;
 
 pub const MAX_SUBSCRIPTIONS: usize = 1024;
@@ -143,7 +144,7 @@ impl Subscriptions {
             };
             // No client asks again, since the same error from a running channel means that it will resume.
             while let Err(failure) = self.make(&change).await {
-                _ = self.out.send(error(&failure)).await;
+                self.out.send(error(&failure)).await;
                 if !failure.is_passing() {
                     break;
                 }
@@ -159,7 +160,7 @@ impl Subscriptions {
         if !is_start {
             let follower = self.followed.remove(&name);
             follower.ok_or_else(|| Failure::declined(format!("Already unsubscribed: {asked}")))?.abort();
-            _ = self.out.send(confirm("unsubscribe")).await;
+            self.out.send(confirm("unsubscribe")).await;
             return Ok(());
         }
         if self.followed.contains_key(&name) {
@@ -173,7 +174,7 @@ impl Subscriptions {
             ));
         }
         let follower = self.follower(&name, *height).await.map_err(|failure| refusal(asked, failure))?;
-        _ = self.out.send(confirm("subscribe")).await;
+        self.out.send(confirm("subscribe")).await;
         self.followed.insert(name, self.followers.spawn(follower));
         Ok(())
     }

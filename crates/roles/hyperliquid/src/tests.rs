@@ -24,13 +24,14 @@ use tidewater_types::query::past::{
     Cursor, FullOrder, OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
 use tidewater_types::query::{Answer, FullMarket, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::seal::Rules;
 use tidewater_types::stops::{Trigger, WaitingStop};
 use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
     AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
     Refusal, SenderId, Side, Size, TimeInForce, UnixMillis,
 };
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::Notify;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
@@ -67,7 +68,7 @@ fn catching_up(
 fn scripted(
     time: Arc<AtomicU64>,
     least: Arc<AtomicU64>,
-    is_unconfirmed: Arc<AtomicBool>,
+    is_finalized: Arc<AtomicBool>,
     mut reply: impl FnMut(Request) -> Option<Reply> + Send + 'static,
 ) -> Bridge {
     let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
@@ -76,7 +77,7 @@ fn scripted(
     tokio::spawn(async move {
         loop {
             woken.notified().await;
-            port.note_unconfirmed(is_unconfirmed.load(Relaxed).then(|| time.load(Relaxed)));
+            port.set_rules(if is_finalized.load(Relaxed) { Rules::V5 } else { Rules::V4 });
             port.take(usize::MAX, |connection, event| {
                 let (time, height) = (time.load(Relaxed), Height(1));
                 let said = match event {
@@ -332,13 +333,13 @@ async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
         .coins(&Channel::open(&service.bridge, None, || ()).await.unwrap())
         .await
         .unwrap();
-    let (out, mut messages) = mpsc::channel(16);
+    let (out, mut messages) = service.outboxes.open();
     tokio::spawn(follow(&service, coins, Public::Candle(MarketId(0), "1m".into()), None, out));
     for now in [60_000, 70_000, 70_000] {
         tokio::time::sleep(Duration::from_secs(2)).await;
         clock.store(START + now, Relaxed);
     }
-    let heard = std::iter::from_fn(|| serde_json::from_str::<Value>(&messages.try_recv().ok()?).ok());
+    let heard = std::iter::from_fn(|| serde_json::from_str::<Value>(&messages.try_recv().ok()?.text()).ok());
     let volumes: Vec<_> = heard
         .filter_map(|it| Some((it["data"]["t"].as_u64()? - START, it["data"]["v"].as_str()?.to_owned())))
         .collect();

@@ -20,7 +20,7 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use self::cancels::own_key;
 pub use self::cancels::{Foreign, cancel, cancel_by_cloid};
-use self::triggers::Ties;
+use self::triggers::{Release, Ties};
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::{QUERIES_AT_ONCE, unpack};
@@ -107,6 +107,18 @@ impl<'a> Trader<'a> {
         if modifies.iter().any(|it| matches!(it.oid, OrderName::Cloid(_))) {
             trader.open = Box::pin(labelled(account)).await?;
         }
+        // Another gateway may have answered for an order that this one has yet to hear of.
+        if modifies
+            .iter()
+            .any(|it| matches!(it.oid, OrderName::Cloid(it) if !trader.open.contains_key(&it.0)))
+        {
+            let channel = signed.channel;
+            let again = async {
+                channel.catch_up_to_time(channel.read_clock().await?).await?;
+                labelled(account).await
+            };
+            trader.open = Box::pin(again).await?;
+        }
         Ok(trader)
     }
 
@@ -133,11 +145,19 @@ impl<'a> Trader<'a> {
         })
     }
 
-    /// A request must give the same action in every release, or be refused. A copy with other content would be taken for
-    /// another request, and run again.
-    fn action(&self, asked: &actions::Order, ties: Ties) -> Result<Action> {
+    /// The item's message, and then every other that a copy of it may have had, in this release or the last. A copy that
+    /// found any further one under its key would take that for another request's, and run again.
+    fn forms(&self, asked: &actions::Order, ties: Ties) -> Result<Vec<Action>> {
+        let ways = self.ways(ties).into_iter().take(if asked.is_trigger() { usize::MAX } else { 1 });
+        let each = ways.map(|(ties, release)| self.action(asked, ties, release));
+        let mut forms = each.collect::<Result<Vec<_>>>()?;
+        forms.dedup();
+        Ok(forms)
+    }
+
+    fn action(&self, asked: &actions::Order, ties: Ties, release: Release) -> Result<Action> {
         let order = self.order(asked)?;
-        if let Some(stop) = self.stop(asked, order, ties)? {
+        if let Some(stop) = self.stop(asked, order, ties, release)? {
             return Ok(stop.into());
         }
         let (after, deadline) = (ties.replaces.map(Predecessor::Replace), Some(self.signed.keys.tag()));
@@ -145,12 +165,12 @@ impl<'a> Trader<'a> {
     }
 
     async fn send(&self, item: usize, asked: &actions::Order, ties: Ties) -> Result<Status> {
-        let forms =
-            ties.forms().into_iter().map(|ties| self.action(asked, ties)).collect::<Result<Vec<_>>>()?;
+        let forms = self.forms(asked, ties)?;
         let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
-        let mut status = self.status(self.signed.send(keys, &forms).await?, asked).await?;
+        let ran = self.signed.send(keys, &forms).await?;
+        let (sent, mut status) = (&forms[ran.form], self.status(ran, asked).await?);
         // No cancel by the shared cloid would reach this stop.
-        if let (Status::Resting { cloid, .. }, Some(Action::PlaceStop(stop))) = (&mut status, forms.first()) {
+        if let (Status::Resting { cloid, .. }, Action::PlaceStop(stop)) = (&mut status, sent) {
             cloid.take_if(|_| stop.0.label.is_none());
         }
         Ok(status)
@@ -228,7 +248,9 @@ impl<'a> Trader<'a> {
         let key = self.signed.keys.of_order(item, 0);
         self.order(asked)?;
         let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
-            Some(old) => self.signed.claim(key, &self.action(asked, Ties::replacing(old))?).await?.map(Some),
+            Some(old) => {
+                self.signed.claim_as(key, &self.forms(asked, Ties::replacing(old))?).await?.map(Some)
+            }
             None => self.signed.claim(key, &self.signed.keys.void(Void::Gone)).await?.map(|_| None),
         };
         let ran = match ran {
@@ -260,7 +282,7 @@ impl<'a> Trader<'a> {
         let first = first.await.map_err(|_| Failure::in_doubt())?;
         let old = first.and_then(|first| first.after).map(Predecessor::key);
         if let Some(old) = old
-            && self.action(asked, Ties::replacing(old))?.fingerprint() == content
+            && self.forms(asked, Ties::replacing(old))?.iter().any(|it| it.fingerprint() == content)
         {
             return Ok(Some(Ran {
                 key,
@@ -268,6 +290,7 @@ impl<'a> Trader<'a> {
                 effect: outcome.effect,
                 details: Vec::new(),
                 is_retry: true,
+                form: 0,
             }));
         }
         // One that came too late is in no account's history.

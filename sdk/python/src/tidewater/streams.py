@@ -79,6 +79,13 @@ class IsolatedMargin(Tagged):
     margin: Decimal
 
 
+class Mark(Tagged):
+    """The mark at which a position is liquidated. Its fill is the next record."""
+
+    market: str
+    price: Decimal
+
+
 class BalanceCause(Plain):
     type: str
     """A word such as "deposit", "trade", "funding" or "penalty". It decides which fields are set."""
@@ -170,7 +177,7 @@ class Detail(Tagged):
 
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin | Fired
+    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity | IsolatedMargin | Fired | Mark
 )  # fmt: skip
 
 

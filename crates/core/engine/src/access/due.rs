@@ -19,8 +19,9 @@ impl Access {
         sender: SenderId,
         key: Key,
         at: Option<UnixMillis>,
+        latest_heeded: UnixMillis,
     ) -> Result<(), Rejection> {
-        self.senders.set_dead_man(sender, key, at)
+        self.senders.set_dead_man(sender, key, at, latest_heeded)
     }
 
     /// Disarms and returns the due switch whose turn it is.

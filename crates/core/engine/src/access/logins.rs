@@ -41,8 +41,13 @@ impl Access {
     /// Why a message may do nothing at all: the key or the link's agent that signed it has lost its power, the signature
     /// has expired, or a gateway whose clock is wrong has let it in long before its time.
     #[inline(always)]
-    pub fn why_void(&self, Routed { entry, signatory, .. }: &Routed, now: UnixMillis) -> Option<Rejection> {
-        if entry.key.created() > now.saturating_add(KEY_LEAD_MS) {
+    pub fn why_void(
+        &self,
+        Routed { entry, signatory, .. }: &Routed,
+        now: UnixMillis,
+        may_be_early: impl FnOnce() -> bool,
+    ) -> Option<Rejection> {
+        if entry.key.created() > now.saturating_add(KEY_LEAD_MS) && !may_be_early() {
             return Some(Rejection::KeyInFuture);
         }
         if signatory.is_none() && !self.registry.is_rekeyed(entry.sender) {

@@ -127,9 +127,10 @@ impl Senders {
         sender: SenderId,
         key: Key,
         at: Option<UnixMillis>,
+        latest_heeded: UnixMillis,
     ) -> Result<(), Rejection> {
         let row = &self.table[sender.0];
-        if key < row.dead_man_key {
+        if key < row.dead_man_key && row.dead_man_key.created() <= latest_heeded {
             return Err(Rejection::Superseded);
         }
         self.move_switch(sender, at);

@@ -1,8 +1,9 @@
 //! The only ways in which a balance changes. Each writes a record, so an account's records add up to it.
 
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
-use tidewater_types::block::{Fill, Party};
-use tidewater_types::fixes::MoneyFix;
+use tidewater_types::block::{Fill, Mark, Party, Record};
+use tidewater_types::fixes::{MoneyFix, OrderFix};
+use tidewater_types::later::Delimited;
 use tidewater_types::{AccountId, Money};
 
 use super::Accounts;
@@ -41,6 +42,9 @@ impl Ledger<'_> {
         assert!(size.0 > 0 && maker != taker, "a fill moves lots between two positions");
         self.pay_funding(maker);
         self.pay_funding(taker);
+        if kind == FillKind::Liquidation && self.block.has(OrderFix::LiquidationRecordsMark) {
+            self.block.record(&Record::Mark(Delimited(Mark { market, price: self.markets[market].mark })));
+        }
         self.block.fill(&fill);
         let maker_kind = match kind {
             FillKind::Liquidation if fill.maker.order.is_some() => FillKind::Trade,

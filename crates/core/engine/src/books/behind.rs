@@ -96,6 +96,7 @@ impl OrderRows<'_> {
         self.labels.of(name).is_some()
             || self.expiries.table.by_id(name).is_some()
             || self.stops.watching(name).is_some()
+            || self.stops.fired_by(name).is_some()
     }
 
     /// Whether no order has this name, even a dead one, and no stop. `hash` is the name's.

@@ -152,6 +152,7 @@ impl Books {
             self.notes.take(order.name());
             self.labels.forget(order.name());
             self.stops.note_end(order.name());
+            self.stops.forget_firing(order.name());
             self.expiries.forget(order.name());
             if order.reduce_only {
                 self.exits.remove((order.stake_id(), order.key));

@@ -51,7 +51,11 @@ impl LabelFences {
         }
     }
 
-    pub fn forget(&mut self, now: UnixMillis) {
+    pub fn forget(&mut self, now: UnixMillis, latest_heeded: UnixMillis) {
+        while let Some(&fence) = self.sorted.last().filter(|fence| fence.key.created() > latest_heeded) {
+            self.sorted.pop_last();
+            self.table.take(fence.id());
+        }
         while let Some(&fence) = self.sorted.first().filter(|fence| fence.key.deadline() < now) {
             self.sorted.pop_first();
             self.table.take(fence.id());

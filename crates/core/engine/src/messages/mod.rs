@@ -8,6 +8,7 @@ mod cancels;
 mod claim;
 mod cost;
 mod desk;
+mod early;
 mod grants;
 mod intake;
 mod lean;
@@ -53,7 +54,7 @@ impl Engine {
         if let Err(refused) = self.desk().admit(routed) {
             return self.refuse(routed, refused, content, &mut tell);
         }
-        let void = self.access.why_void(routed, self.clock.now());
+        let void = self.access.why_void(routed, self.clock.now(), || self.may_be_early(entry));
         self.fire_overdue_before(entry);
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
@@ -194,7 +195,9 @@ impl Engine {
             Action::PreventSelfTrades(it) => {
                 (None, done(self.trading().prevent_self_trades(sender, key, it.0)))
             }
-            Action::DeadMan { at } => (None, done(self.access.set_dead_man(sender, key, at))),
+            Action::DeadMan { at } => {
+                (None, done(self.access.set_dead_man(sender, key, at, self.latest_heeded())))
+            }
             Action::Grant { account, agent, ref markets, expires } => (
                 Some(account),
                 done(self.grant(sender, key, (account, agent), markets, expires, Role::Trader(None))),

@@ -59,16 +59,23 @@ impl Engine {
                 };
                 Answer::FullOpenOrders { height, orders: orders.into_iter().map(full).collect(), more }
             }),
-            Query::WorkingOrders { account, after } => self.check_reader(asker, account).and_then(|()| {
-                let queued = self.queued_replaces(asker, account)?;
-                let (mut orders, mut more) = self.labelled_orders(account, after);
-                while more && orders.len() < MOST_WORKING_ORDERS {
-                    let page = self.labelled_orders(account, orders.last().map(|it| it.open.order));
-                    orders.extend(page.0);
-                    more = page.1;
-                }
-                Ok(Answer::WorkingOrders { height: self.block.parent().height, orders, more, queued })
-            }),
+            Query::WorkingOrders { account, after } | Query::FullWorkingOrders { account, after } => {
+                self.check_reader(asker, account).and_then(|()| {
+                    let queued = self.queued_replaces(asker, account)?;
+                    let (mut orders, mut more) = self.labelled_orders(account, after);
+                    while more && orders.len() < MOST_WORKING_ORDERS {
+                        let page = self.labelled_orders(account, orders.last().map(|it| it.open.order));
+                        orders.extend(page.0);
+                        more = page.1;
+                    }
+                    if let Query::WorkingOrders { .. } = query {
+                        return Ok(Answer::WorkingOrders { height, orders, more, queued });
+                    }
+                    let names = orders.iter().map(|it| it.open.order);
+                    let fired = names.filter_map(|name| Some((name, self.books.fired_by(name)?))).collect();
+                    Ok(Answer::FullWorkingOrders { height, orders, more, queued, fired })
+                })
+            }
             Query::Stops { account, after } => self.check_reader(asker, account).map(|()| {
                 let may_still_run = |it: OrderRef| {
                     matches!(self.fate(it.sender, it.key), Fate::Unseen | Fate::Committed { .. })

@@ -64,7 +64,7 @@ impl Engine {
         self.trading().end_block(&terms);
         self.trading().drop_ended_links();
         self.keys.retire(self.clock.now());
-        self.fences.forget(self.clock.now());
+        self.fences.forget(self.clock.now(), self.latest_heeded());
         self.access.forget(self.clock.now(), self.block.has(OrderFix::CancelKnowsFormerAgents));
         self.trading().note_overdue();
         self.accounts.assert_balanced();

@@ -68,7 +68,9 @@ impl Reader<'_> {
             {
                 None
             }
-            Query::Past(PastQuery::Certificates { height }) if may_read(None) => {
+            Query::Past(asked @ (PastQuery::Certificates { height } | PastQuery::Marks { height, .. }))
+                if may_read(asked.account()) =>
+            {
                 self.recent(height).map(|_| None)?
             }
             Query::Market(query) if query.market().is_some_and(|market| !self.engine.is_listed(market)) => {

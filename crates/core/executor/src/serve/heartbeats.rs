@@ -6,6 +6,7 @@ use tidewater_types::clock::ClockState;
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToGateway};
+use tidewater_types::seal::Rules;
 use tidewater_types::{GatewayId, Height, NodeId};
 
 use super::Notices;
@@ -17,7 +18,7 @@ pub struct Heartbeats {
     /// With the relays.
     followers: BTreeSet<NodeId>,
     has_newcomers: bool,
-    told: (bool, Height, ClockState, u8),
+    told: (bool, Height, ClockState, u8, Rules),
 }
 
 impl Heartbeats {
@@ -33,26 +34,30 @@ impl Heartbeats {
 
     pub fn poll(&mut self, serving: bool, anchor: &Anchor, notices: &Notices, out: &mut Outbox) {
         let (height, time, clock, shards) = (anchor.height, anchor.time, anchor.seal.clock, anchor.dealt());
-        let (was_serving, told_height, told_clock, told_shards) =
-            std::mem::replace(&mut self.told, (serving, height, clock, shards));
-        let changed = (serving, clock, shards) != (was_serving, told_clock, told_shards);
+        let rules = anchor.required_rules();
+        let (was_serving, told_height, told_clock, told_shards, told_rules) =
+            std::mem::replace(&mut self.told, (serving, height, clock, shards, rules));
+        let changed = (serving, clock, shards, rules) != (was_serving, told_clock, told_shards, told_rules);
         let advanced = serving && height != told_height;
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
             return;
         }
         if advanced && !self.followers.is_empty() {
-            out.multicast(
-                self.followers.iter().copied(),
-                ToExecutor::Reached(height, anchor.required_rules()),
-            );
+            out.multicast(self.followers.iter().copied(), ToExecutor::Reached(height, rules));
         }
-        let due = self.gateways.iter_mut().filter_map(|(&gateway, greeted)| {
+        for (&gateway, greeted) in &mut self.gateways {
+            let has_news = !std::mem::replace(greeted, true) || changed;
+            // Release 0.4.0 would close the link.
+            if has_news && rules >= Rules::V5 {
+                out.send(NodeId::Gateway(gateway), ToGateway::Required(rules));
+            }
             // One that is attached has had the block's header.
-            let lacks_block = advanced && !notices.has_announced(gateway, height);
-            (!std::mem::replace(greeted, true) || changed || lacks_block).then_some(NodeId::Gateway(gateway))
-        });
-        due.for_each(|gateway| {
-            out.send(gateway, ToGateway::Heartbeat { serving, height, time, clock, shards })
-        });
+            if has_news || advanced && !notices.has_announced(gateway, height) {
+                out.send(
+                    NodeId::Gateway(gateway),
+                    ToGateway::Heartbeat { serving, height, time, clock, shards },
+                );
+            }
+        }
     }
 }

@@ -350,3 +350,17 @@ fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() 
         assert!(matches!(details.last(), Some((order, Detail::Traded(_))) if order.key == key));
     }
 }
+
+#[test]
+fn a_gateway_hears_which_rules_are_required_once_no_older_one_can_listen() {
+    use tidewater_types::seal::Rules;
+    for rules in [Rules::V4, Rules::V5] {
+        let mut world = World::with_venue_under(rules, 1, Retention::default());
+        world.run_ms(10);
+        let told = world
+            .inbox
+            .iter()
+            .find_map(|it| if let ToGateway::Required(it) = it.1 { Some(it) } else { None });
+        assert_eq!(told, (rules == Rules::V5).then_some(rules));
+    }
+}

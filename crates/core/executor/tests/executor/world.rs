@@ -310,7 +310,9 @@ impl World {
     /// All but heartbeats.
     pub fn take_inbox(&mut self) -> Vec<ToGateway> {
         let messages = self.inbox.drain(..).map(|(_, message)| message);
-        messages.filter(|message| !matches!(message, ToGateway::Heartbeat { .. })).collect()
+        messages
+            .filter(|message| !matches!(message, ToGateway::Heartbeat { .. } | ToGateway::Required(_)))
+            .collect()
     }
 
     pub fn node(&mut self, id: NodeId) -> &mut Node {

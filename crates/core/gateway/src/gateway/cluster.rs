@@ -206,6 +206,7 @@ impl Machine for Gateway {
             ToGateway::Details(details) => {
                 details.into_iter().for_each(|(message, detail)| self.explain(message, detail));
             }
+            ToGateway::Required(rules) => self.venue.rules = self.venue.rules.max(rules),
             ToGateway::Duplicates(attempts) => self.copies(now).0.found_taken(&attempts),
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);

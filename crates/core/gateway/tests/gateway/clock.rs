@@ -163,3 +163,26 @@ fn a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past() {
     assert!(error_ms(&mut rig) < 50);
     assert!(time >= header.time);
 }
+
+#[test]
+fn only_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock_and_only_so_many() {
+    use tidewater_gateway::limits::{EARLY_TIME_COST, MAX_EARLY_PER_HOLDER};
+    let mut rig = Rig::new();
+    let wall_ms = rig.venue_ms() + 360_000;
+    let is_let_in = |rig: &mut Rig, created, is_link| {
+        let entry = Entry { key: Key::new(created, 0), ..rig.cancel() };
+        rig.now.wall_ms = wall_ms;
+        match is_link {
+            true => rig.gateway.submit_for_link(rig.now, CLIENT, 1, entry, Default::default()),
+            false => rig.submit(1, &entry),
+        }
+        rig.settle();
+        !rig.verdicts().contains(&(1, Verdict::Refused(Refusal::KeyInFuture)))
+    };
+    assert!(!is_let_in(&mut rig, wall_ms, true));
+    let (height, time, clock) = (rig.height(), rig.venue_ms(), clock::ClockState::Unconfirmed);
+    rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 });
+    assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));
+    let count = (0..10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count();
+    assert_eq!(count as u32, MAX_EARLY_PER_HOLDER / EARLY_TIME_COST);
+}

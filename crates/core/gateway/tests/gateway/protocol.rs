@@ -299,3 +299,16 @@ fn the_example_on_the_page_is_the_real_bytes() {
     ];
     assert!(PAGE.contains(&example.concat()), "the example should be:\n{}", example.concat());
 }
+
+#[test]
+fn a_query_reaches_no_node_until_all_know_it() {
+    use tidewater_types::{AccountId, client::Request, peer::ToGateway, query::Query, seal::Rules};
+
+    use crate::rig::*;
+    let (mut rig, query) = (Rig::new(), Query::FullWorkingOrders { account: AccountId(0), after: None });
+    for is_known in [false, true] {
+        rig.send(CLIENT, Request::Query { id: 1, asker: ALICE, query: query.clone() });
+        assert_eq!(rig.queried.iter().any(|it| it.1 == query), is_known);
+        rig.hear(executor(0), ToGateway::Required(Rules::V5));
+    }
+}

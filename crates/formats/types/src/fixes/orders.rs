@@ -12,18 +12,26 @@ fixes! {
     CancelKnowsFormerAgents,
     /// A cancel-many stops an order that is on its way only if it names that order's sender.
     CancelManyNamesSender,
+    /// While the clock is unconfirmed, a link's cancels and its switch run however far ahead their keys are.
+    EarlyCancelsRun,
     /// An entry that is on its stop's own side, or was of another account or market, arms nothing.
     EntryOpensPosition,
     /// Orders that have expired and wait to be removed turn no other away.
     ExpiredOrdersGiveWay,
     /// A stop that has fired is tried again wherever the mark then is.
     FiredStopFinishes,
+    /// A stop that has fired and rests keeps its trigger, for queries.
+    FiredStopKeepsTrigger,
     /// A stop that fires bars only its own sender's entry and pair.
     FiringNamesSender,
     /// A stop waits again if it could not place all that it asks for, in price or in size.
     HeldBackStopWaits,
     /// An order is rejected if its margin would make it pass over orders within its limit.
     LimitIsKept,
+    /// A link's cancel by label also stops the orders of its own millisecond.
+    LinksCancelWinsTie,
+    /// Each fill of a liquidation records its mark.
+    LiquidationRecordsMark,
     /// A stop is armed at once if an earlier order of its entry's chain has opened the position.
     MovedStopStaysArmed,
     /// A stop that was cancelled first leaves the order that it was to replace.

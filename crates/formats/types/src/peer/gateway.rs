@@ -11,6 +11,7 @@ use crate::login::Login;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
 use crate::quick::notices::{read_notices, write_notices};
+use crate::seal::Rules;
 use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -85,6 +86,8 @@ pub enum ToGateway {
     Cut(Block, super::Edition),
     /// Attempts, by serial, that found their keys taken. They come ahead of their notices, and only once rules 5 are required.
     Duplicates(Vec<(OrderRef, u32)>),
+    /// From an executor, ahead of a heartbeat: every node now knows these rules. It comes only from rules 5 on.
+    Required(Rules),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -179,6 +179,11 @@ pub enum PastQuery {
         which: Which,
         span: Span,
     },
+    /// The marks at which the account was liquidated in this block, each with the place of its fill.
+    Marks {
+        account: AccountId,
+        height: Height,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -202,6 +207,7 @@ impl PastQuery {
             | Self::OrderChanges { account, .. }
             | Self::LabelledFills { account, .. }
             | Self::FullOrders { account, .. }
+            | Self::Marks { account, .. }
             | Self::OrderStates { account, .. } => Some(account),
             Self::OperatorBlocks { .. }
             | Self::KeyBlocks { .. }
@@ -239,6 +245,7 @@ pub enum PastAnswer {
     LabelledFills(Page<(PastFill, Option<Label>)>),
     TaggedWithdrawals(Page<BalanceChange>),
     FullOrders(Page<FullOrder>),
+    Marks(Vec<(u32, Price)>),
 }
 
 impl PastAnswer {
@@ -254,7 +261,7 @@ impl PastAnswer {
             | Self::LabelledFills(Page { incomplete, .. })
             | Self::TaggedWithdrawals(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
-            Self::Certificate(_) | Self::Certificates(_) => false,
+            Self::Certificate(_) | Self::Certificates(_) | Self::Marks(_) => false,
         }
     }
 }

@@ -92,18 +92,6 @@ impl Account {
         Ok(newest.map(|row| row.item))
     }
 
-    /// Another key's order, if the open orders or the recent fills show it with this cloid.
-    async fn foreign_with(&self, label: Label) -> Result<Option<Shown>> {
-        if let Some(open) = self.open_named(|it| it.label == Some(label)).await? {
-            return Ok(Some(open));
-        }
-        let fills = self.labelled_fills(newest_first()).await?.rows;
-        match fills.iter().find(|row| row.item.1 == Some(label)).and_then(|row| row.item.0.order) {
-            Some(name) => Ok(self.order(name).await?.map(shown)),
-            None => Ok(None),
-        }
-    }
-
     /// Waits for the orders with this cloid that went through this gateway, and for a block from after the call. That one
     /// follows any order that another gateway has answered, or called in doubt.
     async fn settle(&self, label: Label) -> Result<()> {
@@ -131,7 +119,6 @@ impl Account {
                 {
                     self.own_order(by).await?;
                 }
-                None => return self.foreign_with(label).await,
                 _ => return Ok(found.map(shown)),
             }
         }

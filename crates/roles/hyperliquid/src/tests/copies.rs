@@ -43,8 +43,7 @@ impl Venue {
 struct Rig {
     account: Account,
     venue: Arc<Mutex<Venue>>,
-    time: Arc<AtomicU64>,
-    is_unconfirmed: Arc<AtomicBool>,
+    is_finalized: Arc<AtomicBool>,
 }
 
 impl Rig {
@@ -52,9 +51,9 @@ impl Rig {
     async fn new(mut bar: impl FnMut(&Action, &AtomicU64) -> Option<Verdict> + Send + 'static) -> Self {
         let shared =
             (Arc::<Mutex<Venue>>::default(), Arc::new(AtomicU64::new(START)), Arc::<AtomicBool>::default());
-        let (venue, time, is_unconfirmed) = shared.clone();
+        let (venue, time, is_finalized) = shared.clone();
         let clock = time.clone();
-        let bridge = scripted(time, Arc::default(), is_unconfirmed, move |request| {
+        let bridge = scripted(time, Arc::default(), is_finalized, move |request| {
             let mut venue = lock(&venue);
             Some(match request {
                 Request::Submit { id, entry: Entry { key, action, .. } } => {
@@ -75,14 +74,24 @@ impl Rig {
                 request => idly(request),
             })
         });
-        let (venue, time, is_unconfirmed) = shared;
-        Self { account: account(bridge).await, venue, time, is_unconfirmed }
+        let (venue, _, is_finalized) = shared;
+        Self { account: account(bridge).await, venue, is_finalized }
     }
 
-    async fn set_clock(&self, time: UnixMillis, is_unconfirmed: bool) {
-        self.time.store(time, Relaxed);
-        self.is_unconfirmed.store(is_unconfirmed, Relaxed);
+    async fn set_finalized(&self, is_finalized: bool) {
+        self.is_finalized.store(is_finalized, Relaxed);
         self.account.link.channel.read_clock().await.unwrap();
+    }
+
+    /// Sends a copy of a market stop to sell, with its trigger at 49,900. Gives the slippage of each stop that then waits.
+    async fn sell_down_to(&self, price: &str) -> Vec<u32> {
+        let kind = json!({ "trigger": { "isMarket": true, "triggerPx": "49900", "tpsl": "sl" } });
+        let order = json!({ "a": 0, "b": false, "p": price, "s": "1", "r": false, "t": kind });
+        let (orders, signed) =
+            ([serde_json::from_value(order).unwrap()], signed(&self.account.link.channel, None));
+        let trader = Trader::to_place(&signed, &self.account, &orders).await.unwrap();
+        assert!(trader.place_all(&orders, Grouping::Na).await[0].is_ok());
+        lock(&self.venue).ran.values().map(|it| it.stop().unwrap().order.price.0).collect()
     }
 
     /// Sends a copy of a take-profit and a stop-loss, after their entry if they are a bracket.
@@ -180,19 +189,6 @@ async fn a_resent_bracket_gets_no_entry_once_an_exit_has_ended() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_cancel_runs_once_while_the_clock_is_unconfirmed_and_not_again_after_its_leap() {
-    let (rig, behind) = (Rig::new(|_, _| None).await, START - 360_000);
-    let signed = signed(&rig.account.link.channel, None);
-    let cancel = || signed.other(0, Action::CancelLabelled(Box::new(cloid(1).0)));
-    rig.set_clock(behind, false).await;
-    assert!(cancel().await.unwrap_err().message.contains("ahead"));
-    for (time, is_unconfirmed) in [(behind, true), (behind + 9_000, true), (START, true), (START, false)] {
-        rig.set_clock(time, is_unconfirmed).await;
-        assert_eq!((cancel().await.unwrap(), lock(&rig.venue).ran.len()), (Effect::Done, 1));
-    }
-}
-
-#[tokio::test(start_paused = true)]
 async fn the_cancel_of_a_modify_is_called_in_doubt_only_once_it_can_no_longer_run() {
     let (account, began) = (doubting(START, vec![Verdict::InDoubt]).await, Instant::now());
     let signed = Signed { is_modify: true, ..signed(&account.link.channel, None) };
@@ -201,25 +197,47 @@ async fn the_cancel_of_a_modify_is_called_in_doubt_only_once_it_can_no_longer_ru
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it may sell below its price")]
-async fn known_issue_a_market_stop_may_trade_up_to_a_basis_point_beyond_its_price() {
-    let rig = Rig::new(|_, _| None).await;
-    let kind = json!({ "trigger": { "isMarket": true, "triggerPx": "49900", "tpsl": "sl" } });
-    let order = json!({ "a": 0, "b": false, "p": "49650", "s": "1", "r": false, "t": kind });
-    let (orders, signed) =
-        ([serde_json::from_value(order).unwrap()], signed(&rig.account.link.channel, None));
-    Trader::to_place(&signed, &rig.account, &orders).await.unwrap().place_all(&orders, Grouping::Na).await;
-    let bps = lock(&rig.venue).ran.pop_first().unwrap().1.stop().unwrap().order.price.0;
-    assert!(49_900 - 49_900 * bps / 10_000 >= 49_650, "it may sell below its price");
+async fn a_market_stop_trades_no_further_than_its_price() {
+    for (price, bps) in [("49650", 50), ("49401", 100), ("49899", 0), ("49900", 1_000)] {
+        let rig = Rig::new(|_, _| None).await;
+        rig.set_finalized(true).await;
+        assert_eq!(rig.sell_down_to(price).await, [bps]);
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it ran again")]
-async fn known_issue_a_switch_is_set_again_by_a_late_resend_while_the_clock_is_unconfirmed() {
-    let rig = Rig::new(|_, _| None).await;
-    for behind_ms in [360_000, 352_000, 344_000] {
-        rig.set_clock(START - behind_ms, true).await;
-        signed(&rig.account.link.channel, None).other(0, Action::DeadMan { at: None }).await.unwrap();
+async fn a_market_stop_is_placed_once_by_gateways_on_both_sides_of_an_upgrade() {
+    for (are_finalized, bps) in [([false, true], 51), ([true, false], 50)] {
+        let rig = Rig::new(|_, _| None).await;
+        for is_finalized in are_finalized {
+            rig.set_finalized(is_finalized).await;
+            assert_eq!(rig.sell_down_to("49650").await, [bps]);
+        }
     }
-    assert_eq!(lock(&rig.venue).ran.len(), 1, "it ran again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shared_cloid_is_left_out_only_once_every_gateway_would_and_the_reply_says_so() {
+    let exits = [("tp", "1100"), ("sl", "900")].map(|(tpsl, price)| {
+        let kind = json!({ "trigger": { "isMarket": true, "triggerPx": price, "tpsl": tpsl } });
+        let exit = json!({ "a": 0, "b": false, "p": price, "s": "1", "r": true, "t": kind, "c": cloid(1).0.to_string() });
+        serde_json::from_value::<actions::Order>(exit).unwrap()
+    });
+    for (are_finalized, have_cloids) in [([false, true], [true, true]), ([true, false], [true, false])] {
+        let rig = Rig::new(|_, _| None).await;
+        let signed = signed(&rig.account.link.channel, None);
+        for is_finalized in are_finalized {
+            rig.set_finalized(is_finalized).await;
+            let trader = Trader::to_place(&signed, &rig.account, &exits).await.unwrap();
+            let said = trader.place_all(&exits, Grouping::PositionTpsl).await;
+            assert!(
+                said.iter()
+                    .map(|it| matches!(it, Ok(Status::Resting { cloid: Some(_), .. })))
+                    .eq(have_cloids)
+            );
+            assert!(
+                lock(&rig.venue).ran.values().map(|it| it.stop().unwrap().label.is_some()).eq(have_cloids)
+            );
+        }
+    }
 }

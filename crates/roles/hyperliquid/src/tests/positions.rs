@@ -156,12 +156,9 @@ async fn a_fill_has_its_start_and_direction_in_the_history_and_on_the_socket() {
     let mut follower = Private::Events.start(account_of(&account), Height(0)).await.unwrap();
     let trades = [2, 1, -1, -5, -1, 1, 4, -1];
     trades.iter().for_each(|&lots| lock(&past).trade(0, lots));
-    let (market, price, size, party) = (MarketId(0), Price(1), Size(1), Party::HIDDEN);
-    let record =
-        Record::Fill(Fill { market, price, size, taker_side: Side::Buy, maker: party, taker: party });
     let mut heard = Vec::new();
     for height in 1..=4 {
-        let text = follower.fills(Height(height), &[record.clone(), record.clone()]).await.unwrap().unwrap();
+        let text = follower.fills(Height(height)..=Height(height), 2).await.unwrap().unwrap();
         heard.extend_from_slice(
             serde_json::from_str::<Value>(&text).unwrap()["data"]["fills"].as_array().unwrap(),
         );
@@ -302,4 +299,18 @@ async fn a_payment_of_funding_is_the_same_in_the_history_and_on_the_socket() {
     assert_eq!(account.payments_until(Height(1)).await.unwrap().0.len(), 1);
     lock(&past).lost = Some(Height(1));
     assert_eq!(account.payments_between(0, None).await.unwrap_err().status, 410);
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_fills_of_blocks_that_have_come_together_are_read_together() {
+    let (account, past) = account_with(Past::default()).await;
+    let mut follower = Private::Events.start(account_of(&account), Height(0)).await.unwrap();
+    (0..8).for_each(|_| lock(&past).trade(0, 1));
+    let (market, price, size, party) = (MarketId(0), Price(1), Size(1), Party::HIDDEN);
+    let record =
+        Record::Fill(Fill { market, price, size, taker_side: Side::Buy, maker: party, taker: party });
+    let (out, mut sent) = account.service.outboxes.open();
+    follower.send(&[1, 2, 3, 4].map(|it| (Height(it), vec![record.clone(); 2])), &out).await.unwrap();
+    let heard: Value = serde_json::from_str(&sent.try_recv().unwrap().text()).unwrap();
+    assert_eq!(heard["data"]["fills"], Value::from(of_blocks(&account, 1, 4).await));
 }

@@ -1,6 +1,7 @@
 //! Answers that take several queries, and queries that share a link.
 
 use futures_util::future::join_all;
+use tidewater_types::orders::QuoteSlot;
 
 use super::*;
 use crate::pages::{newest, newest_first};
@@ -57,15 +58,104 @@ async fn a_link_has_fewer_queries_under_way_than_its_holder_may() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "it is the fill's price")]
-async fn known_issue_a_liquidation_shows_its_price_as_the_mark() {
-    let (account, Order { market, side, size, .. }) =
-        (account(gateway(Arc::new(START.into()), idly)).await, order());
+async fn a_liquidation_shows_the_mark_of_its_block_or_0_and_never_its_own_price() {
+    let Order { market, side, size, .. } = order();
     let (price, kind, fee) = (Price(990), FillKind::Liquidation, Money(0));
     let fill =
         PastFill { market, side, price, size, is_maker: false, kind, order: None, fee, realised: None };
-    let (coins, row) =
-        (account.coins([market].into_iter()).await.unwrap(), page(Some((fill, None)), false).rows[0]);
-    let shown = serde_json::json!(coins.of(market).unwrap().fill(&row, None, LINK, Address::default()));
-    assert_ne!(shown["liquidation"]["markPx"], "990.0", "it is the fill's price");
+    for (is_finalized, shown) in [(true, "995.0"), (false, "0.0")] {
+        // It is asked at most once, and only if every node knows the query.
+        let mut marks = is_finalized.then_some(PastAnswer::Marks(vec![(0, Price(995))]));
+        let mut reply = move |request| {
+            let Request::Query { id, query, .. } = request else { unreachable!() };
+            let answer = match query {
+                Query::Past(PastQuery::Marks { .. }) => Answer::Past(marks.take().unwrap()),
+                Query::Past(PastQuery::Ledger { .. }) => Answer::Past(PastAnswer::Ledger(page(None, false))),
+                query => without_past(None, false, query),
+            };
+            Reply::Answer { id, answer }
+        };
+        let reply = move |request| Some(plainly(request, &mut reply));
+        let account =
+            account(scripted(Arc::new(START.into()), Arc::default(), Arc::new(is_finalized.into()), reply))
+                .await;
+        for _ in 0..2 {
+            let fills = account.show_fills_from(page(Some((fill, None)), false).rows, None).await.unwrap();
+            assert_eq!(fills[0]["liquidation"]["markPx"], shown);
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_channel_skips_no_fill_that_the_history_has_lost() {
+    let lost = |_| Answer::Past(PastAnswer::LabelledFills(Page { incomplete: true, ..page(None, false) }));
+    let account = account(answering(Arc::new(START.into()), lost)).await;
+    assert_eq!(account.fills_of(Height(1)..=Height(1), 1).await.unwrap_err().status, 410);
+}
+
+/// An account with a quote in block 1, and then over 2,000 orders. `changed` is every page of its orders' changes.
+async fn busy(quote: OrderRef, changed: Page<OrderRef>) -> Account {
+    let row = |height, name| Row {
+        cursor: Cursor { height: Height(height), place: 0 },
+        time: START,
+        item: state(name, OrderStatus::Filled, None),
+    };
+    let placed = (2..2_100).rev().map(|at| row(at, OrderRef { sender: LINK, key: Key::new(START + at, 0) }));
+    let placed = Vec::from_iter(placed.chain([row(1, quote)]));
+    account(answering(Arc::new(START.into()), move |query| match query {
+        Query::Past(PastQuery::OrderStates { span, .. }) => {
+            let mut left = placed.iter().filter(|row| span.after.is_none_or(|it| row.cursor < it)).copied();
+            let rows = left.by_ref().take(span.limit.into()).collect();
+            Answer::Past(PastAnswer::OrderStates(Page {
+                rows,
+                more: left.next().is_some(),
+                incomplete: false,
+            }))
+        }
+        Query::Past(PastQuery::OrderChanges { .. }) => Answer::Past(PastAnswer::OrderNames(changed.clone())),
+        Query::WorkingOrders { .. } => {
+            Answer::WorkingOrders { height: Height(3_000), orders: vec![], more: false, queued: vec![] }
+        }
+        query => without_past(None, false, query),
+    }))
+    .await
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_past_orders_leave_out_no_older_one_that_has_changed_since() {
+    let slot = QuoteSlot { side: Side::Buy, number: 0 };
+    let quote = OrderRef { sender: SenderId(2), key: slot.key(Key::new(START, 0)) };
+    let rows = vec![Row { cursor: Cursor { height: Height(2_500), place: 0 }, time: START, item: quote }];
+    let listed = busy(quote, Page { rows, more: false, incomplete: false }).await.past_orders().await;
+    assert!(listed.unwrap().contains(&oid(quote, LINK).to_string()));
+    assert_eq!(busy(quote, page(None, true)).await.past_orders().await.unwrap_err().status, 503);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_modify_finds_an_order_that_another_gateway_has_just_answered_for() {
+    let (old, mut has_caught_up) = (OrderRef { sender: LINK, key: Key::new(START, 0) }, false);
+    let account = account(gateway(Arc::new(START.into()), move |request| match request {
+        Request::Submit { id, entry } => {
+            assert_eq!(entry.action.predecessor(), Some(Predecessor::Replace(old.key)));
+            let outcome = Outcome { height: Height(0), effect: Effect::Done };
+            Reply::Copy { id, arrived: Height(0), verdict: Verdict::Outcome { outcome, duplicate: false } }
+        }
+        Request::Query { id, query, .. } => {
+            has_caught_up |= matches!(query, Query::Header { .. });
+            let mut answer = without_past(has_caught_up.then_some(old), false, query);
+            if let Answer::LabelledOrders { orders, .. } = &mut answer {
+                orders.iter_mut().for_each(|it| it.label = Some(cloid(1).0));
+            }
+            Reply::Answer { id, answer }
+        }
+        _ => unreachable!(),
+    }))
+    .await;
+    let order = serde_json::json!({ "a": 0, "b": true, "p": "1", "s": "1", "r": false, "t": { "limit": { "tif": "Gtc" } } });
+    let modifies =
+        [serde_json::from_value(serde_json::json!({ "oid": cloid(1).0.to_string(), "order": order }))
+            .unwrap()];
+    let signed = signed(&account.link.channel, None);
+    let trader = Trader::to_modify(&signed, &account, &modifies).await.unwrap();
+    assert!(trader.modify(0, &modifies[0]).await.is_ok());
 }

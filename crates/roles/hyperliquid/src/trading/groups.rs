@@ -94,7 +94,7 @@ impl Trader<'_> {
     /// The exits go first, and wait for their entry. So nothing that fails halfway leaves a position without them. What
     /// takes the entry's key, the entry or a void, decides for the whole bracket and for every copy of it.
     async fn place_bracket(&self, orders: &[actions::Order]) -> Result<Vec<Result<Status>>> {
-        let (key, entry) = (self.signed.keys.of_order(0, 0), [self.action(&orders[0], Ties::default())?]);
+        let (key, entry) = (self.signed.keys.of_order(0, 0), self.forms(&orders[0], Ties::default())?);
         orders[1..].iter().try_for_each(|exit| self.check_exit(&orders[0], exit))?;
         let mut statuses = self.place_exits(orders, 1, Some(key)).await?;
         let exits = Vec::from_iter(statuses.iter().filter_map(key_if_open));
@@ -147,12 +147,12 @@ impl Trader<'_> {
 
     /// A stop-loss on the wrong side of a resting entry would close its position as soon as that opened.
     fn check_exit(&self, entry: &actions::Order, exit: &actions::Order) -> Result<()> {
-        let (entry, exit) = (self.order(entry)?, self.action(exit, Ties::default())?);
+        let (entry, exit) = (self.order(entry)?, self.forms(exit, Ties::default())?);
         let is_wrong = |Stop { order, trigger, .. }: &Stop| {
             let ticks_lost = entry.side.sign() * (i64::from(entry.price.0) - i64::from(trigger.price.0));
             order.side == entry.side || trigger.kind == TriggerKind::Stop && ticks_lost <= 0
         };
-        match exit.stop().is_some_and(is_wrong) {
+        match exit[0].stop().is_some_and(is_wrong) {
             true => Err(Failure::declined(format!(
                 "{} (an exit is on the wrong side of its entry)",
                 phrase::BAD_TRIGGER

@@ -1,5 +1,6 @@
 //! Trigger orders.
 
+use tidewater_types::seal::Rules;
 use tidewater_types::stops::{Stop, Trigger, TriggerKind};
 use tidewater_types::{Key, Order, Price, Side, TimeInForce};
 
@@ -11,7 +12,7 @@ use crate::failure::{Failure, Result};
 const MOST_SLIPPAGE_BPS: u64 = 1_000;
 
 /// The orders that a new one names.
-#[derive(Clone, Copy, Default, PartialEq)]
+#[derive(Clone, Copy, Default)]
 pub struct Ties {
     pub replaces: Option<Key>,
     pub entry: Option<Key>,
@@ -24,39 +25,59 @@ impl Ties {
     pub fn replacing(old: Key) -> Self {
         Self { replaces: Some(old), ..Self::default() }
     }
+}
 
-    /// These, and then the others that release 0.4.0 may have given the same item. That left no cloid out, and placed an
-    /// exit alone if its pair was refused.
-    pub fn forms(self) -> Vec<Self> {
-        let labelled = Self { shares_cloid: false, ..self };
-        let mut forms = vec![self, labelled, Self { pair: None, ..labelled }];
-        forms.dedup();
-        forms
-    }
+/// Whose way of making a trigger order's message.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Release {
+    This,
+    /// Release 0.4.0 rounded slippage up, and left no shared cloid out.
+    Last,
 }
 
 /// Clients give a market order's worst price. Some just repeat the trigger, and so get the most.
-fn slippage_bps(side: Side, trigger: Price, limit: Price) -> Price {
+fn slippage_bps(side: Side, trigger: Price, limit: Price, release: Release) -> Price {
     let ticks = u64::try_from(side.sign() * (i64::from(limit.0) - i64::from(trigger.0))).unwrap_or(0);
-    let bps = (ticks * 10_000).div_ceil(trigger.0.max(1).into());
-    Price(if bps == 0 { MOST_SLIPPAGE_BPS } else { bps.min(MOST_SLIPPAGE_BPS) } as u32)
+    let bps = match release {
+        _ if ticks == 0 => MOST_SLIPPAGE_BPS,
+        Release::This => ticks * 10_000 / u64::from(trigger.0.max(1)),
+        Release::Last => (ticks * 10_000).div_ceil(trigger.0.max(1).into()),
+    };
+    Price(bps.min(MOST_SLIPPAGE_BPS) as u32)
 }
 
 impl Trader<'_> {
+    /// The way to make an item's message, and then the others in which a copy may have been made. Release 0.4.0 knows only
+    /// its own, so that is used while one of its gateways may get a copy. It placed an exit alone if its pair was refused.
+    pub(super) fn ways(&self, ties: Ties) -> [(Ties, Release); 3] {
+        let mut ways =
+            [(ties, Release::This), (ties, Release::Last), (Ties { pair: None, ..ties }, Release::Last)];
+        if self.account.service.bridge.rules() < Rules::V5 {
+            ways.swap(0, 1);
+        }
+        ways
+    }
+
     /// `None` unless it is a trigger order.
-    pub(super) fn stop(&self, asked: &actions::Order, mut order: Order, ties: Ties) -> Result<Option<Stop>> {
+    pub(super) fn stop(
+        &self,
+        asked: &actions::Order,
+        mut order: Order,
+        ties: Ties,
+        release: Release,
+    ) -> Result<Option<Stop>> {
         let Kind::Trigger { is_market, ref trigger_px, tpsl } = asked.kind else { return Ok(None) };
         let price = self.coins.asset(asked.asset)?.spec.parse_price(trigger_px)?;
         if is_market {
             (order.time_in_force, order.price) =
-                (TimeInForce::Market, slippage_bps(order.side, price, order.price));
+                (TimeInForce::Market, slippage_bps(order.side, price, order.price, release));
         }
         let kind = if matches!(tpsl, Tpsl::Sl) { TriggerKind::Stop } else { TriggerKind::TakeProfit };
         let (Ties { replaces, entry, pair, shares_cloid }, whole_position) =
             (ties, order.reduce_only && order.size.0 == 0);
         let (trigger, label) = (
             Trigger { kind, price, entry, pair, whole_position },
-            asked.cloid.filter(|_| !shares_cloid).map(|it| it.0),
+            asked.cloid.filter(|_| !shares_cloid || release == Release::Last).map(|it| it.0),
         );
         let stop =
             Stop { order, trigger, replaces, deadline: Some(self.signed.keys.tag()), label, expires: None };

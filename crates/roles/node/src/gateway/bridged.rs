@@ -47,6 +47,8 @@ struct Backlog {
     sizes: VecDeque<usize>,
     bytes: usize,
     largest_bytes: usize,
+    /// See [`Event::KeepsUp`].
+    keeps_up: bool,
 }
 
 impl Backlog {
@@ -87,15 +89,19 @@ impl Bridged {
 
     /// Says whether input is left.
     pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
-        self.port.note_unconfirmed(gateway.unconfirmed_time(now));
+        self.port.set_rules(gateway.rules());
         self.port.take(EVENTS_PER_TURN, |id, event| match event {
             Event::Opened(replies) => {
-                self.open.insert(id, Backlog { replies, sizes: VecDeque::new(), bytes: 0, largest_bytes: 0 });
+                self.open.insert(
+                    id,
+                    Backlog { replies, sizes: VecDeque::new(), bytes: 0, largest_bytes: 0, keeps_up: false },
+                );
                 gateway.open(now, connection_id(id));
             }
             Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
             Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
             Event::CatchUp(height) => gateway.catch_up(connection_id(id), height),
+            Event::KeepsUp => self.open.get_mut(&id).into_iter().for_each(|it| it.keeps_up = true),
             Event::SubmittedForLink { id: copy, entry, link } => {
                 gateway.submit_for_link(now, connection_id(id), copy, entry, link)
             }
@@ -148,7 +154,7 @@ impl Bridged {
             if congested && total_bytes > MAX_TOTAL_BACKLOG_BYTES {
                 gateway.dismiss(connection_id(id), "slow: too many replies were left unread");
             }
-            gateway.set_congested(connection_id(id), congested);
+            gateway.set_congested(connection_id(id), congested && !backlog.keeps_up);
             congested
         });
     }

@@ -442,6 +442,31 @@ fn a_json_client_may_leave_no_more_bytes_unread_than_a_socket() {
 }
 
 #[test]
+fn a_connection_that_keeps_up_is_not_congested_by_a_large_answer() {
+    use tidewater_types::query::{Query, QueryError};
+    let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
+    for keeps_up in [false, true] {
+        let (mut gateway, now, (bridge, port)) = (gateway(), Now::default(), tidewater_bridge::new(|| {}));
+        let (mut bridged, (requests, _replies)) = (Bridged::new(port), bridge.connect());
+        if keeps_up {
+            runtime.block_on(requests.keep_up()).unwrap();
+        }
+        bridged.read(now, &mut gateway);
+        let connection = gateway.replies().next().unwrap().0;
+        let megabyte = Reply::LoginFailed { public_key: PublicKey([0; 32]), reason: " ".repeat(1 << 20) };
+        bridged.send(bridged::virtual_id(connection).unwrap(), megabyte);
+        bridged.review(now, &mut gateway);
+        gateway.handle_request(
+            now,
+            connection,
+            Request::Query { id: 0, asker: SenderId::PUBLIC, query: Query::Status },
+        );
+        let busy = Reply::Answer { id: 0, answer: Answer::Error(QueryError::Busy) };
+        assert_eq!(gateway.replies().any(|(_, reply)| reply == busy), !keeps_up);
+    }
+}
+
+#[test]
 fn json_clients_whose_requests_wait_too_long_are_sent_away_and_no_others() {
     let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
     // They wait for the API's threads, in the bridge, or nowhere.

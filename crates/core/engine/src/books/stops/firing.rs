@@ -209,6 +209,9 @@ impl Trading<'_> {
             if order.reduce_only && self.block.has(OrderFix::RestingStopOutlivesSweep) {
                 self.books.mark_exit(&resting);
             }
+            if self.block.has(OrderFix::FiredStopKeepsTrigger) {
+                self.books.note_firing(name, Trigger { entry: None, pair: None, ..trigger });
+            }
         }
         if filled > 0 || !waits_again {
             let (label, effect) = (self.books.labels.of(name), result.unwrap_or_else(Effect::Rejected));

@@ -7,8 +7,10 @@
 //! | `ending` | Cancels and sweeps, and what queries show |
 //! | `links` | Entries and pairs, and what a fill does to its position's stops |
 //! | `firing` | From a passed trigger to an order |
+//! | `fired` | The triggers of those that now rest |
 
 mod ending;
+mod fired;
 mod firing;
 mod links;
 mod terms;
@@ -102,6 +104,8 @@ type Line = BTreeMap<(u64, u64), Slot>;
 pub struct Stops {
     // State, by holder.
     table: Table<Waiting>,
+    /// Rules 4 have none.
+    fired: Table<fired::FiredStop>,
 
     // State, of the whole venue.
     last_number: u64,
@@ -146,6 +150,7 @@ fn change<K: Hash + Eq, V: Default + PartialEq>(
 
 impl Stops {
     pub(super) fn sections(&mut self, visit: &mut Visit) {
+        visit("fired_stops", &mut self.fired);
         visit("stops", &mut self.table);
         visit("stop_number", &mut Whole(&mut self.last_number));
     }
@@ -243,5 +248,7 @@ impl Books {
         let table = &self.stops.table;
         let slots = Vec::from_iter(table.sorted().filter_map(|stop| table.find(stop.name)));
         slots.into_iter().for_each(|slot| self.index_stop(slot));
+        let fired = Vec::from_iter(self.stops.fired.sorted().map(|it| it.name));
+        fired.into_iter().for_each(|name| _ = self.mark_noted(name));
     }
 }

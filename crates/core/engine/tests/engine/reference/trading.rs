@@ -297,6 +297,11 @@ impl Exchange {
 
     /// `kinds` are the maker's and the taker's.
     pub fn fill(&mut self, fill: Fill, kinds: [FillKind; 2]) {
+        if kinds[1] == FillKind::Liquidation {
+            let mark =
+                block::Mark { market: fill.market, price: Price(self.market(fill.market).mark as u32) };
+            self.records.push(Record::Mark(later::Delimited(mark)));
+        }
         self.records.push(Record::Fill(fill));
         self.unfollowed.push(fill);
         let value = i128::from(fill.price.0) * self.market(fill.market).tick();
