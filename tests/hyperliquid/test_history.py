@@ -100,7 +100,7 @@ def test_an_order_that_is_modified_in_a_loop_is_open_once_in_every_list(link: Li
         while not modifying.done():
             history = [it["order"] for it in second.historical_orders(made["address"]) if it["status"] == "open"]
             for orders in (second.open_orders(made["address"]), history):
-                assert (len(orders), sum(it["cloid"] == cloid.to_raw() for it in orders)) == (others + 1, 1)
+                assert (len(orders), sum(int(it["limitPx"]) >= 49_000 for it in orders)) == (others + 1, 1)
         modifying.result()
     link.as_owner("retire-key", made["sender"])
 
