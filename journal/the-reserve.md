@@ -12,14 +12,17 @@ and the log of a worker with no primary could each do the same.
 |---|---|
 | Workers decline orders as unavailable | A gateway takes that for a sick worker, and moves its cancels too |
 | The leader commits a low capacity | Unused budgets go to other classes, so it would also hold back the cancels that everybody sends just then |
-| A flag in the heartbeat, and gateways refuse every order | Release 0.4.0 closes a link on a longer message. And no trader would be told the cause |
-| **Gateways thin orders, and executors then limit all** | Chosen. Neither needs a new message |
+| Gateways refuse every order | A retry would not get the outcome of its first copy |
+| Gateways infer full disks from outcomes, and refuse most orders as `unavailable` | Tried. Traders who only cancel bring no such outcome about, and the SDKs leave a gateway that says `unavailable` |
+| Executors allow enough bytes to cancel every order, and then a trickle | Tried. [Rejected orders used that up](bugs/history/full-disks-hurt-cancels.md) |
+| **Gateways thin orders, and executors give credit for orders that go** | Chosen |
 
-A gateway learns of full disks from the outcomes that it passes on. It lets five orders a second through for each holder, so a
-quiet trader is always told `DisksFull`, and the state ends 0.75 s after the last such outcome.
+Executors tell gateways of full disks, by a message that waits for `finalize`. A gateway lets five orders a second through for each
+holder, so a quiet trader is told `DisksFull`. It looks the rest up, and refuses those that have not run.
 
-That bounds nothing against cancels, mass quotes or many holders. So each executor allows enough bytes to cancel every order that
-rested, and 50,000 messages more. Then it gives its workers a capacity of 1,000 a second, which they share out as always.
+That bounds nothing against cancels, mass quotes or many holders. So each batch spends an executor's credit. Time earns 1,000
+messages a second, and each order that leaves a book earns two. Workers get the capacity that would spend the credit in 0.1 s, with
+nine tenths for cancels. So real cancels raise it themselves, and all that they can ever earn is bounded by the orders that rest.
 
 With orders refused, snapshots lose their keys and shrink. That freed enough to reopen the venue every ten seconds, and the
 archive still grew by 0.30 MB a second. So that room does not count, and it grows by 0.06.

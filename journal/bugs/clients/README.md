@@ -31,3 +31,4 @@
 | With one region silent, a command said that no gateway was serving | [silent-region-used-up-the-patience](silent-region-used-up-the-patience.md) |
 | A burst of public reads failed at a healthy venue | [busy-header-threw-an-answer-away](busy-header-threw-an-answer-away.md) |
 | The trading page hid stops, and kept a false list after an outage or a restore | [trading-page-showed-a-false-list](trading-page-showed-a-false-list.md) |
+| After one missed renewal, cancel on disconnect barred orders for minutes | [missed-renewal-barred-orders](missed-renewal-barred-orders.md) |

@@ -39,3 +39,6 @@
 | The JSON history hid a rejected order's terms | [rejected-order-is-null-in-json](rejected-order-is-null-in-json.md) |
 | Each HTTP connection or WebSocket could hold a deep book | [half-written-replies](half-written-replies.md) |
 | Thousands of TLS hellos kept logins out | [hellos-kept-logins-out](hellos-kept-logins-out.md) |
+| Snapshots and pages lacked what the client had just been told | [reads-missed-the-open-block](reads-missed-the-open-block.md) |
+| A read on another connection missed a confirmed write | [another-connection-read-the-past](another-connection-read-the-past.md) |
+| A second retry was not marked as a duplicate | [second-retry-was-not-a-duplicate](second-retry-was-not-a-duplicate.md) |

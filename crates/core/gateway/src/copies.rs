@@ -27,12 +27,12 @@ use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::login::{LinkTerms, Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
-use tidewater_types::peer::{Notice, Throttle};
+use tidewater_types::peer::Notice;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Class, Effect, Entry, Fate, Height, Micros, NodeId, Refusal, Rejection, UnixMillis};
+use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
-use crate::full_disks::FullDisks;
+use crate::full_disks::{DISKS_FULL, FullDisks};
 use crate::hedges::Hedges;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::pending::{Copy, Pending, Stage, Ticket};
@@ -55,7 +55,7 @@ pub struct Copies {
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
     retries: Retries,
-    full_disks: FullDisks,
+    pub full_disks: FullDisks,
     early: early::Early,
     pub shedder: Shedder,
     pub tally: Tally,
@@ -119,8 +119,9 @@ impl Copies {
         cx: &mut Context,
     ) {
         // One that the venue does not take for now is treated alike: it is only looked up, since its key may have run.
-        let is_barred =
-            cx.venue.is_unconfirmed() && matches!(entry.action.class(), Some(Class::Make | Class::Take));
+        let is_barred = (cx.venue.is_unconfirmed() || self.full_disks.hold)
+            && matches!(entry.action.class(), Some(Class::Make | Class::Take))
+            && (cx.venue.is_unconfirmed() || self.lacks_room(connection, &mut entry, cx));
         let overdue = entry.key.deadline() < cx.venue.committed_time() || is_barred;
         let (Login { identity: Identity { holder, .. }, generation, .. }, alone) =
             match self.accept(connection, &mut entry, overdue, link.is_some(), cx) {
@@ -162,18 +163,12 @@ impl Copies {
         }
     }
 
-    /// Nearly full disks leave only a trickle to share, which is no holder's fault.
-    fn refusal(
-        &self,
-        now_us: Micros,
-        class: Class,
-        Throttle { rate_per_s, retry_after_ms, .. }: Throttle,
-    ) -> Refusal {
-        if self.full_disks.hold(now_us) {
-            Refusal::Unavailable
-        } else {
-            Refusal::Throttled { class, rate_per_s, retry_after_ms }
-        }
+    /// Whether nearly full disks leave no room for an order. A mass quote is cut down to its cancels instead.
+    #[cold]
+    fn lacks_room(&mut self, connection: ConnectionId, entry: &mut Entry, cx: &mut Context) -> bool {
+        let login = cx.sessions.get(connection).and_then(|it| it.senders.get(&entry.sender));
+        login.is_some_and(|it| self.full_disks.bar(cx.now.mono_us, it.identity.holder))
+            && !entry.action.keep_only_cancels()
     }
 
     /// Refuses a copy as it arrives.
@@ -209,21 +204,13 @@ impl Copies {
             login.identity,
             if overdue || is_early { clock.max(entry.key.created()) } else { clock },
         )?;
-        if self.full_disks.hold(cx.now.mono_us)
-            && !overdue
-            && matches!(entry.action.class(), Some(Class::Make | Class::Take))
-            && self.full_disks.bar(cx.now.mono_us, holder)
-            && !entry.action.keep_only_cancels()
-        {
-            return Err(Refusal::Unavailable);
-        }
         while let Some(class) = entry.action.class()
             && let Err(throttle) =
                 self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)
         {
             if !entry.action.keep_only_cancels() {
                 self.tally.shed += 1;
-                return Err(self.refusal(cx.now.mono_us, class, throttle));
+                return Err(self.full_disks.refusal(cx.now.mono_us, class, throttle));
             }
         }
         let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
@@ -296,16 +283,12 @@ impl Copies {
                     Verdict::KeyReused
                 }
                 Fate::Ran { outcome, .. } => {
-                    if from.of_own_copy
-                        && matches!(outcome.effect, Effect::Rejected(Rejection::DisksFull))
-                        && !copy.duplicate
-                    {
-                        self.full_disks.note_rejection(cx.now.mono_us);
-                    }
                     // A block that was published before the copy came cannot have run it.
                     let duplicate = outcome.height <= copy.arrived
                         || copy.duplicate && !copy.hedges.is_in_doubt()
-                        || mem::replace(&mut share_used, true);
+                        || share_used;
+                    // If an earlier copy was a retry, only a notice can show that a later one overtook it.
+                    share_used |= !duplicate || !from.of_own_copy;
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,
@@ -321,7 +304,11 @@ impl Copies {
                 Fate::Unseen
                     if copy.stage == Stage::Overdue && key.deadline() >= cx.venue.committed_time() =>
                 {
-                    Verdict::Refused(Refusal::Invalid(UNCONFIRMED.to_owned()))
+                    let lacked_room =
+                        !cx.venue.is_unconfirmed() && self.full_disks.have_lately_held(cx.now.mono_us);
+                    Verdict::Refused(Refusal::Invalid(
+                        if lacked_room { DISKS_FULL } else { UNCONFIRMED }.to_owned(),
+                    ))
                 }
                 Fate::Committed { .. } | Fate::Unseen => {
                     self.keep_waiting(ticket, fate != Fate::Unseen, cx);
@@ -391,7 +378,7 @@ impl Copies {
         }
         cx.sessions.settle(
             copy.connection,
-            source,
+            source.map(|node| (node, copy.holder)),
             Reply::Copy { id: copy.id, arrived: copy.arrived, verdict },
         );
         self.pending.remove(ticket);

@@ -31,8 +31,9 @@ use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
 use crate::pauses::Pauses;
 use crate::pending::Pending;
-use crate::queries::{Queries, Question, Waiter};
+use crate::queries::{Queries, Question, Waiter, reads_sealed_blocks};
 use crate::routes::Routes;
+use crate::seen::Seen;
 use crate::sessions::{STOPPING, Sessions};
 use crate::signatures::Signatures;
 use crate::venue::Venue;
@@ -102,6 +103,9 @@ impl Gateway {
         let challenge = draw(&mut self.random);
         self.sessions.open(now.mono_us, connection, challenge, self.certificates.clone());
         let (time, height) = (self.time(now), self.venue.published());
+        if let Some(session) = self.sessions.get(connection) {
+            session.opened = time;
+        }
         let hello = Reply::Hello { version: PROTOCOL_VERSION, gateway: self.id, challenge, time, height };
         self.sessions.reply(connection, hello);
     }
@@ -218,14 +222,9 @@ impl Gateway {
                 match self.allow(now, connection, asker, query.is_public(), Some(&query)) {
                     Ok(Login { identity: Identity { holder, .. }, generation, .. }) => {
                         let waiter = Waiter::Client { connection, id };
-                        let seen =
-                            self.sessions.get(connection).map(|session| session.seen).unwrap_or_default();
-                        self.queries.ask_after(
-                            now.mono_us,
-                            Question { waiter, asker, holder, generation, query },
-                            // The client may know of any published block: from a feed, or by another connection.
-                            seen.and_block(self.venue.published()),
-                        );
+                        let (seen, after) = self.known_to_client(now, connection, &query);
+                        let question = Question { waiter, asker, holder, generation, query };
+                        self.queries.ask_as_of(now.mono_us, question, seen, after);
                     }
                     Err(error) => {
                         self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
@@ -427,6 +426,20 @@ impl Gateway {
         (feeds, feeds::Context { now, venue, sessions, queries, jobs })
     }
 
+    /// What a client may know as it asks: these blocks, and through another gateway all that ran before this time.
+    fn known_to_client(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        query: &Query,
+    ) -> (Seen, Option<UnixMillis>) {
+        let (seen, opened) = self.sessions.get(connection).map(|it| (it.seen, it.opened)).unwrap_or_default();
+        let sealed = if reads_sealed_blocks(query) { seen.newest } else { Height(0) };
+        // What can no longer change is read in an outage too. A restore may have set the clock back.
+        let clock = self.venue.clock(now).filter(|_| self.venue.is_live(now));
+        (seen.and_block(sealed.max(self.venue.published())), clock.map(|clock| opened.min(clock)))
+    }
+
     /// Admits a query, or with `None` a subscription.
     fn allow(
         &mut self,
@@ -445,6 +458,7 @@ impl Gateway {
             return Err(QueryError::NotFound);
         }
         let allowed = !session.congested && self.queries.allow(now.mono_us, login.identity, query);
+        self.sessions.share_outcomes(connection, login.identity.holder);
         allowed.then_some(login).ok_or(QueryError::Busy)
     }
 }

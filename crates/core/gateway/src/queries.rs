@@ -8,11 +8,11 @@ use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::query::market::MarketAnswer;
-use tidewater_types::query::past::PastAnswer;
+use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, SenderId, UnixMillis};
 
 use crate::feeds::SubscriptionId;
 use crate::limits::{
@@ -46,6 +46,8 @@ struct Asked {
     question: Question,
     /// The answer must show all of these.
     seen: Seen,
+    /// And all that was committed by this time.
+    after: Option<UnixMillis>,
     since_us: Micros,
     sent_to: Option<NodeId>,
     /// It is a look-up of a key that the executor no longer keeps.
@@ -98,6 +100,21 @@ pub struct Queries {
 
 fn is_lookup(query: &Query) -> bool {
     matches!(query, Query::Fate { .. })
+}
+
+/// Whether it reads the past up to now, to which the open block does not belong yet.
+pub fn reads_sealed_blocks(query: &Query) -> bool {
+    match query {
+        Query::Past(PastQuery::Certificate { .. } | PastQuery::Certificates { .. }) => false,
+        query => matches!(query, Query::Fills { .. } | Query::Market(_) | Query::Past(_)),
+    }
+}
+
+/// Whether `answer` may show cancels and post-only orders of the block that its node has open.
+pub fn shows_open_block(query: &Query, answer: &Answer) -> bool {
+    !(reads_sealed_blocks(query)
+        || is_final(query, answer)
+        || matches!(answer, Answer::Error(_) | Answer::Header(_) | Answer::Fate(_)))
 }
 
 fn lacks_blocks(query: &Query, answer: &Answer) -> bool {
@@ -174,6 +191,16 @@ impl Queries {
 
     /// Returns its id.
     pub fn ask_after(&mut self, now_us: Micros, question: Question, seen: Seen) -> u64 {
+        self.ask_as_of(now_us, question, seen, None)
+    }
+
+    pub fn ask_as_of(
+        &mut self,
+        now_us: Micros,
+        question: Question,
+        seen: Seen,
+        after: Option<UnixMillis>,
+    ) -> u64 {
         if let Some(count) = self.in_flight(&question) {
             *count += 1;
         }
@@ -182,6 +209,7 @@ impl Queries {
             Asked {
                 question,
                 seen,
+                after,
                 since_us: now_us,
                 sent_to: None,
                 forgotten: false,
@@ -348,6 +376,7 @@ impl Queries {
                 Query::Audit => routes.auditor(&asked.seen),
                 _ => routes.reader_for(&asked.seen, false),
             };
+            asked.sent_to.take_if(|node| routes.time(*node).is_some_and(|time| Some(time) <= asked.after));
             asked.sent_to.take_if(|node| !asked.losses.may_go_to(*node, routes));
             match asked.sent_to {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),

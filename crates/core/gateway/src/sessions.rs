@@ -11,7 +11,7 @@ use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::login::Login;
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Fate, HolderId, Micros, NodeId, PublicKey, SenderId};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, PublicKey, SenderId, UnixMillis};
 
 use self::logouts::Logouts;
 use crate::Map;
@@ -53,6 +53,8 @@ pub struct Session {
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
     pub seen: Seen,
+    /// By the venue's clock.
+    pub opened: UnixMillis,
     pub heard_us: Micros,
     check_at_us: Micros,
     /// When it will have paid for all that it has asked without a login. 0 if it has asked nothing so.
@@ -85,6 +87,8 @@ pub struct Sessions {
     pub closed: Vec<ConnectionId>,
     /// The outcomes of all that have closed. A login inherits them, so that one command reads what the last one wrote.
     departed: Seen,
+    /// Each holder's outcomes, on any connection, until their blocks are published.
+    unpublished: Map<HolderId, Seen>,
     pub dismissed_total: u64,
 }
 
@@ -114,6 +118,7 @@ impl Sessions {
             wants_details: false,
             can_move: false,
             seen: Seen::default(),
+            opened: 0,
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
             public_paid_at_us: 0,
@@ -268,17 +273,29 @@ impl Sessions {
         }
     }
 
-    /// Gives one of a connection's waiting copies its final verdict, which is the word of `source`.
+    /// Gives one of a connection's waiting copies its final verdict, which is the word of a node to its holder.
     #[inline(always)]
-    pub fn settle(&mut self, connection: ConnectionId, source: Option<NodeId>, reply: Reply) {
+    pub fn settle(&mut self, connection: ConnectionId, source: Option<(NodeId, HolderId)>, reply: Reply) {
         let Some(session) = self.open.get_mut(&connection) else { return };
         session.pending -= 1;
-        if let (Some(source), Reply::Copy { verdict: Verdict::Outcome { outcome, .. }, .. }) =
+        if let (Some((source, holder)), Reply::Copy { verdict: Verdict::Outcome { outcome, .. }, .. }) =
             (source, &reply)
         {
             session.seen.note(source, outcome.height);
+            self.unpublished.entry(holder).or_default().note(source, outcome.height);
         }
         self.replies.push(connection, reply);
+    }
+
+    pub fn block_published(&mut self, height: Height) {
+        self.unpublished.retain(|_, seen| seen.newest > height);
+    }
+
+    /// Makes a connection's reads reflect what `holder` was told on others.
+    pub fn share_outcomes(&mut self, connection: ConnectionId, holder: HolderId) {
+        if let Some((session, &seen)) = self.open.get_mut(&connection).zip(self.unpublished.get(&holder)) {
+            session.seen.include(seen);
+        }
     }
 
     /// Gives a query its answer, which is the word of `source`. A look-up gives an outcome as a verdict does.
@@ -293,7 +310,11 @@ impl Sessions {
     }
 
     pub fn seen(&mut self) -> impl Iterator<Item = &mut Seen> {
-        self.open.values_mut().map(|session| &mut session.seen).chain([&mut self.departed])
+        self.open
+            .values_mut()
+            .map(|session| &mut session.seen)
+            .chain([&mut self.departed])
+            .chain(self.unpublished.values_mut())
     }
 
     pub fn dismiss_silent(&mut self, now_us: Micros) {

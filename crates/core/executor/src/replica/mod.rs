@@ -160,13 +160,12 @@ impl ReplicaFeed {
 
     fn inform_workers(&mut self, engine: &Engine, anchor: &Anchor, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
-        let limit = self.reserve.capacity(|| engine.resting_orders());
+        let limit = self.reserve.capacity(engine.resting_orders());
         let version = Some((engine.rules(), engine.policy_version(), limit));
         if mem::replace(&mut self.policy_sent, version) != version {
-            let capacity = engine.policy().capacity.min(limit.unwrap_or(u32::MAX));
             context
                 .out
-                .multicast(workers.clone(), ToWorker::Policy(Policy { capacity, ..engine.policy().clone() }));
+                .multicast(workers.clone(), ToWorker::Policy(reserve::limited(engine.policy(), limit)));
             context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
         }
         if context.now_us >= self.confirm_at_us {

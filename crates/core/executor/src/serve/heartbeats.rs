@@ -19,6 +19,7 @@ pub struct Heartbeats {
     followers: BTreeSet<NodeId>,
     has_newcomers: bool,
     told: (bool, Height, ClockState, u8, Rules),
+    told_disks_full: bool,
 }
 
 impl Heartbeats {
@@ -38,6 +39,8 @@ impl Heartbeats {
         let (was_serving, told_height, told_clock, told_shards, told_rules) =
             std::mem::replace(&mut self.told, (serving, height, clock, shards, rules));
         let changed = (serving, clock, shards, rules) != (was_serving, told_clock, told_shards, told_rules);
+        let disks_full = anchor.spares_full_disks();
+        let changed = changed | (std::mem::replace(&mut self.told_disks_full, disks_full) != disks_full);
         let advanced = serving && height != told_height;
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
             return;
@@ -50,6 +53,9 @@ impl Heartbeats {
             // Release 0.4.0 would close the link.
             if has_news && rules >= Rules::V5 {
                 out.send(NodeId::Gateway(gateway), ToGateway::Required(rules));
+                if serving {
+                    out.send(NodeId::Gateway(gateway), ToGateway::DisksFull(height, disks_full));
+                }
             }
             // One that is attached has had the block's header.
             if has_news || advanced && !notices.has_announced(gateway, height) {

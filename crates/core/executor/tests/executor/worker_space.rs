@@ -4,9 +4,9 @@ use tidewater_executor::{Retention, WorkerSpace};
 use tidewater_store::FakeDisk;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, ToExecutor};
-use tidewater_types::{Micros, NodeId, ReplicaId};
+use tidewater_types::*;
 
-use crate::venue::frequent;
+use crate::venue::{ALICE, frequent};
 use crate::world::{World, executor, worker};
 
 struct Idle;
@@ -77,8 +77,8 @@ fn a_restart_forgets_no_full_disk_though_its_worker_has_stopped() {
 }
 
 #[test]
-fn nearly_full_disks_take_enough_to_cancel_every_order_and_then_only_a_trickle() {
-    let mut world = World::with_venue(1, frequent());
+fn nearly_full_disks_take_a_burst_of_idle_cancels_and_then_only_a_trickle() {
+    let mut world = World::with_venue_under(seal::Rules::V5, 1, frequent());
     for (disks_full, cancels, capacity) in
         [(false, 90_000, 2_000_000), (true, 40_000, 2_000_000), (true, 50_000, 1_000), (false, 1, 2_000_000)]
     {
@@ -86,5 +86,54 @@ fn nearly_full_disks_take_enough_to_cancel_every_order_and_then_only_a_trickle()
         world.junk(1, cancels);
         world.run_ms(100);
         assert_eq!(world.policies.last().unwrap().1, capacity, "after {cancels}");
+    }
+}
+
+/// Many orders rest, and rejected orders have used up all that nearly full disks can spare.
+fn flooded_with_full_disks(orders: usize) -> (World, Vec<Key>) {
+    let mut world = World::with_venue_under(seal::Rules::V5, 1, frequent());
+    world.submit(0, SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(1_000))]));
+    world.run_ms(20);
+    let resting = Vec::from_iter((0..orders).map(|_| world.place(0, ALICE, Side::Buy)));
+    world.run_ms(100);
+    world.next.seal.disks_full = true;
+    world.junk(1, 150_000);
+    world.run_ms(50);
+    assert_eq!(world.policies.last().unwrap().1, 1_000);
+    (world, resting)
+}
+
+#[test]
+fn cancels_that_remove_orders_get_room_on_nearly_full_disks_whatever_came_before() {
+    for (are_real, least, most) in [(true, 8_000, 16_000), (false, 1_000, 1_000)] {
+        let (mut world, resting) = flooded_with_full_disks(800);
+        for order in resting {
+            let order = if are_real { order } else { world.key() };
+            world.submit(0, ALICE, Action::Cancel { order });
+        }
+        world.run_ms(50);
+        let capacity = world.policies.last().unwrap().1;
+        assert!((least..=most).contains(&capacity), "{capacity}, with real cancels: {are_real}");
+    }
+}
+
+#[test]
+fn room_on_nearly_full_disks_comes_back_when_a_flood_ends() {
+    let (mut world, _) = flooded_with_full_disks(0);
+    world.run_ms(2_000);
+    assert_eq!(world.policies.last().unwrap().1, 16_000);
+}
+
+#[test]
+fn gateways_are_told_of_nearly_full_disks_once_all_can_read_that() {
+    for (rules, expected) in [(seal::Rules::V4, vec![]), (seal::Rules::V5, vec![true, false])] {
+        let mut world = World::with_venue_under(rules, 1, frequent());
+        world.take_inbox();
+        for disks_full in [true, false] {
+            world.next.seal.disks_full = disks_full;
+            world.run_ms(50);
+        }
+        let told = |message| if let peer::ToGateway::DisksFull(_, it) = message { Some(it) } else { None };
+        assert_eq!(Vec::from_iter(world.take_inbox().into_iter().filter_map(told)), expected);
     }
 }

@@ -90,7 +90,11 @@ impl Copies {
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
             Decline::Throttled(class, throttle) if !copy.hedges.is_in_doubt() => {
-                self.finish(ticket, Verdict::Refused(self.refusal(cx.now.mono_us, class, throttle)), cx);
+                self.finish(
+                    ticket,
+                    Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
+                    cx,
+                );
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.
             Decline::Throttled(..) | Decline::Duplicate => {
@@ -119,7 +123,11 @@ impl Copies {
             && copy.hedges.is_empty()
             && let (Stage::Held | Stage::Parked, Decline::Throttled(class, throttle)) = (copy.stage, decline)
         {
-            self.finish(ticket, Verdict::Refused(self.refusal(cx.now.mono_us, class, throttle)), cx);
+            self.finish(
+                ticket,
+                Verdict::Refused(self.full_disks.refusal(cx.now.mono_us, class, throttle)),
+                cx,
+            );
         }
     }
 }

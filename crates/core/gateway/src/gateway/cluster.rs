@@ -15,7 +15,7 @@ use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 use super::Gateway;
 use crate::copies::Word;
 use crate::pending::Ticket;
-use crate::queries::{Question, Waiter, is_final};
+use crate::queries::{Question, Waiter, is_final, shows_open_block};
 
 /// The longest time between two polls, and so the grain of every timeout.
 const TICK_US: Micros = 5_000;
@@ -48,6 +48,11 @@ impl Gateway {
             && let Some(height) = source.and_then(|node| Some(self.routes.executors_of(node)?.height(node)))
         {
             self.catch_up(connection, height);
+            if let Some((session, node)) = self.sessions.get(connection).zip(source)
+                && shows_open_block(&query, &answer)
+            {
+                session.seen.note(node, Height(height.0 + 1));
+            }
         }
         let (feeds, mut cx) = self.feeds(now);
         match waiter {
@@ -77,6 +82,7 @@ impl Gateway {
         if self.venue.publish(now, height) {
             self.watermarks.published(height);
             self.copies.block_published();
+            self.sessions.block_published(height);
         }
     }
 
@@ -156,6 +162,9 @@ impl Machine for Gateway {
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
             ToGateway::Clock(reading) => self.venue.hear_clock(now, reading),
+            ToGateway::DisksFull(height, are_full) => {
+                self.copies.full_disks.hear(now.mono_us, height, are_full)
+            }
             ToGateway::Slow(is_slow) => self.ailments.set_slow(from, is_slow),
             ToGateway::CutOff(is_cut_off) => {
                 self.ailments.set_cut_off(now.mono_us, from, is_cut_off);

@@ -111,6 +111,15 @@ impl Routes {
         if matches!(reader, NodeId::Follower(_)) { &self.follower } else { &self.executors }.height(reader)
     }
 
+    /// Of the newest anchor that an executor or a follower has run.
+    pub fn time(&self, node: NodeId) -> Option<tidewater_types::UnixMillis> {
+        match node {
+            NodeId::Executor(_) => Some(self.executors.time(node)),
+            NodeId::Follower(_) => Some(self.follower.time(node)),
+            _ => None,
+        }
+    }
+
     /// The node for an audit. Its answer may be tens of megabytes, and no outcome should wait behind that.
     pub fn auditor(&self, seen: &Seen) -> Option<NodeId> {
         if self.follower.current().is_some() {

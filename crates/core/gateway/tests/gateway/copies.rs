@@ -433,3 +433,15 @@ fn workers_are_told_which_copies_may_have_waited_out_a_pause() {
         rig.run_ms(200);
     }
 }
+
+#[test]
+fn a_look_up_for_one_retry_marks_the_next_as_a_duplicate_too() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    let first = rig.submission();
+    rig.submit(2, &entry);
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.decline(&first, Decline::Duplicate);
+    rig.run_ms(5);
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, outcome(true))]);
+}

@@ -171,6 +171,7 @@ fn a_query_goes_to_a_node_that_has_run_the_connections_outcomes() {
 fn an_audit_goes_to_a_spare_executor_and_is_not_passed_on_while_that_is_linked() {
     let (mut rig, operator) = (Rig::new(), tidewater_gateway::ConnectionId(2));
     rig.connect(operator, &[SenderId::OPERATOR]);
+    rig.run_ms(10);
     rig.faults.insert(executor(5), Fault::Silent);
     rig.send(operator, Request::Query { id: 1, asker: SenderId::OPERATOR, query: Query::Audit });
     rig.run_ms(1_000);

@@ -252,6 +252,56 @@ fn a_query_does_not_go_to_a_node_that_is_behind_an_earlier_answer() {
 }
 
 #[test]
+fn a_view_may_have_shown_the_open_block_which_the_next_node_must_have() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    rig.sealing = false;
+    rig.send(CLIENT, ask(ALICE, Query::Book { market: MarketId(0), depth: 1 }));
+    rig.faults.insert(NodeId::Follower(FollowerId(0)), Fault::Down);
+    rig.run_ms(10);
+    assert_a_query_waits_for_the_seal(&mut rig, CLIENT);
+}
+
+#[test]
+fn a_page_of_the_past_waits_for_the_seal_of_an_outcome() {
+    let mut rig = Rig::new();
+    let (entry, fate) = in_the_open_block(&mut rig);
+    rig.submit(1, &entry);
+    rig.notify(&entry, fate);
+    let page = Query::Past(PastQuery::Orders { account: AccountId(0), span: Span::default() });
+    rig.send(CLIENT, ask(ALICE, page.clone()));
+    rig.run_ms(50);
+    assert_eq!(rig.queried, []);
+    rig.sealing = true;
+    rig.run_ms(10);
+    assert_eq!(rig.queried, [(executor(0), page)]);
+}
+
+#[test]
+fn a_query_reflects_the_outcomes_of_its_holders_other_connections() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    rig.connect(ConnectionId(77), &[ALICE]);
+    rig.run_ms(20);
+    let (entry, fate) = in_the_open_block(&mut rig);
+    rig.submit(1, &entry);
+    rig.notify(&entry, fate);
+    assert_a_query_waits_for_the_seal(&mut rig, ConnectionId(77));
+}
+
+/// Its client may have been given an outcome elsewhere just before.
+#[test]
+fn a_new_connection_is_answered_only_by_a_node_that_has_run_all_from_before_it() {
+    let mut rig = Rig::new();
+    rig.backlog_ms = 200;
+    rig.run_ms(400);
+    rig.connect(ConnectionId(77), &[ALICE]);
+    rig.send(ConnectionId(77), ask(ALICE, NEWEST));
+    rig.run_ms(190);
+    assert_eq!(rig.queried, []);
+    rig.run_ms(30);
+    assert_eq!(rig.queried, [(executor(0), NEWEST)]);
+}
+
+#[test]
 fn an_executor_that_may_have_restarted_must_show_that_it_has_the_outcomes_that_it_gave() {
     let mut rig = Rig::new();
     let (entry, fate) = in_the_open_block(&mut rig);

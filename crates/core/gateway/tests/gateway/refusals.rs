@@ -113,23 +113,27 @@ fn a_cancel_whose_refusal_comes_too_late_is_sent_again() {
 #[test]
 fn while_the_disks_are_nearly_full_only_a_few_of_a_holders_orders_go_on() {
     let rig = &mut Rig::new();
-    let entry = rig.submit_order(0);
-    rig.submission();
-    let outcome = Outcome { effect: Effect::Rejected(Rejection::DisksFull), ..DONE };
-    rig.notify(&entry, Fate::Ran { content: entry.action.fingerprint(), outcome });
-    rig.verdicts();
+    rig.hear(executor(0), ToGateway::DisksFull(Height(5), true));
+    rig.hear(executor(1), ToGateway::DisksFull(Height(4), false));
     let unavailable = |id| (id, Verdict::Refused(Refusal::Unavailable));
     let orders = Vec::from_iter((1..=20).map(|id| rig.submit_order(id)));
-    assert_eq!(rig.verdicts(), Vec::from_iter((6..=20).map(unavailable)));
+    rig.run_ms(5);
+    let why = "the venue takes only cancels and exits, since its disks are nearly full";
+    assert_eq!(
+        rig.verdicts(),
+        Vec::from_iter((6..=20).map(|id| (id, Verdict::Refused(Refusal::Invalid(why.into())))))
+    );
     orders.iter().for_each(|entry| rig.notify(entry, ran(entry)));
     (_, rig.submissions) = (rig.verdicts(), Default::default());
 
+    // No rejected order is needed to remind it.
+    rig.run_ms(3_000);
     rig.submit_cancel(21);
     let cancel = rig.submission();
     refuse(rig, &cancel);
     assert_eq!(rig.verdicts(), [unavailable(21)]);
 
-    rig.run_ms(800);
+    rig.hear(executor(0), ToGateway::DisksFull(Height(6), false));
     (22..=40).for_each(|id| drop(rig.submit_order(id)));
     assert_eq!(rig.verdicts(), []);
 }

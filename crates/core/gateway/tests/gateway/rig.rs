@@ -147,8 +147,10 @@ impl Rig {
 
     pub fn with(follower: Option<FollowerId>, pace_us: u64) -> Self {
         let mut rig = Self::unstarted(follower, pace_us);
-        rig.run_ms(200);
+        rig.run_ms(190);
         rig.connect(CLIENT, &[ALICE]);
+        // Her first query would wait for this block.
+        rig.run_ms(10);
         rig
     }
 

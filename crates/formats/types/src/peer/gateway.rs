@@ -88,6 +88,8 @@ pub enum ToGateway {
     Duplicates(Vec<(OrderRef, u32)>),
     /// From an executor, ahead of a heartbeat: every node now knows these rules. It comes only from rules 5 on.
     Required(Rules),
+    /// With each `Required` of an executor that serves, and on a change: whether the venue's disks are nearly full at this block.
+    DisksFull(Height, bool),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
