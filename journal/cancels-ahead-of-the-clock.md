@@ -23,7 +23,10 @@ I had believed that the history could not find such a key. It files keys by thei
   would stop all of its sender's orders until then.
 - A gateway lets in no key that is ahead of its own wall clock. If that is wrong too, and the clock is confirmed short of
   the key, the key stops no order and overtakes no switch.
-- Every 32 ms of keys' times is a table, which each seal hashes. So each gateway lets a holder send about 8,000 requests
-  early, or 260,000 items, and refuses more until the clock is confirmed.
+- Every 32 ms of keys' times is a table of 32 KB. On a small venue, 16,384 of them took an executor from 177 to 709 MB,
+  and a cancel from 34 to 39 ms. It then restarted, leapt, and still gave the first outcomes. Fresh keys can add 1 MB
+  for each second of the wait, for at most as long as the outage lasted. Smaller tables would slow every message.
+- So each gateway lets a holder send about 8,000 requests early, or 260,000 items, and refuses more until the clock is
+  confirmed. Of requests that are over 10 s old by its wall clock, it takes 256.
 
 `expiresAfter` goes by the venue's clock, as it always does, so meanwhile it ends nothing.

@@ -9,6 +9,9 @@ use tidewater_types::{Entry, HolderId, UnixMillis};
 
 use crate::limits::{EARLY_TIME_COST, MAX_EARLY_PER_HOLDER};
 
+/// In place of [`EARLY_TIME_COST`], for a key that is overdue by the wall clock. That clock may be what is wrong.
+const STALE_TIME_COST: u32 = 1024;
+
 /// What each holder has used while the clock has been unconfirmed, and the time of its last key.
 #[derive(Default)]
 pub struct Early(BTreeMap<HolderId, (u32, UnixMillis)>);
@@ -26,7 +29,9 @@ impl Early {
         }
         let (used, last) = self.0.entry(holder).or_default();
         let is_new_time = std::mem::replace(last, key.created()) != key.created();
-        *used = used.saturating_add(if is_new_time { EARLY_TIME_COST } else { 1 });
+        // Fresh keys of all holders fall in the same tables. Older ones can be spread over the whole outage.
+        let time_cost = if key.deadline() < wall_ms { STALE_TIME_COST } else { EARLY_TIME_COST };
+        *used = used.saturating_add(if is_new_time { time_cost } else { 1 });
         *used <= MAX_EARLY_PER_HOLDER
     }
 

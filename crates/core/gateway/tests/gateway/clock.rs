@@ -166,7 +166,11 @@ fn a_gateway_that_starts_before_blocks_flow_tells_no_time_long_past() {
 
 #[test]
 fn only_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock_and_only_so_many() {
-    use tidewater_gateway::limits::{EARLY_TIME_COST, MAX_EARLY_PER_HOLDER};
+    assert_eq!([0, 60_000].map(early_cancels_let_in), [8_192, 256]);
+}
+
+/// After an outage of 6 minutes. Each has a time of its own, at least this far behind the wall clock.
+fn early_cancels_let_in(age_ms: u64) -> usize {
     let mut rig = Rig::new();
     let wall_ms = rig.venue_ms() + 360_000;
     let is_let_in = |rig: &mut Rig, created, is_link| {
@@ -183,6 +187,5 @@ fn only_a_links_cancel_may_be_ahead_of_an_unconfirmed_clock_and_only_so_many() {
     let (height, time, clock) = (rig.height(), rig.venue_ms(), clock::ClockState::Unconfirmed);
     rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time, clock, shards: 2 });
     assert!(!is_let_in(&mut rig, wall_ms, false) && !is_let_in(&mut rig, wall_ms + 1_001, true));
-    let count = (0..10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count();
-    assert_eq!(count as u32, MAX_EARLY_PER_HOLDER / EARLY_TIME_COST);
+    (age_ms..age_ms + 10_000).take_while(|ago_ms| is_let_in(&mut rig, wall_ms - ago_ms, true)).count()
 }
