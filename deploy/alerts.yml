@@ -8,12 +8,19 @@ groups:
   - name: tidewater-orders
     interval: 2s
     rules:
+      # By its primary's word. If that is not scraped, by the others' links to both.
+      - record: tidewater:worker_runs
+        expr: >
+          max by (shard, replica) (label_replace(tidewater_worker_up, "replica", "$1", "node", "primary-(.*)"))
+          or (max by (shard, replica) (label_replace(tidewater_linked{node=~"worker-.*"}, "shard", "$1", "node", ".*-(.*)"))
+          and on (replica) tidewater_linked{node=~"primary-.*"} == 1)
+
       - record: tidewater:obstacle
         labels: { cause: no_quorum }
         expr: >
           (vector(1) unless on () tidewater_taking_traders == 1
           unless on () (sum(tidewater_serving{node=~"executor-.*"}) >= 4 and sum(tidewater_ready{node=~"primary-.*"}) >= 4))
-          or (vector(1) and on () (sum by (shard) (tidewater_worker_up) < 4 and count by (shard) (tidewater_worker_up) >= 4))
+          or (vector(1) and on () (sum by (shard) (tidewater:worker_runs) < 4 and count by (shard) (tidewater_worker_up) >= 4))
 
       - record: tidewater:obstacle
         labels: { cause: no_gateway }

@@ -116,6 +116,7 @@ Release 0.1.0 is commit 0c6eb0f, 0.2.0 is 4d97630, and 0.3.0 is 51c933f9.
 | What a working thread may wait for | [never-waiting](never-waiting.md) |
 | Who may speak for the operator | [operator-authority](operator-authority.md) |
 | Roles, and a second key's approval | [named-operator-keys](named-operator-keys.md) |
+| What a stolen gateway key can still do | [stolen-gateway-keys](stolen-gateway-keys.md) |
 | How long a restart takes | [catching-up](catching-up.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
 | Changing the rules of a released engine | [rules-3](rules-3.md) |

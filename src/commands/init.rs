@@ -1,17 +1,18 @@
+use std::cell::LazyCell;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use anyhow::anyhow;
+use anyhow::{anyhow, bail};
 use clap::builder::PossibleValuesParser;
-use tidewater_config::tls::{Authority, Rotation};
-use tidewater_config::{ClusterFile, Edit, Folder, HostList};
+use tidewater_config::tls::Rotation;
+use tidewater_config::{ClusterFile, Edit, Folder, HostList, Plan};
 use tidewater_monitor::{Sample, check_retired};
 use tidewater_types::NodeId;
 
 use super::table::print;
 
-/// How long a node may take to say which workers it needs.
+/// How long a node may take to say how it is.
 const PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -44,22 +45,33 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         "switch" => (Rotation::Switch, "Then run `--authority drop`, and back up secrets/ again."),
         _ => (Rotation::Drop, "Then give every client the new ca.pem, which lacks the old authority."),
     });
+    let sample = LazyCell::new(|| before.as_ref().map(|before| Sample::take(before, PATIENCE)));
     let shrinking = before.as_ref().filter(|before| hosts.removes_workers(before));
-    if let Some(before) = shrinking {
-        check_retired(before, &Sample::take(before, PATIENCE)).map_err(|cause| {
-            anyhow!(
-                "no worker can be removed yet: {cause}. Nothing has changed. To keep them, put `shards = {}` back",
-                before.shards
-            )
-        })?;
+    let retired = shrinking.and_then(|before| Some(check_retired(before, sample.as_ref()?)));
+    let edit =
+        Edit { replaced: args.replace, is_stopped: args.stopped, are_retired: retired == Some(Ok(())) };
+    let plan @ Plan { reported, cluster, .. } = &hosts.plan_edit(&folder, &edit)?;
+    if let Some(Err(cause)) = retired
+        && reported.as_ref() == Some(cluster)
+        && rotation.is_none()
+    {
+        bail!(
+            "no worker can be removed yet: {cause}. Nothing has changed. To keep them, put `shards = {}` back",
+            cluster.shards
+        );
     }
-    if let Some((step, _)) = rotation {
-        Authority::rotate(&folder, step)?;
+    // The nodes are asked only if their answer matters.
+    if !args.stopped && plan.check_with_earlier_edits(|_| false).is_err() {
+        let seen = before.as_ref().zip(sample.as_ref());
+        plan.check_with_earlier_edits(|node| {
+            seen.and_then(|(file, now)| now.has_members_of(file, node)) == Some(true)
+        })
+        .map_err(anyhow::Error::msg)?;
     }
-    let (cluster, changes) = hosts.provision_replacing(
-        &folder,
-        &Edit { replaced: args.replace, is_stopped: args.stopped, are_retired: shrinking.is_some() },
-    )?;
+    let changes = plan.write(rotation.map(|(step, _)| step))?;
+    if before.is_none() {
+        print(format_args!("{} had no cluster.toml, so this is a new venue.\n", folder.path().display()))?;
+    }
     print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));
@@ -88,7 +100,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     match changes.as_deref() {
         None => {}
-        Some([]) if before.as_ref().is_some_and(|it| it.keep_shards != cluster.keep_shards) => {
+        Some([]) if reported.as_ref().is_some_and(|it| it.keep_shards != cluster.keep_shards) => {
             print("\nCopy cluster.toml to every host.")?
         }
         Some([]) => print("\nNo node has changed.")?,
@@ -106,7 +118,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
              that they are retired, run `init` again to remove them."
         ))?;
     }
-    let shut_out = before.map(|before| cluster.public_gateways_shut_out_since(&before)).unwrap_or_default();
+    let shut_out = reported.as_ref().map(|it| cluster.public_gateways_shut_out_since(it)).unwrap_or_default();
     if !shut_out.is_empty() {
         let names: Vec<String> = shut_out.iter().map(NodeId::to_string).collect();
         let init = format!("tidewater init {} --dir {}", args.hosts.display(), folder.path().display());
@@ -122,5 +134,6 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some((_, next)) = rotation {
         print(format_args!("\nRestart every node with its new folder. {next}"))?;
     }
+    plan.note_reported()?;
     Ok(ExitCode::SUCCESS)
 }

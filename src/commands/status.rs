@@ -25,7 +25,7 @@ pub struct Args {
     ok_to_stop: Vec<NodeName>,
 }
 
-/// Exits with 1 unless every node is ready and has its whole archive, most clocks are right, and all hashes agree.
+/// Exits with 1 unless every node is ready and has its whole archive, and all members, clocks and hashes agree.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     if !args.ok_to_stop.is_empty() {

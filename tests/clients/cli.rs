@@ -188,3 +188,21 @@ async fn exit_codes_tell_what_ran() {
     ok("place buy 0.1 btc-perp 49000");
     assert_says(run(venue.path(), "operator list-market btc-perp 2000 --tick 1 --lot 1", 1), "already");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn watch_shows_a_rejected_order_in_a_market_that_was_listed_after_it_began() {
+    use tokio::io::{AsyncBufReadExt, BufReader};
+
+    let venue = Venue::start().await;
+    let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    command.args(["watch", "account", "--from", "1"]).env("TIDEWATER_DIR", venue.path());
+    let mut watch = command.stdout(Stdio::piped()).kill_on_drop(true).spawn().unwrap();
+    let mut lines = BufReader::new(watch.stdout.take().unwrap()).lines();
+    let mut line = lines.next_line().await.unwrap().unwrap();
+    run(venue.path(), "operator list-market NEW 100 --tick 1 --lot 1", 0);
+    run(venue.path(), "place buy 1 NEW 200", 1);
+    while !line.contains("price_band") {
+        line = lines.next_line().await.unwrap().unwrap();
+    }
+    assert_says(line, r#""market":"NEW""#);
+}

@@ -226,6 +226,18 @@ async fn a_trace_finds_every_take_of_the_order_that_a_message_names() {
     let cancelled = ok(&format!("cancel {}", key_of(&again)));
     let trace = ok(&format!("operator trace {}", key_of(&cancelled)));
     [&again, &amended, &placed, &of_order].into_iter().for_each(|said| assert_says(&trace, key_of(said)));
+
+    let (order, quote) = ("place buy SIZE BTC-PERP 49990 --label x", "quote BTC-PERP --bids SIZE@49990");
+    for (place, cancel) in [(order, "cancel --label x"), (order, "cancel-all"), (quote, "quote BTC-PERP")] {
+        // The smaller order is gone by the time that its cancel arrives.
+        for size in ["0.1", "0.01"] {
+            let (placed, key) = (ok(&place.replace("SIZE", size)), fresh_key());
+            let taken = take();
+            ok(&format!("{cancel} --key {key}"));
+            let trace = ok(&format!("operator trace {key}"));
+            [&placed, &taken].into_iter().for_each(|said| assert_says(&trace, key_of(said)));
+        }
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -283,11 +295,24 @@ async fn a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venu
         ok("account");
     }
 
+    // The venue has never seen it, but it may have leaked with the folder.
+    ok("keygen alice.next");
+    let left = held("alice.next");
+    ok("operator replace-key alice");
+    assert_ne!(held("alice"), left);
+
+    ok("keygen bobs");
+    ok("operator replace-key bob bobs");
+    assert_says(ok("operator replace-key bob bobs"), "has that key already");
+    ok("operator open-account bobs");
+    assert_says(run(venue.path(), "operator open-account bobs", 1), "reference");
+
     // The operator's own replacement ran, and its file was not moved.
     ok("keygen operator.next");
     let (next, old) = (held("operator.next"), keys::public(&venue.key("operator")));
     ok("operator replace-key operator operator.next");
     eventually("the old key is logged out", async || venue.operator.policy().await.is_err()).await;
+    assert_says(ok("operator replace-key operator operator.next"), "has that key already");
     assert_says(run(venue.path(), "operator sender 0", 2), "interrupted: run that again");
     assert_says(ok("operator replace-key operator"), "Finishing that");
     assert_eq!((held("operator"), file("operator.next").exists()), (next, false));

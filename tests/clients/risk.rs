@@ -46,6 +46,10 @@ async fn the_operator_stops_reopens_changes_and_delists_and_the_ledger_adds_up()
     assert_eq!(risk["risk"][1]["pending_price"], "0.01");
     assert_says(ok("risk"), "0.0012500%");
 
+    ok("operator reduce-only M");
+    assert!(
+        ok("trading").lines().any(|line| line.starts_with("reduce-only markets") && line.ends_with(" M"))
+    );
     ok("operator halt M");
     let state = |command| ok(command).lines().find(|line| line.starts_with("M ")).unwrap().to_owned();
     for command in ["markets", "tickers"] {

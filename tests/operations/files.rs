@@ -1,10 +1,15 @@
-//! A node whose own files are of no use.
+//! The files that `init` writes, and a node whose own are of no use.
 
 use std::path::PathBuf;
 use std::process::Command;
 use std::{fs, io};
 
 use tidewater_config::{Folder, HostList};
+
+use crate::deployment::host;
+use crate::support::{fail, succeed};
+
+const INIT: &str = "init hosts.toml --dir .";
 
 /// Starts a gateway with each of its files spoilt in turn.
 fn assert_exits_with(code: i32, spoil: impl Fn(PathBuf) -> io::Result<()>) {
@@ -78,4 +83,51 @@ fn a_node_whose_disk_is_not_mounted_yet_may_be_started_again() {
     let output = crate::support::command(dir.path(), "node gateway-1").output().unwrap();
     assert!(String::from_utf8_lossy(&output.stderr).contains("cluster.toml: No such file"));
     assert_eq!(output.status.code(), Some(1));
+}
+
+/// A venue that does not run, and a way to edit its host list.
+fn planned_venue() -> (tempfile::TempDir, impl Fn(&str, &str)) {
+    let dir = tempfile::tempdir().unwrap();
+    crate::deployment::init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
+    let path = dir.path().join("hosts.toml");
+    (dir, move |old, new| fs::write(&path, fs::read_to_string(&path).unwrap().replace(old, new)).unwrap())
+}
+
+#[test]
+fn init_counts_the_replicas_that_earlier_runs_shut_out_until_they_are_seen_to_run() {
+    let (dir, _) = planned_venue();
+    let replace = |numbers: [u8; 2]| format!("{INIT} --replace {}", numbers.map(host).join(" --replace "));
+    succeed(dir.path(), &replace([3, 4]));
+    assert!(fail(dir.path(), &replace([5, 6])).contains("replicas [3, 4]"));
+    succeed(dir.path(), &replace([4, 5]));
+    succeed(dir.path(), &(replace([5, 6]) + " --stopped"));
+    succeed(dir.path(), &replace([6, 100]));
+}
+
+#[test]
+fn a_refused_init_takes_no_step_of_the_authority() {
+    let (dir, _) = planned_venue();
+    fail(dir.path(), &format!("{INIT} --authority add --replace mistyped"));
+    assert!(fail(dir.path(), &format!("{INIT} --authority switch")).contains("`--authority add` first"));
+}
+
+#[test]
+fn a_retiring_worker_leaves_with_its_machine_and_holds_up_no_other_edit() {
+    let (dir, edit) = planned_venue();
+    edit("shards = 2", "shards = 1");
+    edit(&format!("'{}'", host(3)), &format!("'{}'", host(9)));
+    assert!(succeed(dir.path(), INIT).contains("worker-3-1 has moved"));
+    let said = succeed(dir.path(), &format!("{INIT} --replace {}", host(100)));
+    assert!(said.contains("gateway-0 has a new key") && !said.contains("is removed"), "{said}");
+}
+
+#[test]
+fn init_repeats_what_an_interrupted_run_has_not_said() {
+    let (dir, edit) = planned_venue();
+    edit("open_admin = true", "open_admin = false");
+    let mut unheard = crate::support::command(dir.path(), INIT);
+    assert!(!unheard.stdout(fs::File::create("/dev/full").unwrap()).output().unwrap().status.success());
+    assert!(succeed(dir.path(), INIT).contains("primary-0 has changed: restart it"));
+    assert!(succeed(dir.path(), INIT).contains("No node has changed"));
+    assert!(succeed(dir.path(), "init hosts.toml --dir mistyped").contains("a new venue"));
 }

@@ -63,3 +63,14 @@
 | A named key could move two days' limits around midnight | [two-limits-around-midnight](two-limits-around-midnight.md) |
 | A proposal outlived the role that had allowed it | [proposal-outlives-its-role](proposal-outlives-its-role.md) |
 | The steps for a stolen key left the thief a key and a switch | [thief-outlasts-the-recovery](thief-outlasts-the-recovery.md) |
+| Two runs of `init` shut out four replicas at once | [two-inits-shut-out-four](two-inits-shut-out-four.md) |
+| `init` left a worker on a host that it called shut out, and a refused run changed the authority | [init-does-other-than-it-says](init-does-other-than-it-says.md) |
+| `init`, `replace-key` and `open-account` misled when they were run again after a kill | [second-run-misleads](second-run-misleads.md) |
+| `status` said `no_quorum` while orders ran | [no-quorum-while-orders-run](no-quorum-while-orders-run.md) |
+| `status`, `trading` and the operator's page called reduce-only markets open | [reduce-only-called-open](reduce-only-called-open.md) |
+| `status` cleared a venue with wrong clocks or old cluster files, and the stop of its last quick gateway | [status-passes-old-members-and-clocks](status-passes-old-members-and-clocks.md) |
+| A running node followed an older cluster file | [node-follows-an-older-file](node-follows-an-older-file.md) |
+| `trace` denied a throttle | [trace-denies-a-throttle](trace-denies-a-throttle.md) |
+| `trace` showed no order or take for a cancel by label, a cancel-all or an empty mass quote | [trace-of-other-cancels](trace-of-other-cancels.md) |
+| `watch account` printed a rejected order in a new market as null | [watch-hides-a-rejected-order](watch-hides-a-rejected-order.md) |
+| The JSON API could call a new market unknown for 5 ms | [new-market-unknown-for-5-ms](new-market-unknown-for-5-ms.md) |

@@ -15,7 +15,8 @@ joined each halted ticker with `Risk`. But a feed would then depend on a query f
 miss the delisting of a market that was halted already.
 
 **Throttles.** Only the gateway knows what the client was told, but moving the record there is a larger change than this bug
-deserves. So the count can still be off by a copy on which two workers disagree.
+deserves. So the count is of the copies that their first worker refused. One that only a second refused
+[still shows as a throttle](trace-denies-a-throttle.md).
 
 **Tests.** `the_page_says_whether_orders_can_run…`, `a_shard_without_a_quorum_is_named…`,
 `the_operator_stops_reopens_changes_and_delists…` and `a_copy_that_two_workers_refuse_is_shown_once`.

@@ -10,6 +10,7 @@ mod named_keys;
 mod oracles;
 mod order_trail;
 pub mod past;
+mod reach;
 mod reference;
 mod sheet;
 mod signers;
@@ -196,8 +197,19 @@ impl From<NewTerms> for Terms {
 
 pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyhow::Result<ExitCode> {
     venue.replaces_a_key = matches!(command, Command::Customers(customers::Command::ReplaceKey { .. }));
-    let session =
-        venue.login(if matches!(command, Command::Price { .. }) { "oracle" } else { "operator" }).await?;
+    let session = match &command {
+        Command::Price { .. } => venue.login("oracle").await?,
+        Command::Customers(customers::Command::ReplaceKey { sender, new: Some(new) })
+            if sender == "operator" =>
+        {
+            match venue.clone().login("operator").await {
+                Ok(session) => session,
+                // An interrupted run may have put the new key in place.
+                Err(refusal) => venue.signed_by(new).login("operator").await.map_err(|_| refusal)?,
+            }
+        }
+        _ => venue.login("operator").await?,
+    };
     let action = match command {
         Command::Onboard { public_key, weight } => {
             Action::Onboard { public_key: session.venue.dir.public_key(&public_key)?, weight }
@@ -205,11 +217,9 @@ pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyho
         Command::OpenAccount { owner, deposit, reference } => {
             let (owner, deposit) = (session.sender_number(&owner).await?, Decimal(deposit));
             let amount = deposit.money()?;
-            let usual = (amount.0 != 0).then(|| format!("open-account {owner} {}", amount.to_decimal()));
-            match reference.or(usual) {
-                Some(reference) => Action::Admin(Admin::OpenAccount { owner, deposit, reference }),
-                None => Action::OpenAccount { owner, deposit },
-            }
+            let reference =
+                reference.unwrap_or_else(|| format!("open-account {owner} {}", amount.to_decimal()));
+            Action::Admin(Admin::OpenAccount { owner, deposit, reference })
         }
         Command::Deposit { account, amount, reference } => {
             Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })

@@ -91,6 +91,10 @@ impl Venue {
         Ok(Session { venue: self, cluster, sender, public_key: PublicKey([0; 32]) })
     }
 
+    pub fn signed_by(self, signer: &str) -> Self {
+        Self { signer: Some(signer.to_owned()), ..self }
+    }
+
     pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
         let signer = self.signer.as_deref().unwrap_or(default_signer);
         let (cluster, options) =

@@ -5,6 +5,7 @@ use std::io;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_json::{Account, Answer, Book, Details, Fate, Header, Level, Market, MarketRisk, Status};
+use tidewater_types::query::FullMarket;
 
 use super::session::explain;
 use crate::commands::table::{facts, print, table};
@@ -117,7 +118,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
                 .iter()
                 .try_for_each(|it| print(format_args!("holder {} has weight {}", it.holder, it.weight)))
         }
-        Answer::Status { status } => show_status(status),
+        Answer::Status { status } => show_status(status, &[]),
         Answer::Risk { risk } => table(
             ["market", "last funding", "next funding", "pending price", "most open interest", "cover"],
             risk.into_iter().filter(|risk| !risk.delisted).map(risk_row),
@@ -185,11 +186,16 @@ fn risk_row(risk: MarketRisk) -> [String; 6] {
     ]
 }
 
-fn show_status(status: Status) -> io::Result<()> {
+pub fn show_status(status: Status, markets: &[FullMarket]) -> io::Result<()> {
+    let reduce_only = markets.iter().filter(|it| it.reduce_only && !it.delisted);
+    let trading = Vec::from_iter(markets.iter().filter(|it| !it.view.halted && !it.view.stale));
     let state = match status.reopening_until_ms {
         _ if status.disks_full => "cancels only: the disks are nearly full".into(),
         _ if status.stopped => "stopped by the operator, or until it confirms the clock".into(),
         Some(until) => format!("reopening: nothing matches for {} ms more", until - status.time_ms),
+        None if !trading.is_empty() && trading.iter().all(|it| it.reduce_only) => {
+            "closing orders only".into()
+        }
         None => "open".into(),
     };
     let list = |markets: Vec<String>| if markets.is_empty() { "none".into() } else { markets.join(", ") };
@@ -197,6 +203,7 @@ fn show_status(status: Status) -> io::Result<()> {
         ("trading", &format!("{state}, at block {}", status.height)),
         ("halted markets", &list(status.halted)),
         ("stale markets", &list(status.stale)),
+        ("reduce-only markets", &list(reduce_only.map(|it| it.view.spec.symbol.clone()).collect())),
         ("insurance fund", &status.insurance.0),
         ("fees", &status.fees.0),
         ("accounts with negative equity", &status.negative_equity),

@@ -6,7 +6,7 @@ use tidewater_types::{AccountId, Height, Key, query};
 
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Session, Venue};
-use super::show::show;
+use super::show::{show, show_status};
 use crate::commands::table::{facts, print, print_while_read};
 
 #[derive(clap::Subcommand)]
@@ -180,7 +180,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 
 pub async fn present(session: &Session, answer: query::Answer) -> anyhow::Result<()> {
     let answer = Answer::describe(&answer, &session.catalog().await?)?;
-    Ok(if session.venue.json { print(json!(answer)) } else { show(answer) }?)
+    Ok(match answer {
+        _ if session.venue.json => print(json!(answer)),
+        Answer::Status { status } => show_status(status, &session.sender.full_markets().await?),
+        _ => show(answer),
+    }?)
 }
 
 async fn fate(session: Session, key: Key) -> anyhow::Result<()> {
@@ -245,6 +249,8 @@ async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow:
     loop {
         let (height, update) = subscription.next().await?;
         let describe = |catalog: &_| json::Update::describe(&update, Some(topic), catalog);
+        // A market may have been listed since it was fetched.
+        catalog.is_current = false;
         let mut described = describe(&catalog);
         if described.is_err() {
             catalog = session.catalog().await?;

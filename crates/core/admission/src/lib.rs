@@ -160,6 +160,9 @@ impl Admission {
         });
         // The operator's views add up all workers, so only the first that a copy was given to shows it.
         match verdict {
+            Err(_) if offer.is_repeat && !offer.is_pull => {
+                self.show_throttled(now_us, offer.holder, offer.class, 0)
+            }
             _ if offer.is_repeat || offer.is_pull => {}
             Ok(_) => self.admitted_total[offer.class as usize].pass(offer.cost),
             Err(_) => self.show_throttled(now_us, offer.holder, offer.class, offer.cost),

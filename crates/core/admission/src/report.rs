@@ -48,9 +48,11 @@ impl Admission {
         status.add("admission_unlisted_holders", &[], throttled.len().saturating_sub(LISTED) as f64);
         throttled.truncate(LISTED);
         let busiest = Class::ALL.map(|class| {
-            self.holders[class as usize].busiest.holders().map(move |holder| (holder, class, 0))
+            self.holders[class as usize].busiest.holders().map(move |holder| (holder, class, None))
         });
-        for (holder, class, refused) in throttled.into_iter().chain(busiest.into_iter().flatten()) {
+        let throttled = throttled.into_iter().map(|(holder, class, copies)| (holder, class, Some(copies)));
+        for (holder, class, noted) in throttled.chain(busiest.into_iter().flatten()) {
+            let refused = noted.unwrap_or(0);
             if !status.holders.iter().any(|listed| (listed.holder, listed.class) == (holder, class)) {
                 // What a restriction refuses is not counted as offered.
                 let unseen = self.restrictions.rate_per_s(holder, class).map_or(0.0, |_| refused.into());
@@ -60,6 +62,7 @@ impl Admission {
                     offered_per_s: (self.holders[class as usize].offered_per_s(now_us, holder) + unseen)
                         .max(refused.into()),
                     throttled_per_s: refused.into(),
+                    refused_only_repeats: noted == Some(0),
                     share_per_s: self.share_per_s(now_us, holder, class),
                     cost_percent: self.costs.percent(holder, class),
                 });

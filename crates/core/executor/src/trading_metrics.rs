@@ -16,6 +16,7 @@ pub fn report(engine: &Engine, status: &mut Status) {
         ("trading_disks_full", venue.disks_full.into()),
         ("trading_reopening", venue.reopening_until.is_some().into()),
         ("markets_open", (usize::from(venue.markets) - closed) as f64),
+        ("markets_reduce_only", engine.open_reduce_only_markets() as f64),
         ("markets_halted", venue.halted.len() as f64),
         // A halted market needs no price.
         ("markets_stale", (closed - venue.halted.len()) as f64),

@@ -22,6 +22,17 @@ pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
     replace().map_err(Error::at(path))
 }
 
+/// As [`replace`], for a file of the user's. It keeps its permissions and any symbolic link to it, and must be writable.
+pub(crate) fn rewrite(path: &Path, text: &str) -> io::Result<()> {
+    let path = path.canonicalize()?;
+    let permissions = File::options().write(true).open(&path)?.metadata()?.permissions();
+    let draft = NamedTempFile::new_in(parent(&path))?;
+    draft.as_file().set_permissions(permissions)?;
+    fill(draft.as_file(), text)?;
+    draft.persist(&path)?;
+    File::open(parent(&path))?.sync_all()
+}
+
 /// Makes a file that only its owner can read. It never overwrites one, and a failure leaves none.
 pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
     let create = || {

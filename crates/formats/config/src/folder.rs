@@ -32,6 +32,11 @@ impl Folder {
         self.0.join("cluster.toml")
     }
 
+    /// The cluster file from before a run of `init` that has yet to say what it changed.
+    pub(crate) fn reported_cluster_file(&self) -> PathBuf {
+        self.0.join("cluster.before.toml")
+    }
+
     pub fn ca_certificate(&self) -> PathBuf {
         self.0.join("ca.pem")
     }

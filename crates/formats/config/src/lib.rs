@@ -28,7 +28,7 @@ pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, R
 pub use folder::Folder;
 pub use hosts::{FollowerHost, GatewayHost, HostList, ReplicaHosts};
 pub use members::{Members, Outcast};
-pub use provision::Edit;
+pub use provision::{Edit, Plan};
 pub use relays::{Relay, RelayHost};
 pub use revise::Change;
 pub use store::Store;

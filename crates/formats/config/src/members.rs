@@ -68,6 +68,15 @@ impl ClusterFile {
         self.generations.values().copied().max().unwrap_or(0)
     }
 
+    /// Workers that were removed count too.
+    pub fn most_shards_ever(&self) -> u8 {
+        let counts = self
+            .generations
+            .keys()
+            .map(|name| if let NodeId::Worker(_, it) = name.0 { it.0.saturating_add(1) } else { 0 });
+        counts.fold(self.shards, u8::max)
+    }
+
     pub fn admits(&self, node: NodeId, generation: u32) -> Result<(), Outcast> {
         self.members().admit(node, generation)
     }

@@ -2,14 +2,15 @@
 //! certificate go by that number, and so does the trust in a private gateway.
 
 use std::collections::HashSet;
-use std::fs::{self, File};
-use std::io::{self, Write};
 use std::path::Path;
+use std::{fs, io};
 
 use tidewater_types::{FollowerId, GatewayId, NodeId, RelayId, ReplicaId};
 use toml_edit::{Array, DocumentMut, InlineTable, Item, TableLike, Value};
 
-use crate::{ClusterFile, Error, FollowerHost, GatewayHost, HostList, RelayHost, ReplicaHosts, read_text};
+use crate::{
+    ClusterFile, Error, FollowerHost, GatewayHost, HostList, RelayHost, ReplicaHosts, durable, read_text,
+};
 
 /// The lines of a host list's tables.
 #[derive(PartialEq)]
@@ -140,9 +141,7 @@ impl HostList {
             for (name, lines) in Lines::of_list(self).tables().into_iter().filter(|it| !it.1.is_empty()) {
                 complete(document.entry(name).or_insert(toml_edit::value(Array::new())), lines);
             }
-            let mut file = File::create(path)?;
-            file.write_all(document.to_string().as_bytes())?;
-            file.sync_all()
+            durable::rewrite(path, &document.to_string())
         };
         write().map_err(Error::at(path))
     }

@@ -6,8 +6,8 @@ use std::fs;
 use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId};
 
 use crate::revise::{self, Change};
-use crate::tls::Authority;
-use crate::{ClusterFile, Error, Folder, HostList, durable};
+use crate::tls::{Authority, Rotation};
+use crate::{ClusterFile, Error, Folder, HostList, check, durable, read_text};
 
 /// What the operator says of an edit, besides the host list itself.
 #[derive(Clone, Debug, Default)]
@@ -18,6 +18,39 @@ pub struct Edit {
     pub is_stopped: bool,
     /// The venue has said that it no longer needs the workers that the list [removes](HostList::removes_workers).
     pub are_retired: bool,
+}
+
+/// An edit that has passed its checks.
+pub struct Plan {
+    before: Option<ClusterFile>,
+    /// The last file whose changes the operator was told of. A run that was interrupted may have written a later one.
+    pub reported: Option<ClusterFile>,
+    pub cluster: ClusterFile,
+}
+
+impl Plan {
+    /// Fails if this edit would stop the venue, given which of the nodes that earlier edits gave new keys run with those.
+    pub fn check_with_earlier_edits(&self, runs: impl Fn(NodeId) -> bool) -> Result<(), String> {
+        self.before.iter().try_for_each(|before| revise::check_quorum_stays(before, &self.cluster, &runs))
+    }
+
+    /// Returns what has changed, unless the venue is new. Later plans return that again until [`Self::note_reported`].
+    pub fn write(&self, step: Option<Rotation>) -> Result<Option<Vec<Change>>, Error> {
+        let Self { reported, cluster: cluster @ ClusterFile { folder, .. }, .. } = self;
+        step.into_iter().try_for_each(|step| Authority::rotate(folder, step))?;
+        let authority = Authority::open(folder)?;
+        let (path, kept) = (folder.cluster_file(), folder.reported_cluster_file());
+        if reported.is_some() && !kept.exists() {
+            durable::replace(&kept, &read_text(&path).map_err(Error::at(&path))?)?;
+        }
+        cluster.save(folder)?;
+        let issued = write_host_folders(cluster, &authority)?;
+        Ok(reported.as_ref().map(|reported| revise::changes(reported, cluster, &issued)))
+    }
+
+    pub fn note_reported(&self) -> Result<(), Error> {
+        durable::remove(&self.cluster.folder.reported_cluster_file())
+    }
 }
 
 impl HostList {
@@ -32,18 +65,26 @@ impl HostList {
     pub fn provision_replacing(
         &self,
         folder: &Folder,
-        Edit { replaced, is_stopped, are_retired }: &Edit,
+        edit: &Edit,
     ) -> Result<(ClusterFile, Option<Vec<Change>>), Error> {
+        let plan = self.plan_edit(folder, edit)?;
+        let changes = plan.write(None)?;
+        plan.note_reported()?;
+        Ok((plan.cluster, changes))
+    }
+
+    /// Makes every check, and changes nothing of a venue that exists.
+    pub fn plan_edit(
+        &self,
+        folder: &Folder,
+        Edit { replaced, is_stopped, are_retired }: &Edit,
+    ) -> Result<Plan, Error> {
         let path = folder.cluster_file();
         let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
         let mut list = self.numbered(before.as_ref()).map_err(Error::at(&path))?;
         list.check_against(before.as_ref()).map_err(Error::at(&path))?;
-        if let Some(before) = &before {
-            if list.removes_workers(before) && !are_retired {
-                return Err(Error::at(&path)(
-                    "the venue may still need the workers that this edit removes".to_owned(),
-                ));
-            }
+        if let Some(before) = before.as_ref().filter(|before| !(list.removes_workers(before) && *are_retired))
+        {
             list = list.with_retiring_workers(before);
         }
         let mut next_ports = HashMap::new();
@@ -62,14 +103,16 @@ impl HostList {
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
             if !is_stopped {
-                revise::check_quorum_stays(before, &cluster).map_err(Error::at(&path))?;
+                revise::check_quorum_stays(before, &cluster, |_| true).map_err(Error::at(&path))?;
             }
         }
-        let authority = Authority::open(folder)?;
-        cluster.save(folder)?;
-        let issued = write_host_folders(&cluster, &authority)?;
-        let changes = before.map(|before| revise::changes(&before, &cluster, &issued));
-        Ok((cluster, changes))
+        check::cluster(&cluster).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
+        let kept = folder.reported_cluster_file();
+        let reported = match before.is_some() && kept.exists() {
+            true => Some(ClusterFile::load(&kept)?),
+            false => before.clone(),
+        };
+        Ok(Plan { before, reported, cluster })
     }
 
     fn check_against(&self, before: Option<&ClusterFile>) -> Result<(), String> {

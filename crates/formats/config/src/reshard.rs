@@ -11,19 +11,23 @@ impl HostList {
         self.shards < before.shards && self.shards == before.wanted_shards()
     }
 
-    /// For a list that [has numbers](Self::has_numbers): the same with the workers that cannot go yet, where they are.
+    /// For a list that [has numbers](Self::has_numbers): the same with the workers that cannot go yet. Each stays where it is,
+    /// unless all the nodes of its replica that shared its machine have moved.
     pub(crate) fn with_retiring_workers(mut self, before: &ClusterFile) -> Self {
-        if self.shards >= before.shards || self.removes_workers(before) {
+        if self.shards >= before.shards {
             return self;
         }
         self.pace_us = Some(self.pace_us());
         for replica in &mut self.replicas {
             let number = replica.number.expect("the list has numbers");
-            let host = |shard: u8| match shard < self.shards {
-                true => replica.worker_host(shard.into()),
-                false => before.host(NodeId::Worker(number, Shard(shard))),
-            };
-            replica.workers = (0..before.shards).map(|shard| host(shard).to_owned()).collect();
+            let old_host = |shard| before.host(NodeId::Worker(number, Shard(shard)));
+            let kept = (0..self.shards).map(|shard| (old_host(shard), replica.worker_host(shard.into())));
+            let moves = || kept.clone().chain([(before.host(NodeId::Primary(number)), &*replica.host)]);
+            let retiring = (self.shards..before.shards).map(old_host).map(|host| {
+                let neighbours = moves().filter(|&(from, _)| from == host).map(|(_, to)| to);
+                neighbours.min_by_key(|&to| to != host).unwrap_or(host)
+            });
+            replica.workers = kept.clone().map(|(_, to)| to).chain(retiring).map(str::to_owned).collect();
         }
         Self { shards: before.shards, ..self }
     }

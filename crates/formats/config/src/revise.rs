@@ -7,18 +7,34 @@ use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::{Address, ClusterFile, Follower, NodeName};
 
-/// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum.
-pub(crate) fn check_quorum_stays(before: &ClusterFile, now: &ClusterFile) -> Result<(), String> {
+/// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum. A node that an
+/// earlier edit gave a new key counts too, unless it `runs` with that.
+pub(crate) fn check_quorum_stays(
+    before: &ClusterFile,
+    now: &ClusterFile,
+    runs: impl Fn(NodeId) -> bool,
+) -> Result<(), String> {
     let is_shut_out = |node| before.generation(node) != now.generation(node);
     for shard in (0..now.shards.min(before.shards)).map(Shard) {
-        let is_hit =
-            |&it: &ReplicaId| is_shut_out(NodeId::Primary(it)) || is_shut_out(NodeId::Worker(it, shard));
-        let hit: Vec<u8> = ReplicaId::all().filter(is_hit).map(|it| it.0).collect();
+        let replicas = |is_so: &dyn Fn(NodeId) -> bool| {
+            let has_one = |&it: &ReplicaId| is_so(NodeId::Primary(it)) || is_so(NodeId::Worker(it, shard));
+            Vec::from_iter(ReplicaId::all().filter(has_one).map(|it| it.0))
+        };
+        let (hit, earlier) =
+            (replicas(&is_shut_out), replicas(&|node| before.generation(node) > 0 && !runs(node)));
         if REPLICAS - hit.len() < QUORUM {
             return Err(format!(
                 "this edit shuts out machines of replicas {hit:?}, which would stop the venue. Replace at most three \
                  at a time. If the venue is stopped, and the new machines will get the old ones' data or a backup, \
                  add --stopped. If it has never run, give `init` a new folder"
+            ));
+        }
+        let more = hit.iter().filter(|it| !earlier.contains(it)).count();
+        if more > 0 && REPLICAS - earlier.len() - more < QUORUM {
+            return Err(format!(
+                "this edit shuts out machines of replicas {hit:?}, which could stop the venue: replicas {earlier:?} got \
+                 new keys earlier, and are not seen to run with the last cluster file. Hand that out, and start them \
+                 first. If the venue is stopped, add --stopped"
             ));
         }
     }
@@ -131,7 +147,7 @@ impl fmt::Display for Change {
                 write!(f, "{node} has a new key, and its old one is shut out: restart it on {host}")
             }
             Self::Replaced { node, old_host, host } => {
-                write!(f, "{node} has moved, and {old_host} is shut out: start it on {host}")
+                write!(f, "{node} has moved, and its key on {old_host} is shut out: start it on {host}")
             }
             Self::Restart { node, host } => write!(f, "{node} has changed: restart it on {host}"),
         }

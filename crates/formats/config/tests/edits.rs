@@ -38,7 +38,10 @@ fn removing_a_gateway_renumbers_no_other_and_shuts_it_out_for_good() {
 fn a_node_that_joins_a_host_moves_no_port_there() {
     let (dir, before) = venue(EXAMPLE);
     let (after, changes) = init(&dir, &EXAMPLE.replace("10.0.0.21", "10.0.0.12"), &[]).unwrap();
-    assert_eq!(changes, ["worker-0-1 has moved, and 10.0.0.21 is shut out: start it on 10.0.0.12"]);
+    assert_eq!(
+        changes,
+        ["worker-0-1 has moved, and its key on 10.0.0.21 is shut out: start it on 10.0.0.12"]
+    );
     assert_the_rest_stay(&before, &after);
     assert_eq!(after.admits(node("worker-0-1"), 0), Err(Outcast::Replaced));
 }

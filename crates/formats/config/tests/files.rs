@@ -82,8 +82,7 @@ fn workers_are_added_in_one_edit_and_removed_in_two_and_nothing_else_moves() {
     assert_eq!(shrinking, ClusterFile { keep_shards: Some(1), ..first.clone() });
 
     let edit = |edit| load_hosts(&dir, &fewer).unwrap().provision_replacing(&first.folder, &edit);
-    let refusal = edit(Edit { is_stopped: true, ..Edit::default() }).unwrap_err();
-    assert!(refusal.to_string().contains("may still need the workers"), "{refusal}");
+    assert_eq!(edit(Edit { is_stopped: true, ..Edit::default() }).unwrap().1, Some(Vec::new()));
     assert_eq!(ClusterFile::load(&first.folder.cluster_file()).unwrap(), shrinking);
 
     let (shrunk, _) = edit(Edit { are_retired: true, ..Edit::default() }).unwrap();

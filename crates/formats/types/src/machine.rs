@@ -148,6 +148,9 @@ pub struct HolderLoad {
     /// What this one worker refused.
     #[serde(default)]
     pub throttled_per_s: f64,
+    /// It refused copies, but only such as the gateway had given to another worker first. Those count there.
+    #[serde(default)]
+    pub refused_only_repeats: bool,
     pub share_per_s: f64,
     /// What its messages have lately cost, as a percentage of their list price.
     #[serde(default)]

@@ -53,6 +53,9 @@ fn successor(current: &ClusterFile, text: &Reading) -> Result<ClusterFile, Box<d
                 .into(),
         );
     }
+    if cluster.revision() < current.revision() {
+        return Err("it is now an older one, which may let in machines that were shut out since".into());
+    }
     match cluster.renumbered_since(current) {
         Some(node) => Err(format!(
             "it now gives {node}'s address to another number. Give each gateway and follower in it the `number` that it \
@@ -60,5 +63,28 @@ fn successor(current: &ClusterFile, text: &Reading) -> Result<ClusterFile, Box<d
         )
         .into()),
         None => Ok(cluster),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tidewater_config::{Edit, Folder, HostList};
+
+    use super::*;
+
+    #[test]
+    fn a_file_that_would_let_an_old_key_in_again_is_not_followed() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, path) = (Folder::new(dir.path()), dir.path().join("hosts.toml"));
+        fs::write(&path, include_str!("../../../../deploy/hosts.toml")).unwrap();
+        let [(old, old_text), (new, new_text)] = [vec![], vec!["10.0.2.30".to_owned()]].map(|replaced| {
+            let edit = Edit { replaced, ..Edit::default() };
+            let (file, _) = HostList::load(&path).unwrap().provision_replacing(&folder, &edit).unwrap();
+            (file, Ok(fs::read_to_string(folder.cluster_file()).unwrap()))
+        });
+        assert_eq!(successor(&old, &new_text).unwrap(), new);
+        assert!(successor(&new, &old_text).is_err_and(|it| it.to_string().contains("older")));
     }
 }

@@ -16,8 +16,7 @@ use tokio::time::Instant;
 
 use crate::session::{Session, unavailable};
 
-/// A market that a fetch this recent lacks does not exist. So misspelt symbols cost the executors one
-/// query in this time, however many are sent.
+/// The least time between two fetches. So misspelt symbols cost the executors one query in this time, however many are sent.
 pub const FRESH_FOR: Duration = Duration::from_millis(5);
 
 pub struct Directory {
@@ -51,7 +50,7 @@ impl Directory {
         self.translate_since(None, asker, translate).await
     }
 
-    /// Likewise, for a message that has been waiting `since` a moment ago. A fetch since then serves it too.
+    /// Likewise, for a message that has been waiting `since` a moment ago. A fetch from just before then serves it too.
     pub async fn translate_since<T>(
         &self,
         since: Option<Instant>,
@@ -61,7 +60,7 @@ impl Directory {
         match translate(&self.catalog()) {
             Err(invalid) if invalid.is_unknown_market() => {
                 // A failed fetch says nothing of the message, which is worth sending again.
-                Box::pin(self.refresh(since.unwrap_or_else(Instant::now), asker))
+                Box::pin(self.refresh(since.map_or_else(Instant::now, |it| it - FRESH_FOR), asker))
                     .await
                     .ok_or_else(unavailable)?;
                 let mut catalog = Catalog::clone(&self.catalog());
@@ -79,8 +78,10 @@ impl Directory {
     async fn refresh(&self, missed: Instant, asker: Option<PublicKey>) -> Option<()> {
         let mut fetched = self.fetched.lock().await;
         let listed = Height(self.listed.load(Ordering::Relaxed));
-        if fetched.is_some_and(|(began, seen)| began + FRESH_FOR >= missed && seen == listed) {
-            return Some(());
+        match fetched.filter(|&(_, seen)| seen == listed) {
+            Some((began, _)) if began >= missed => return Some(()),
+            Some((began, _)) => tokio::time::sleep_until(began + FRESH_FOR).await,
+            None => {}
         }
         let began = Instant::now();
         let mut session = Session::open(&self.bridge, asker).await.ok()?;
@@ -94,5 +95,41 @@ impl Directory {
         }
         *fetched = Some((began, listed));
         Some(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_bridge::Event;
+    use tidewater_types::client::Reply;
+    use tidewater_types::units::UnitError;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_market_is_called_unknown_only_by_a_fetch_that_began_after_it_was_missed() {
+        let (bridge, mut port) = tidewater_bridge::new(|| {});
+        let (directory, mut fetches) = (Directory::new(bridge), Vec::new());
+        let ask_twice = async {
+            for _ in 0..2 {
+                let missing = |_: &Catalog| Err::<(), _>(UnitError::UnknownMarket("NEW".into()).into());
+                directory.translate(None, missing).await.unwrap_err();
+            }
+        };
+        let serve = async {
+            loop {
+                tokio::time::sleep(Duration::from_millis(1)).await;
+                port.take(16, |_, event| {
+                    if let Event::Opened(replies) = event {
+                        replies
+                            .try_send(Reply::Answer { id: 0, answer: Answer::Markets(Vec::new()) })
+                            .unwrap();
+                        fetches.push(Instant::now());
+                    }
+                });
+            }
+        };
+        tokio::select! { biased; () = serve => {}, () = ask_twice => {} }
+        assert!(matches!(fetches[..], [first, second] if second - first >= FRESH_FOR), "{fetches:?}");
     }
 }

@@ -120,7 +120,8 @@ function showMarket(market) {
   if (choice.length !== market.symbols.length) {
     choice.replaceChildren(...market.symbols.map((symbol) => new Option(symbol, symbol, false, symbol === market.symbol)));
   }
-  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale) + named("Delisted", market.delisted);
+  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale)
+    + named("Reduce-only", market.reduce_only) + named("Delisted", market.delisted);
   byId("mark").textContent = `mark ${market.mark}`;
   byId("traded").textContent = market.symbol + (market.trades ? "" : ": cannot be listed just now");
   fill("trades", (market.trades ?? []).map((it) => [

@@ -4,9 +4,10 @@ use anyhow::{Context, Result};
 use serde::Serialize;
 use tidewater_client::Sender;
 use tidewater_types::balance::FillKind;
+use tidewater_types::query::FullMarket;
 use tidewater_types::query::market::Trade;
 use tidewater_types::query::past::{Row, Span};
-use tidewater_types::{Height, MarketId, Price, Side};
+use tidewater_types::{Height, Price, Side};
 
 const DEPTH: u16 = 8;
 const TRADES: u16 = 8;
@@ -17,6 +18,7 @@ pub(crate) struct MarketPanel {
     symbols: Vec<String>,
     halted: Vec<String>,
     stale: Vec<String>,
+    reduce_only: Vec<String>,
     delisted: Vec<String>,
     symbol: String,
     mark: String,
@@ -49,9 +51,10 @@ struct BlockRow {
 
 /// For the market `symbol`, or the first if that is empty.
 pub(crate) async fn read(reader: &Sender, symbol: &str) -> Result<MarketPanel> {
-    let markets = reader.markets().await?;
+    let markets = reader.full_markets().await?;
     let market = markets
         .iter()
+        .map(|it| &it.view)
         .find(|it| symbol.is_empty() || it.spec.symbol == symbol)
         .context(if markets.is_empty() { "no market is listed" } else { "no such market" })?;
     let (spec, book) = (&market.spec, reader.book(market.id, DEPTH).await?);
@@ -72,11 +75,9 @@ pub(crate) async fn read(reader: &Sender, symbol: &str) -> Result<MarketPanel> {
             state: header.state.to_string(),
         });
     }
-    let status = reader.status().await?;
-    let symbols = |wanted: &dyn Fn(MarketId) -> bool| {
-        markets.iter().filter(|it| wanted(it.id)).map(|it| it.spec.symbol.clone()).collect()
+    let symbols = |wanted: fn(&FullMarket) -> bool| {
+        markets.iter().filter(|it| wanted(it)).map(|it| it.view.spec.symbol.clone()).collect()
     };
-    let delisted: Vec<_> = reader.risk().await?.iter().filter(|it| it.delisted).map(|it| it.market).collect();
     let newest =
         reader.trades(market.id, Span { newest_first: true, limit: TRADES, ..Span::default() }).await;
     let trades = newest.ok().map(|page| {
@@ -95,10 +96,11 @@ pub(crate) async fn read(reader: &Sender, symbol: &str) -> Result<MarketPanel> {
         page.rows.into_iter().map(describe).collect()
     });
     Ok(MarketPanel {
-        symbols: symbols(&|_| true),
-        halted: symbols(&|id| status.halted.contains(&id)),
-        stale: symbols(&|id| status.stale.contains(&id) && !status.halted.contains(&id)),
-        delisted: symbols(&|id| delisted.contains(&id)),
+        symbols: symbols(|_| true),
+        halted: symbols(|it| it.view.halted && !it.delisted),
+        stale: symbols(|it| it.view.stale && !it.view.halted),
+        reduce_only: symbols(|it| it.reduce_only && !it.delisted),
+        delisted: symbols(|it| it.delisted),
         trades,
         symbol: spec.symbol.clone(),
         mark: spec.format_price(market.mark),

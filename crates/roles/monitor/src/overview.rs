@@ -12,6 +12,8 @@ use crate::sample::label;
 use crate::{ClassLoad, Finances, Latency, Sample, Upgrade, Verdict, load, shards};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
+/// It allows for the time over which a sample is taken.
+const HOST_CLOCK_TOLERANCE_S: f64 = 10.0;
 
 /// A figure that no node has given is `None`, here and in all its parts.
 #[derive(Clone, Debug, Serialize)]
@@ -38,7 +40,7 @@ pub struct Overview {
     pub upgrade: Option<Upgrade>,
     pub nodes: usize,
     pub ready_nodes: usize,
-    /// Why each of the other nodes is not ready, and which nodes do not have the whole archive yet.
+    /// Why each of the other nodes is not ready, and which nodes lack old blocks, this cluster file or the right time.
     pub problems: Vec<(NodeName, String)>,
 }
 
@@ -94,6 +96,8 @@ impl Overview {
             problems: (problems(now).into_iter())
                 .filter(|(node, _)| !shards::is_retiring(cluster, node.0) || now.silent.contains_key(&node.0))
                 .chain(short_archives(cluster, now))
+                .chain(other_members(cluster, now))
+                .chain(wrong_clocks(now))
                 .chain(shards::problem(cluster, now))
                 .collect(),
         }
@@ -116,6 +120,31 @@ fn problems(now: &Sample) -> Vec<(NodeName, String)> {
     });
     let fetching = fetching.map(|report| (report.node, "is still fetching old blocks".to_owned()));
     silent.chain(waiting).chain(fetching).collect()
+}
+
+/// Such a node may still let in a machine that this file shuts out.
+fn other_members(cluster: &ClusterFile, now: &Sample) -> Option<(NodeName, String)> {
+    let digest = f64::from(cluster.members_digest());
+    let mut others = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest);
+    let ((first, _), more) = (others.next()?, others.count());
+    let problem = format!(
+        "and {more} more nodes have other members or private gateways than this cluster file. Copy the newest to every host"
+    );
+    Some((NodeName(first), problem))
+}
+
+/// By the median of all, so that this machine's own clock does not matter.
+fn wrong_clocks(now: &Sample) -> Vec<(NodeName, String)> {
+    let mut clocks =
+        Vec::from_iter(now.metrics("wall_clock_seconds", &[]).map(|(node, it)| (node, it.value)));
+    clocks.sort_by(|a, b| a.1.total_cmp(&b.1));
+    let problem = |&(node, clock_s): &(NodeId, f64)| {
+        let error_s = clock_s - clocks[clocks.len() / 2].1;
+        (error_s.abs() > HOST_CLOCK_TOLERANCE_S).then(|| {
+            (NodeName(node), format!("has a clock that differs from most nodes' by {error_s:+.0} s"))
+        })
+    };
+    clocks.iter().filter_map(problem).collect()
 }
 
 /// Where blocks leave the replicas' disks, an archive may be unable to fetch what another disk still holds.
@@ -173,14 +202,6 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     let slow: BTreeSet<_> =
         now.metrics("slow_gateway", &[]).filter_map(|(_, it)| label(it, "gateway")).collect();
     warnings.extend(slow.iter().map(|gateway| format!("{gateway} is slow, so blocks do not wait for it.")));
-    let digest = f64::from(cluster.members_digest());
-    let others: Vec<_> = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest).collect();
-    if let Some((first, _)) = others.first() {
-        let count = others.len();
-        warnings.push(format!(
-            "{count} nodes, such as {first}, have other members or private gateways than this cluster file."
-        ));
-    }
     for (metric, warning) in [
         (
             "authority_violations_total",

@@ -41,6 +41,11 @@ impl Sample {
         sample
     }
 
+    /// Whether the node's cluster file has the same members and private gateways as this one. `None` if it has not said.
+    pub fn has_members_of(&self, cluster: &ClusterFile, node: NodeId) -> Option<bool> {
+        self.gauge(node, "members_digest").map(|digest| digest == f64::from(cluster.members_digest()))
+    }
+
     /// Each node's samples of the metric `name`.
     pub(crate) fn metrics<'a>(
         &'a self,

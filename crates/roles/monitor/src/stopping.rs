@@ -85,8 +85,14 @@ impl Clearance {
             all.iter().any(|&it| nodes.contains(&it) && may_be_ready(it, now))
                 && all.iter().all(|&it| nodes.contains(&it) || not_ready(it, now).is_some())
         };
-        if takes_the_last(&gateways(ClusterFile::is_for_traders)) {
+        let for_traders = gateways(ClusterFile::is_for_traders);
+        let is_quick =
+            |it: &NodeId| now.metrics("slow_gateway", &[("gateway", &it.to_string())]).next().is_none();
+        if takes_the_last(&for_traders) {
             self.causes.push("No other gateway for traders is ready.".into());
+        } else if takes_the_last(&Vec::from_iter(for_traders.into_iter().filter(is_quick))) {
+            self.causes
+                .push("The other gateways for traders are slow, so blocks would wait for no cancel.".into());
         }
         let private = gateways(ClusterFile::is_private);
         if takes_the_last(&private) {

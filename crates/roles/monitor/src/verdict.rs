@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tidewater_types::{NodeId, QUORUM};
+use tidewater_types::{NodeId, QUORUM, ReplicaId};
 
 use crate::Sample;
 use crate::sample::label;
@@ -89,12 +89,12 @@ impl Verdict {
         } else if most("trading_reopening") > 0.0 {
             (Cause::Reopening, "the venue is reopening. Orders may rest, and none trades yet".into())
         } else {
-            let text = match halted + stale {
-                0.0 => "Orders can run".into(),
-                closed => format!(
-                    "Orders can run in {open} of {} markets: {halted} halted, {stale} with a stale price",
-                    open + closed
-                ),
+            let (all, reducing) = (open + halted + stale, most("markets_reduce_only"));
+            let rest = format!("{halted} halted, {stale} with a stale price, {reducing} reduce-only");
+            let text = match open - reducing {
+                free if free == all => "Orders can run".into(),
+                0.0 => format!("Only closing orders can run. Of {all} markets: {rest}"),
+                free => format!("Orders can run in {free} of {all} markets: {rest}"),
             };
             return Self { can_run: Some(true), cause: None, text };
         };
@@ -102,16 +102,28 @@ impl Verdict {
     }
 }
 
-/// The first shard whose holders can neither order nor cancel, and how many of its workers their primaries hear.
-fn short_of_workers(now: &Sample) -> Option<(&str, usize)> {
-    let mut shards = BTreeMap::<&str, (usize, usize)>::new();
-    for (_, metric) in now.metrics("worker_up", &[]) {
-        let (primaries, workers) = shards.entry(label(metric, "shard")?).or_default();
-        (*primaries, *workers) = (*primaries + 1, *workers + usize::from(metric.value > 0.0));
+/// The first shard whose holders can neither order nor cancel, and how many of its workers run.
+fn short_of_workers(now: &Sample) -> Option<(u8, usize)> {
+    let mut shards = BTreeMap::<u8, BTreeMap<ReplicaId, bool>>::new();
+    for (primary, metric) in now.metrics("worker_up", &[]) {
+        shards
+            .entry(label(metric, "shard")?.parse().ok()?)
+            .or_default()
+            .insert(primary.replica()?, metric.value > 0.0);
     }
-    // Fewer primaries say nothing of the rest, which may only be out of this machine's reach.
-    shards
-        .into_iter()
-        .find(|&(_, (primaries, workers))| primaries >= QUORUM && workers < QUORUM)
-        .map(|(shard, (_, workers))| (shard, workers))
+    // Fewer primaries say too little of the rest.
+    shards.into_iter().filter(|(_, heard)| heard.len() >= QUORUM).find_map(|(shard, heard)| {
+        let runs = |replica: &ReplicaId| {
+            heard.get(replica).copied().unwrap_or_else(|| is_reached(now, *replica, shard))
+        };
+        Some((shard, ReplicaId::all().filter(runs).count())).filter(|&(_, workers)| workers < QUORUM)
+    })
+}
+
+/// For a replica that may only be out of this machine's reach: whether others have links to its primary and to this worker.
+fn is_reached(now: &Sample, replica: ReplicaId, shard: u8) -> bool {
+    let label = [("replica", &*replica.to_string())];
+    let peers = || now.metrics("linked", &label).filter(|(_, it)| it.value > 0.0).map(|(node, _)| node);
+    peers().any(|it| matches!(it, NodeId::Primary(_)))
+        && peers().any(|it| matches!(it, NodeId::Worker(_, its) if its.0 == shard))
 }

@@ -100,6 +100,28 @@ fn with_workers(mut sample: Sample, workers: u8) -> Sample {
     sample
 }
 
+/// Replicas 0 to 2 do not answer, and the others say whether their primaries and their workers reach them.
+fn out_of_sight(mut sample: Sample, [primaries, workers]: [bool; 2]) -> Sample {
+    sample.reports.retain(|node, _| node.replica().is_none_or(|it| it.0 >= 3));
+    let blank = Report { status: Status::default(), ..sample.reports.values().next().unwrap().clone() };
+    for (name, is_linked) in [("primary-3", primaries), ("worker-3-0", true), ("worker-3-1", workers)] {
+        let node: NodeName = name.parse().unwrap();
+        let report = sample.reports.entry(node.0).or_insert(Report { node, ..blank.clone() });
+        for replica in ["0", "1", "2"] {
+            report.status.add("linked", &[("replica", replica)], is_linked.into());
+        }
+    }
+    sample
+}
+
+#[test]
+fn reduce_only_markets_are_not_called_open() {
+    let text =
+        |count| Verdict::of(&venue(7, true, &[("markets_open", 3.0), ("markets_reduce_only", count)])).text;
+    assert_eq!(text(1.0), "Orders can run in 2 of 3 markets: 0 halted, 0 with a stale price, 1 reduce-only");
+    assert!(text(3.0).starts_with("Only closing orders can run"));
+}
+
 #[test]
 fn a_shard_without_a_quorum_is_named_whatever_it_does_to_replicas_and_gateways() {
     for (replicas, gateway_is_ready) in [(7, true), (7, false), (0, true), (0, false)] {
@@ -119,6 +141,9 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         (with_workers(venue(7, true, &[none, ("markets_stale", 2.0)]), 0), json!("no_quorum")),
         (with_workers(venue(7, false, &[open]), 3), json!("no_quorum")),
         (with_workers(venue(0, true, &[open]), 0), json!("no_quorum")),
+        (out_of_sight(with_workers(venue(7, true, &[open]), 6), [true, true]), Value::Null),
+        (out_of_sight(with_workers(venue(7, true, &[open]), 6), [true, false]), json!("no_quorum")),
+        (out_of_sight(with_workers(venue(7, true, &[open]), 6), [false, true]), json!("no_quorum")),
         (venue(7, false, &[none]), json!("no_gateway")),
         (venue(6, true, &[open, ("trading_disks_full", 1.0), ("trading_stopped", 1.0)]), json!("disks_full")),
         (

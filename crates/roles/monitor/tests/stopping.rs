@@ -1,10 +1,10 @@
-//! Whether nodes may be stopped, by what they report.
+//! Whether nodes may be stopped, and a runbook may go on, by what they report.
 
 use std::time::Instant;
 
 use tidewater_cluster::Report;
 use tidewater_config::{ClusterFile, Folder, HostList, NodeName};
-use tidewater_monitor::{Clearance, Sample};
+use tidewater_monitor::{Clearance, Overview, Sample};
 use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard};
 
 const PRIMARY: NodeId = NodeId::Primary(ReplicaId(3));
@@ -62,4 +62,27 @@ fn a_gateway_or_relay_that_does_not_answer_may_be_the_last() {
     assert_eq!(nodes.map(|node| Clearance::to_stop(&[node], &cluster, &now).ok), [true; 2]);
     now.reports.retain(|node, _| node.replica().is_some());
     assert_eq!(nodes.map(|node| Clearance::to_stop(&[node], &cluster, &now).ok), [false; 2]);
+}
+
+#[test]
+fn the_last_gateway_that_is_not_slow_must_stay() {
+    let (cluster, mut now) = venue();
+    for slow in ["gateway-1", "gateway-2"] {
+        now.reports.get_mut(&PRIMARY).unwrap().status.add("slow_gateway", &[("gateway", slow)], 1.0);
+    }
+    let may_stop = |id| Clearance::to_stop(&[NodeId::Gateway(GatewayId(id))], &cluster, &now).ok;
+    assert_eq!([0, 1].map(may_stop), [false, true]);
+}
+
+#[test]
+fn a_node_with_a_wrong_clock_or_other_members_is_named_as_a_problem() {
+    for name in ["wall_clock_seconds", "members_digest"] {
+        let (cluster, mut now) = venue();
+        for (&node, report) in &mut now.reports {
+            let error = if node == worker(2) { 600.0 } else { 0.0 };
+            report.status.add(name, &[], f64::from(cluster.members_digest()) + error);
+        }
+        let problems = Overview::new(&cluster, &now, &now).problems;
+        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.0.0)), [worker(2)], "{name}");
+    }
 }

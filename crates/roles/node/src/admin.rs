@@ -115,7 +115,11 @@ async fn watch_throttles(admin: Arc<Admin>, mut writer: ThrottleWriter) {
     loop {
         sleep(THROTTLES_EVERY).await;
         let ((responsive, status), at_ms) = (ask(&admin.remotes[0]).await, now().wall_ms);
-        writer.append(at_ms, admin.throttles.lock().await.note(at_ms, responsive.then_some(&status)));
+        let shards = admin.remotes[0].cluster.borrow().shards;
+        let mut log = admin.throttles.lock().await;
+        let mut added = log.note(at_ms, responsive.then_some(&status));
+        added.extend(log.note_shards(at_ms, shards));
+        writer.append(at_ms, added);
     }
 }
 
@@ -150,6 +154,7 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         }
         if reports.is_empty() {
             status.add("log_dropped_lines_total", &[], LogQueue::dropped() as f64);
+            status.add("wall_clock_seconds", &[], now().wall_ms as f64 / 1e3);
         }
         reports.push(Report {
             node: NodeName(remote.node),

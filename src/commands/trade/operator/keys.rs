@@ -33,7 +33,14 @@ pub async fn replace(
         let secret = (sender == SenderId::OPERATOR).then(|| keys::read(&dir.key_file(&new))).transpose();
         let secret =
             secret.context("the operator's new key must be a key file, since a typo would lose the venue")?;
-        return send(session, sender, PublicKey(dir.public_key(&new)?.0), secret, key).await;
+        let public_key = PublicKey(dir.public_key(&new)?.0);
+        let owner = session.key_owner(public_key).await?;
+        if owner
+            .is_some_and(|it| (it.identity.sender, it.public_key, it.retired) == (sender, public_key, false))
+        {
+            return Ok(announce_done(session, &format!("sender {sender} has that key already")));
+        }
+        return send(session, sender, public_key, secret, key).await;
     }
 
     let path = dir.key_file(who);
@@ -102,8 +109,9 @@ fn keep_for_restores(path: &Path) -> Result<()> {
     Ok(())
 }
 
-/// Whether a run that was interrupted has replaced the key, and has only the file left to move. Its key is kept if the
-/// venue has not seen it, since its message may still run. One that has been in use is no new key, and is removed.
+/// Whether a run that was interrupted has replaced the key, and has only the file left to move. A key that the venue
+/// has not seen may have leaked since, so it is kept only as a spare, in case its message still runs. One that has been in use is
+/// removed.
 async fn take_up_earlier_run(
     session: &Session,
     sender: SenderId,
@@ -113,8 +121,13 @@ async fn take_up_earlier_run(
     if !next_path.exists() {
         return Ok(false);
     }
-    let next = keys::public(&keys::read(next_path)?);
-    let Some(owner) = session.key_owner(next).await? else { return Ok(false) };
+    let secret = keys::read(next_path)?;
+    let next = keys::public(&secret);
+    let Some(owner) = session.key_owner(next).await? else {
+        fs::rename(next_path, key_files::old(path, &secret))
+            .with_context(|| format!("cannot move {}", next_path.display()))?;
+        return Ok(false);
+    };
     let number = owner.identity.sender;
     ensure!(number == sender, "{} holds a key of sender {number}: move it away", next_path.display());
     let is_in_place = keys::read(path).is_ok_and(|key| keys::public(&key) == next);
@@ -149,6 +162,10 @@ async fn send(
         },
         () = async { while !works().await {} } => {}
     }
-    announce(if session.venue.json { r#"{"replaced":true}"# } else { "done: the new key logs in" });
-    Ok(ExitCode::SUCCESS)
+    Ok(announce_done(session, "the new key logs in"))
+}
+
+fn announce_done(session: &Session, evidence: &str) -> ExitCode {
+    announce(if session.venue.json { r#"{"replaced":true}"#.into() } else { format!("done: {evidence}") });
+    ExitCode::SUCCESS
 }

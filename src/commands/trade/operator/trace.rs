@@ -18,8 +18,8 @@ use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
 use tidewater_types::{Class, Fate, HolderId, Key, Outcome, SenderId};
 
-use super::order_trail;
 use super::past::{self, Ran};
+use super::{order_trail, reach};
 use crate::commands::table::{facts, print};
 use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
@@ -76,6 +76,11 @@ pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
         for ran in found {
             tracer.tell(key, Ok(&ran)).await?;
             for order in order_trail::named_orders(&ran.entry) {
+                tracer.follow(order, &ran).await?;
+            }
+            let reached = reach::orders(session, &ran).await?;
+            tracer.tell(key, Ok(&ran)).await?.notes.extend(reached.notes);
+            for order in reached.orders {
                 tracer.follow(order, &ran).await?;
             }
         }
@@ -190,15 +195,18 @@ fn throttled(session: &Session, query: ThrottleQuery) -> Option<Vec<(Class, u32)
         .saturating_sub(jiff::Timestamp::now().as_millisecond() as u64);
     std::thread::sleep(Duration::from_millis(known_in_ms.min(2 * ThrottleQuery::DELAY_MS)));
     let (mut refused, mut complete) = (BTreeMap::new(), true);
-    for answer in status::throttles(&session.cluster, query, PATIENCE) {
+    let (cluster, most_shards) = (&session.cluster, session.cluster.most_shards_ever());
+    for answer in status::throttles(cluster, query, PATIENCE) {
         let answer = answer.unwrap_or_default();
-        complete &= answer.complete;
+        // A worker that was removed has taken its memory with it.
+        complete &= answer.complete && answer.shards.unwrap_or(most_shards) <= cluster.shards;
         answer
             .refused_per_s
             .into_iter()
             .for_each(|(class, copies)| *refused.entry(class).or_default() += copies);
     }
-    (complete || !refused.is_empty()).then(|| refused.into_iter().collect())
+    (complete || !refused.is_empty())
+        .then(|| refused.into_iter().map(|(class, copies): (_, u32)| (class, copies.max(1))).collect())
 }
 
 fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
@@ -230,8 +238,10 @@ fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
             (
                 "throttled",
                 &match throttled.as_deref() {
-                    None => "not known: a worker does not answer, or does not remember that time in full"
-                        .to_owned(),
+                    None => {
+                        "not known: a worker is gone, does not answer, or does not remember that time in full"
+                            .to_owned()
+                    }
                     Some([]) => "no".to_owned(),
                     Some(classes) => {
                         let each = classes

@@ -36,6 +36,11 @@ impl Engine {
         self.controls.awaits_clock()
     }
 
+    /// How many markets would take any order if they were not reduce-only.
+    pub fn open_reduce_only_markets(&self) -> usize {
+        self.markets.iter().filter(|it| it.reduce_only && it.check_trading(self.clock.now()).is_ok()).count()
+    }
+
     pub fn is_listed(&self, market: MarketId) -> bool {
         self.markets.get(market).is_ok()
     }

@@ -105,6 +105,7 @@ mark_jumps                   Times that a mark has moved at once by over its mai
 mark_ticks                   A market's mark price, in ticks
 markets_halted               Markets that the operator has halted
 markets_open                 Markets that are not halted, and have a fresh price
+markets_reduce_only          Those of the open markets that take only closing orders
 markets_stale                Markets that are not halted, and lack a fresh price
 missing_batches              Committed batches that this worker has yet to fetch
 negative_equity_accounts     Accounts that owe more than they hold
@@ -145,6 +146,7 @@ trading_reopening            1 while orders may rest, and none trades
 trading_stopped              1 while the operator has stopped trading, or has yet to confirm the clock
 trading_unconfirmed_clock    1 while only cancels run, until the operator confirms a leap of the clock
 turn_lateness_seconds        How late this worker's turns run, for want of CPU
+wall_clock_seconds           The host's clock, as Unix time
 venue_time_seconds           The venue's clock at the newest commit, as Unix time
 vertices                     Vertices that this primary has sent
 ";

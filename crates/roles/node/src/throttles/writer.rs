@@ -61,6 +61,7 @@ mod tests {
         let path = dir.path().join("throttles");
         nix::unistd::mkfifo(&path, Mode::S_IRWXU).unwrap();
         let mut writer = ThrottleWriter::start(path.clone(), 10_000, log.clone()).unwrap();
+        crate::throttles::tests::idle(&mut log.blocking_lock(), 31_000);
         writer.append(31_000, log.blocking_lock().note(31_000, None));
 
         std::fs::write(&path, "").unwrap();
