@@ -20,7 +20,7 @@ use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Context, Outbox, Status};
 use tidewater_types::peer::{Bill, SETTINGS_HOLD_US, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::seal::Rules;
-use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 use self::lanes::Lanes;
