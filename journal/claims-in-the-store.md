@@ -37,3 +37,11 @@ span until an upgrade is final, and the tag tells the same cases apart.
 
 Epoch 0 has no tag, and nor has a copy of all disks that is started beside the venue without a restore. There the comparison of
 blocks stays.
+
+## Drawn drills
+
+`no_drill_changes_what_the_venue_serves_or_backs_up` draws two restores of one epoch from a seed: their backups, who runs
+when, restarts, outages of the store amid a turn, and whether the drill's files are deleted afterwards. Each history must then
+serve its fates and blocks from the store, on a replica and on a new archive follower, and readers must get its chain. With claims
+and the checks of tags taken out, all eight seeds failed. One lost a block, three mixed both histories in one folder, and in the
+rest a reader could not tell which was the venue's. Each history has one replica, and ordering is not part of it.

@@ -324,6 +324,28 @@ fn a_backup_leaves_out_the_log_of_a_worker_that_has_been_replaced() {
     assert!(said.contains("Its logs are left out"), "{said}");
 }
 
+#[test]
+fn a_backup_that_was_copied_over_a_later_one_restores_only_its_own_blocks() {
+    let (_turn, mut venue) = (room_for_a_venue(), Deployment::with_customer());
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
+    let [earlier, later] = ["earlier", "later"].map(|name| dir.join(name));
+    succeed(&host, &format!("backup {}", earlier.display()));
+    venue.stop_in_turn([WORKERS[0], WORKERS[1], PRIMARY]);
+    succeed(&host, &format!("backup {}", later.display()));
+    venue.stop(|_| true);
+    assert!(
+        Command::new("cp")
+            .args(["-rT", "--remove-destination"])
+            .args([&earlier, &later])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let [alone, mixed] = ["earlier", "later"]
+        .map(|it| number_after("block ", &succeed(&dir, &format!("restore {it} --after-epoch 0"))));
+    assert_eq!(mixed, alone);
+}
+
 /// As a node does with its older pieces.
 fn shelve_all(folder: &Path) {
     for piece in

@@ -85,3 +85,14 @@
 | A feed went on after `FeedEnded` for its id | [ended-feed-went-on](ended-feed-went-on.md) |
 | A `depth` feed's second update ignored its interval | [depth-came-early](depth-came-early.md) |
 | A node that was cut off called a good cursor undone | [stale-node-called-a-cursor-undone](stale-node-called-a-cursor-undone.md) |
+| After a store was moved in a mixed venue, pages lacked withdrawals in silence | [moved-store-hid-withdrawals](moved-store-hid-withdrawals.md) |
+| A step back to 0.4.0 hid a store whose prefix has a `~` | [step-back-hid-the-store](step-back-hid-the-store.md) |
+| A node that added its pieces to a span undid another's change | [manifest-change-was-undone](manifest-change-was-undone.md) |
+| Damage to an old span stayed until somebody read it | [old-spans-were-not-scrubbed](old-spans-were-not-scrubbed.md) |
+| A kill while the index began a volume cleared all volumes | [unborn-volume-cleared-the-index](unborn-volume-cleared-the-index.md) |
+| A store that lists out of order seemed to lack files | [unordered-listing-was-cut](unordered-listing-was-cut.md) |
+| `restore` counted blocks that it did not put in place | [restore-read-unlisted-files](restore-read-unlisted-files.md) |
+| A cold page of orders across many short spans took 40 s | [cold-page-took-40-seconds](cold-page-took-40-seconds.md) |
+| The first start on a large old archive waited while its pieces moved | [start-waited-for-the-shelves](start-waited-for-the-shelves.md) |
+| A second restore with the same epoch took the first one's cursors | [rival-took-a-fills-cursor](rival-took-a-fills-cursor.md) |
+| The backup that 0.2.0 had restored did not bring back the blocks before a hole at its fork | [restored-backup-proved-nothing](restored-backup-proved-nothing.md) |

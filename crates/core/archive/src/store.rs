@@ -43,5 +43,11 @@ pub trait Store: Send + Sync {
     /// The file appears whole or not at all.
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()>;
 
+    /// Puts `content` there unless the file is no longer as `before`, and says whether it did. That is atomic only in a store
+    /// with conditional writes.
+    fn replace(&self, epoch: Epoch, name: &str, before: &[u8], mut content: &[u8]) -> io::Result<bool> {
+        Ok(self.get(epoch, name)? == before && self.put(epoch, name, &mut content).map(|()| true)?)
+    }
+
     fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()>;
 }

@@ -354,6 +354,7 @@ impl Archivist {
         let context = &mut Context { now_us, links: &self.links, out: &mut self.out };
         (history.stored.lacks_room, history.stored.is_disk_low) =
             (!self.space.has_spare_room(), self.space.is_low);
+        history.stored.may_fill_holes = self.conditions.is_finalized;
         let may_add = !self.space.is_low && !is_reclaiming && !history.awaits_spans(height.number());
         let again_us = self.repairs.poll(history, &self.snapshots, height, headroom, may_add, context);
         if headroom != Headroom::Full || self.space.is_low || self.conditions.needs_snapshot.is_some() {

@@ -187,6 +187,11 @@ impl Executor {
         self.runner.header()
     }
 
+    /// Whether release 0.4.0 is shut out of the venue, as far as this node has run.
+    pub fn is_finalized(&self) -> bool {
+        self.runner.anchor.required_rules() >= Rules::V5
+    }
+
     /// Old rules only replay.
     fn is_serving(&self) -> bool {
         self.feed.is_caught_up() && self.runner.engine.live().is_some()
@@ -373,6 +378,7 @@ impl Executor {
             is_surging: self.surge.is_surging(),
             needs_snapshot: impassable.or(uncovered).max(self.doubtful_anchor()),
             low_workers: self.feed.low_workers(),
+            is_finalized: self.is_finalized(),
         };
         if std::mem::replace(&mut self.conditions, conditions) != conditions {
             self.queue.send(Request::Conditions(conditions));

@@ -81,6 +81,8 @@ pub struct Index {
     retry_from: u64,
     /// The last block of the spans that it has been compared with.
     pub(crate) compared: u64,
+    /// Those of the spans, at that time.
+    pub(crate) compared_holes: Vec<(u64, u64)>,
     /// Its holes take in those of the spans up to here.
     pub(crate) reviewed: Mark,
     pub(crate) is_of_a_span: bool,
@@ -106,6 +108,7 @@ impl Index {
             unconfirmed: 0,
             retry_from: 0,
             compared: 0,
+            compared_holes: Vec::new(),
             reviewed: Mark::default(),
             is_of_a_span: false,
             flush_bytes: FLUSH_BYTES,
@@ -176,7 +179,7 @@ impl Index {
         if std::mem::replace(&mut self.is_torn, true) {
             return false;
         }
-        self.lists.store.stored = blocks.stored();
+        self.lists.store.stored = blocks.stored().inspect(|it| it.reading.follow_renewals());
         let result = self.try_advance(blocks, budget_bytes);
         let has_more = self.unless_damaged(result).unwrap_or(false);
         self.review_spans();

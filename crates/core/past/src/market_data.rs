@@ -2,7 +2,9 @@
 
 use tidewater_types::MarketId;
 use tidewater_types::query::QueryError;
-use tidewater_types::query::market::{Candle, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery};
+use tidewater_types::query::market::{
+    Candle, FundingRate, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery, Trade,
+};
 use tidewater_types::query::past::Span;
 
 use crate::candles::{DAY_MS, HOUR_MS, floor, join, part_of};
@@ -19,7 +21,7 @@ impl Index {
     ) -> Result<MarketAnswer, QueryError> {
         self.serve(blocks, |index| match query {
             MarketQuery::Trades { market, span } => {
-                let reach = index.reach(blocks, span)?;
+                let reach = index.reach_in::<Trade>(blocks, List::Trades(market), span)?;
                 index.page(&reach, index.rows(List::Trades(market), &reach)?).map(MarketAnswer::Trades)
             }
             MarketQuery::Candles { market, minutes, since, until, limit }
@@ -32,7 +34,7 @@ impl Index {
                 Ok(MarketAnswer::Candles { market, candles: index.candles(blocks, market, length_ms, span)? })
             }
             MarketQuery::FundingRates { market, span } => {
-                let reach = index.reach(blocks, span)?;
+                let reach = index.reach_in::<FundingRate>(blocks, List::FundingRates(market), span)?;
                 let mut page = index.page(&reach, index.rows(List::FundingRates(market), &reach)?)?;
                 let first = index.lists.rows(List::RatesFrom, &EVERYWHERE, false, 1)?.pop();
                 // The first rules recorded no rate, and an older index has none for the blocks that it stands in for.

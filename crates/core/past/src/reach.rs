@@ -3,14 +3,15 @@
 use std::io;
 use std::ops::Range;
 
+use borsh::BorshDeserialize;
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{MOST_ROWS, Span};
-use tidewater_types::{AccountId, Height};
+use tidewater_types::query::past::{Cursor, MOST_ROWS, PastFill, Row, Span};
+use tidewater_types::{AccountId, Epoch, Height};
 
 use crate::clock::block_from;
 use crate::lists::{EVERYWHERE, List, Spot, spot};
 use crate::pages::Failure;
-use crate::{Blocks, Index};
+use crate::{Blocks, Index, events};
 
 /// An index that is further behind sends clients to another gateway, where a nearer one has them wait.
 pub const NEAR_BLOCKS: u64 = 4_096;
@@ -36,6 +37,17 @@ impl Reach {
     pub fn touches(&self, (start, end): (u64, u64)) -> bool {
         end > self.born && self.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) <= spots.end)
     }
+}
+
+/// Any row of the account's will do, so that a page of fills may follow an order.
+fn check_event(blocks: &dyn Blocks, account: AccountId, cursor: Cursor) -> Result<(), QueryError> {
+    let block = match blocks.block(cursor.height.number()) {
+        Err(QueryError::TooOld) => return Ok(()),
+        block => block?,
+    };
+    let mut is_found = false;
+    let read = events(&block, |whose, row| is_found |= (whose, row.cursor) == (account, cursor));
+    if is_found || read.is_err() { Ok(()) } else { Err(QueryError::EpochEnded) }
 }
 
 impl Index {
@@ -81,10 +93,47 @@ impl Index {
         span: Span,
     ) -> Result<Reach, Failure> {
         let mut reach = self.reach(blocks, span)?;
+        if let Some(after) = self.doubtful_cursor(span)
+            && !self.lists_row::<PastFill>(List::Fills(account), after)?
+        {
+            check_event(blocks, account, after)?;
+        }
         if !self.progress.holes.is_empty() {
             self.lists.each(List::Opened(account), |number| reach.born = number)?;
         }
         Ok(reach)
+    }
+
+    /// For a list of a market's.
+    pub(crate) fn reach_in<T: BorshDeserialize>(
+        &self,
+        blocks: &dyn Blocks,
+        list: List,
+        span: Span,
+    ) -> Result<Reach, Failure> {
+        let reach = self.reach(blocks, span)?;
+        match self.doubtful_cursor(span) {
+            Some(after) if !self.lists_row::<T>(list, after)? => Err(QueryError::EpochEnded.into()),
+            _ => Ok(reach),
+        }
+    }
+
+    /// Two restores or forced starts may begin one epoch, and so use the same heights. Only the row at such a cursor then says
+    /// whether this history gave it. The ends of a block stand for no row.
+    fn doubtful_cursor(&self, span: Span) -> Option<Cursor> {
+        span.after.filter(|Cursor { height, place }| {
+            let is_lost =
+                self.progress.holes.iter().any(|&(start, end)| (start..end).contains(&height.number()));
+            height.epoch() > Epoch(0)
+                && (1..u32::MAX).contains(place)
+                && height.number() <= self.last()
+                && !is_lost
+        })
+    }
+
+    fn lists_row<T: BorshDeserialize>(&self, list: List, cursor: Cursor) -> io::Result<bool> {
+        let (number, place) = spot(cursor);
+        Ok(!self.lists.rows::<Row<T>>(list, &((number, place)..(number, place + 1)), false, 1)?.is_empty())
     }
 
     /// `None` if that block is not filed.

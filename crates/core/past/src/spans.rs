@@ -84,6 +84,14 @@ impl Index {
         let ranges = |holes: &[(u64, u64)]| -> Ranges {
             holes.iter().filter(|hole| hole.0 < end).map(|hole| hole.0..hole.1.min(end)).collect()
         };
+        let holes = theirs.holes.clone();
+        let is_unfilled = |known: &[(u64, u64)]| (&ranges(known) & &ranges(&holes)) == ranges(known);
+        // Any span after a hole is made again when that is filled, and a newer one may have been before this node looked.
+        let settled = if is_unfilled(&self.compared_holes) && is_unfilled(&self.progress.holes) {
+            self.compared
+        } else {
+            0
+        };
         // Rows outlive their blocks, so these may be the last of them.
         let mut only_here = ranges(&theirs.holes);
         ranges(&self.unlisted()).into_iter().for_each(|hole| only_here.remove(hole));
@@ -91,9 +99,6 @@ impl Index {
         if only_here.is_empty()
             && (self.last() < mark.number() || ranges(&self.progress.holes) != ranges(&theirs.holes))
         {
-            if !self.progress.holes.is_empty() {
-                reading.clear_cache();
-            }
             self.start_over()?;
             self.lists.store.begin(end);
             self.resume(theirs)?;
@@ -102,7 +107,8 @@ impl Index {
         } else {
             return Ok(());
         }
-        self.compared = mark.number();
+        reading.renew(settled, mark);
+        (self.compared, self.compared_holes) = (mark.number(), holes);
         Ok(())
     }
 

@@ -158,7 +158,7 @@ fn scan_spans(reading: &Reading, gap: Range<u64>, list: List, first: Spot, last:
             None => numbers.end = gap.end,
         }
     }
-    Box::new(reading.spans_with(*keys.start(), numbers).flat_map(move |span| match span {
+    reading.ahead(reading.spans_with(*keys.start(), numbers).flat_map(move |span| match span {
         Ok(span) if gap.start <= span.numbers().start && span.numbers().end <= gap.end => {
             reading.scan(span.until, keys.clone())
         }

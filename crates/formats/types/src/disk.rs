@@ -18,7 +18,7 @@ pub trait Files: Send + Sync {
     /// Each file's name and length, in order of name.
     fn list(&self) -> io::Result<Vec<(String, u64)>>;
 
-    /// The same without those that were [shelved](Disk::shelve), and whether there may be such.
+    /// The same without those that are [shelved](Disk::shelve) or due to be, and whether there may be such.
     fn list_recent(&self) -> io::Result<(Vec<(String, u64)>, bool)> {
         Ok((self.list()?, false))
     }

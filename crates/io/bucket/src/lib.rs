@@ -2,8 +2,8 @@
 
 mod credentials;
 mod folder;
+mod listing;
 
-use std::future;
 use std::io::{self, ErrorKind, Read};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
@@ -14,7 +14,10 @@ use futures_util::stream::{self, BoxStream};
 use futures_util::{StreamExt, TryStreamExt};
 use object_store::aws::{AmazonS3, Checksum};
 use object_store::path::Path;
-use object_store::{ClientOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
+use object_store::{
+    ClientOptions, GetResult, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, UpdateVersion,
+    WriteMultipart,
+};
 use tidewater_archive::{Extent, SPANS, Store};
 use tidewater_types::epoch::Epoch;
 use tidewater_types::venue::Genesis;
@@ -48,7 +51,9 @@ pub struct Bucket {
     doublings: AtomicU32,
     /// The prefix as it was given, and with the percent signs that releases up to 0.4.0 put in.
     prefixes: [Path; 2],
-    /// The second of those if it has files, or else the first.
+    /// Whether a store that has neither gets the second.
+    prefers_escaped: bool,
+    /// The one that is in use.
     root: OnceLock<Path>,
     /// It runs on the thread of whoever calls.
     runtime: Runtime,
@@ -82,6 +87,7 @@ impl Bucket {
             silence: SILENCE,
             doublings: AtomicU32::new(0),
             prefixes: [Path::parse(prefix).unwrap_or_else(|_| Path::from(prefix)), Path::from(prefix)],
+            prefers_escaped: false,
             root: OnceLock::new(),
             runtime,
         })
@@ -107,39 +113,37 @@ impl Bucket {
         }
     }
 
+    /// For a venue in which release 0.4.0 may run, which knows only the escaped prefix.
+    pub fn shared_with_the_last_release(self, is_shared: bool) -> Self {
+        Self { prefers_escaped: is_shared, ..self }
+    }
+
     fn root(&self) -> io::Result<&Path> {
         if let Some(root) = self.root.get() {
             return Ok(root);
         }
         let [given, escaped] = &self.prefixes;
-        let is_in_use =
-            given != escaped && self.runtime.block_on(self.client.list(Some(escaped)).try_next())?.is_some();
-        Ok(self.root.get_or_init(|| if is_in_use { escaped } else { given }.clone()))
+        let has_files = |path: &Path| {
+            self.runtime.block_on(self.client.list(Some(path)).try_next()).map(|it| it.is_some())
+        };
+        let spans = |root: &Path| root.clone().join(folder_name(SPANS));
+        // After a step back both may have files. The one with spans has what the disks no longer do.
+        let signs = [
+            (escaped, spans(escaped)),
+            (given, spans(given)),
+            (escaped, escaped.clone()),
+            (given, given.clone()),
+        ];
+        for (root, sign) in signs.into_iter().filter(|_| given != escaped) {
+            if has_files(&sign)? {
+                return Ok(self.root.get_or_init(|| root.clone()));
+            }
+        }
+        Ok(self.root.get_or_init(|| if self.prefers_escaped { escaped } else { given }.clone()))
     }
 
     fn folder(&self, epoch: Epoch) -> io::Result<Path> {
         Ok(self.root()?.clone().join(folder_name(epoch)))
-    }
-
-    /// S3 lists in order of name. A store that does not is sent some pieces twice.
-    fn list_in(&self, folder: &Path, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
-        self.list_while(folder, after.unwrap_or(prefix), |name| name.starts_with(prefix))
-    }
-
-    fn list_while(
-        &self,
-        folder: &Path,
-        after: &str,
-        is_wanted: impl Fn(&str) -> bool,
-    ) -> io::Result<Vec<(String, u64)>> {
-        let objects = match after {
-            "" => self.client.list(Some(folder)),
-            offset => self.client.list_with_offset(Some(folder), &folder.clone().join(offset)),
-        };
-        let files =
-            objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
-        let wanted = files.try_take_while(|(name, _)| future::ready(Ok(is_wanted(name))));
-        Ok(self.runtime.block_on(wanted.try_collect())?)
     }
 
     /// Finds out what a failed read, from `start` on, says of the file. S3 may answer 403 for one that is missing, and answers
@@ -156,16 +160,13 @@ impl Bucket {
         {
             return error;
         }
-        let [before, path] = [&name[..name.len() - 1], name].map(|name| folder.clone().join(name));
-        let listing = self.client.list_with_offset(Some(folder), &before);
-        match listing.try_skip_while(|it| future::ready(Ok(it.location < path))).try_next().await {
-            Ok(Some(file)) if file.location == path && Some(file.size) <= start => {
-                io::Error::new(ErrorKind::UnexpectedEof, error)
-            }
-            Ok(next) if next.as_ref().is_none_or(|it| it.location != path) => {
-                io::Error::new(ErrorKind::NotFound, error)
-            }
-            _ => error,
+        let Ok(near) = self.names_between(folder, &name[..name.len() - 1], &format!("{name}\0")).await else {
+            return error;
+        };
+        match near.iter().find(|(listed, _)| listed == name) {
+            None => io::Error::new(ErrorKind::NotFound, error),
+            Some(&(_, size)) if Some(size) <= start => io::Error::new(ErrorKind::UnexpectedEof, error),
+            Some(_) => error,
         }
     }
 
@@ -194,11 +195,11 @@ fn venue_folder(genesis: &Genesis) -> String {
 
 impl Store for Bucket {
     fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
-        self.list_in(&self.folder(epoch)?, prefix, after)
+        self.list_between(epoch, after.unwrap_or(prefix), &format!("{prefix}{}", char::MAX))
     }
 
     fn list_between(&self, epoch: Epoch, after: &str, before: &str) -> io::Result<Vec<(String, u64)>> {
-        self.list_while(&self.folder(epoch)?, after, |name| name < before)
+        Ok(self.runtime.block_on(self.names_between(&self.folder(epoch)?, after, before))?)
     }
 
     fn read(&self, extents: &[Extent]) -> Vec<io::Result<Vec<u8>>> {
@@ -260,8 +261,30 @@ impl Store for Bucket {
         self.runtime.block_on(upload).inspect_err(|_| self.omits_checksums.store(!omits_checksums, Relaxed))
     }
 
+    fn replace(&self, epoch: Epoch, name: &str, before: &[u8], mut content: &[u8]) -> io::Result<bool> {
+        let (path, found) = (self.folder(epoch)?.join(name), self.download(epoch, name)?);
+        let unchanged = PutMode::Update(UpdateVersion { e_tag: found.meta.e_tag.clone(), version: None });
+        if self.runtime.block_on(found.bytes())? != before {
+            return Ok(false);
+        }
+        let uploader = &self.uploaders[usize::from(self.omits_checksums.load(Relaxed))];
+        let upload = uploader.put_opts(&path, content.to_vec().into(), unchanged.into());
+        match self.runtime.block_on(self.patiently(async { Ok(upload.await) }))? {
+            Ok(_) => Ok(true),
+            Err(object_store::Error::Precondition { .. }) => Ok(false),
+            // Some stores refuse any condition.
+            Err(_) => {
+                Ok(self.get(epoch, name)? == before && self.put(epoch, name, &mut content).map(|()| true)?)
+            }
+        }
+    }
+
+    /// S3 answers 204 for a file that is gone already, and some other stores 404.
     fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
-        Ok(self.runtime.block_on(self.client.delete(&self.folder(epoch)?.join(name)))?)
+        match self.runtime.block_on(self.client.delete(&self.folder(epoch)?.join(name))) {
+            Err(object_store::Error::NotFound { .. }) => Ok(()),
+            deleted => Ok(deleted?),
+        }
     }
 }
 

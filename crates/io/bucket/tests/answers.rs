@@ -17,8 +17,13 @@ fn open(url: &str, keys: &'static [&str], status: fn(&str) -> u16) -> Bucket {
             let lines = BufReader::new(&stream).lines().map(Result::unwrap);
             let head = Vec::from_iter(lines.take_while(|line| !line.is_empty())).join("\n");
             let facts = "<Size>10</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+            let prefix =
+                head.split(['?', '&', ' ']).find_map(|it| it.strip_prefix("prefix=")).unwrap_or_default();
+            let prefix = prefix.replace("%2F", "/").replace("%7E", "~").replace("%25", "%");
             let files = String::from_iter(
-                keys.iter().map(|key| format!("<Contents><Key>{key}</Key>{facts}</Contents>")),
+                keys.iter()
+                    .filter(|key| key.starts_with(&prefix))
+                    .map(|key| format!("<Contents><Key>{key}</Key>{facts}</Contents>")),
             );
             let (status, body) = match head.contains("list-type=") {
                 true => (200, format!("<ListBucketResult>{files}</ListBucketResult>")),
@@ -63,7 +68,32 @@ fn uploads_reach_a_store_that_demands_checksums_and_one_that_refuses_them() {
 #[test]
 fn a_prefix_is_used_as_given_unless_an_earlier_release_has_stored_files_under_its_escaped_form() {
     let url = "s3://record/live~1";
-    put(&open(url, &[], |head| if head.starts_with("PUT /record/live~1/") { 200 } else { 400 })).unwrap();
+    let given = |head: &str| if head.starts_with("PUT /record/live~1/") { 200 } else { 400 };
+    put(&open(url, &[], given)).unwrap();
+    put(&open(url, &["live%7E1/epoch-0000/input", "live~1/spans/span"], given)).unwrap();
     let escaped = |head: &str| if head.starts_with("PUT /record/live%257E1/") { 200 } else { 400 };
+    put(&open(url, &[], escaped).shared_with_the_last_release(true)).unwrap();
     put(&open(url, &["live%7E1/epoch-0000/input"], escaped)).unwrap();
+}
+
+#[test]
+fn a_store_that_lists_out_of_order_hides_no_file() {
+    let keys = &["epoch-0000/input-3", "epoch-0000/records-1", "epoch-0000/fates-1", "epoch-0000/input-1"];
+    let listing = open("s3://record", keys, |_| 404).list(Epoch(0), "input", None).unwrap();
+    assert_eq!(listing, [("input-1".into(), 10), ("input-3".into(), 10)]);
+}
+
+#[test]
+fn a_file_that_is_gone_already_counts_as_deleted() {
+    open("s3://record", &[], |_| 404).delete(Epoch(0), "piece").unwrap();
+}
+
+#[test]
+fn a_file_is_replaced_on_the_condition_that_it_is_unchanged_where_the_store_takes_one() {
+    let replace = |before: &[u8], status| {
+        open("s3://record", &[], status).replace(Epoch(0), "span", before, b"").unwrap()
+    };
+    assert!(!replace(b"other", |_| 200));
+    assert!(!replace(b"", |head| if head.contains("if-match: \"1\"") { 412 } else { 200 }));
+    assert!(replace(b"", |head| if head.contains("if-match") { 400 } else { 200 }));
 }

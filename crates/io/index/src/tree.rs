@@ -31,6 +31,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn open(folder: &Path) -> io::Result<Self> {
+        remove_if_unborn(folder)?;
         check_manifest(folder)?;
         let version = SequenceNumberCounter::default();
         let tree = Config::new(folder, version.clone(), SequenceNumberCounter::default())
@@ -80,6 +81,15 @@ impl Tree {
 /// Keeps the system's own error, which tells a full disk from damage.
 fn failure(error: lsm_tree::Error) -> io::Error {
     if let lsm_tree::Error::Io(error) = error { error } else { io::Error::other(error) }
+}
+
+/// A kill while a tree is being made leaves a folder with no list of files, and no rows. That is no damage.
+fn remove_if_unborn(folder: &Path) -> io::Result<()> {
+    let tables = folder.join("tables");
+    let is_unborn = folder.try_exists()?
+        && !folder.join("current").try_exists()?
+        && (!tables.try_exists()? || fs::read_dir(tables)?.next().is_none());
+    if is_unborn { fs::remove_dir_all(folder) } else { Ok(()) }
 }
 
 /// The library stores a checksum of its list of files, and never compares it. It would take a damaged list for one

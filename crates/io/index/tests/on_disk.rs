@@ -331,3 +331,13 @@ fn the_index_of_0_3_0_goes_on_where_it_was() {
             .for_each(|account| assert_lists_the_orders(&mut index, &blocks, AccountId(account)));
     }
 }
+
+#[test]
+fn a_kill_while_a_volume_is_begun_costs_no_other_its_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    pages(&mut open(folder.path()));
+    fs::create_dir_all(folder.path().join("index/past-4-from-7001/tables")).unwrap();
+    let mut again = open(folder.path());
+    again.advance(&BLOCKS, 0);
+    assert!(again.last() > 6_000, "it starts from block {}", again.last());
+}

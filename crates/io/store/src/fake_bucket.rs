@@ -20,6 +20,8 @@ pub struct FakeBucket {
     pub refuses_spans: AtomicBool,
     /// Each name that is listed counts as a request of its own.
     pub requests: AtomicU64,
+    /// How often readers have waited for some of those side by side.
+    pub round_trips: AtomicU64,
 }
 
 impl FakeBucket {
@@ -65,6 +67,7 @@ impl Store for FakeBucket {
             let (start, end) = bytes.unwrap_or((0, u64::MAX));
             Ok(disk::slice(&self.get(*folder, name)?, start, (end - start) as usize))
         };
+        self.round_trips.fetch_add(1, Relaxed);
         extents.iter().map(read).collect()
     }
 

@@ -42,10 +42,14 @@ impl Folder {
         }
     }
 
-    fn try_shelve(&self) -> io::Result<()> {
+    /// In order. A restore and releases up to 0.3.0 leave all pieces in the folder itself.
+    fn due_for_shelves(&self) -> io::Result<Vec<Piece>> {
         let names = fs::read_dir(&self.0)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
-        let pieces = to_shelve(names.collect::<io::Result<Vec<_>>>()?.iter(), RECENT_PIECES);
-        for together in pieces.chunk_by(|a, b| a.shelf() == b.shelf()) {
+        Ok(to_shelve(names.collect::<io::Result<Vec<_>>>()?.iter(), RECENT_PIECES))
+    }
+
+    fn try_shelve(&self) -> io::Result<()> {
+        for together in self.due_for_shelves()?.chunk_by(|a, b| a.shelf() == b.shelf()) {
             let shelf = self.0.join(together[0].shelf());
             // The shelf must outlive a power cut before any piece counts on it.
             fs::create_dir_all(&shelf)?;
@@ -76,11 +80,12 @@ fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 }
 
 /// Adds those that `files` lacks.
-fn add_files(folder: &Path, files: &mut BTreeMap<String, u64>) -> io::Result<()> {
+fn add_files(folder: &Path, files: &mut BTreeMap<String, u64>, left_out: &[Piece]) -> io::Result<()> {
     for entry in fs::read_dir(folder)? {
         let entry = entry?;
         let name = entry.file_name().to_string_lossy().into_owned();
-        if let Some(file) = unless_gone(entry.metadata())?
+        if Piece::parse(&name).is_none_or(|piece| left_out.binary_search(&piece).is_err())
+            && let Some(file) = unless_gone(entry.metadata())?
             && file.is_file()
             && !name.ends_with(PARTIAL_SUFFIX)
         {
@@ -93,20 +98,20 @@ fn add_files(folder: &Path, files: &mut BTreeMap<String, u64>) -> io::Result<()>
 impl Files for Folder {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         let mut files = BTreeMap::new();
-        add_files(&self.0, &mut files)?;
+        add_files(&self.0, &mut files, &[])?;
         for shelf in unless_gone(fs::read_dir(self.0.join(SHELVES)))?.into_iter().flatten() {
             let shelf = shelf?.path();
             if shelf.is_dir() {
-                unless_gone(add_files(&shelf, &mut files))?;
+                unless_gone(add_files(&shelf, &mut files, &[]))?;
             }
         }
         Ok(files.into_iter().collect())
     }
 
     fn list_recent(&self) -> io::Result<(Vec<(String, u64)>, bool)> {
-        let mut files = BTreeMap::new();
-        add_files(&self.0, &mut files)?;
-        Ok((files.into_iter().collect(), self.0.join(SHELVES).try_exists()?))
+        let (mut files, due) = (BTreeMap::new(), self.due_for_shelves()?);
+        add_files(&self.0, &mut files, &due)?;
+        Ok((files.into_iter().collect(), !due.is_empty() || self.0.join(SHELVES).try_exists()?))
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
+use tidewater_archive::Piece;
 use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
 
 use crate::folder::{Folder, PARTIAL_SUFFIX, shelved};
@@ -84,8 +85,13 @@ impl RealDisk {
             let path = entry?.path();
             if path.to_string_lossy().ends_with(PARTIAL_SUFFIX) {
                 fs::remove_file(path)?;
-            } else if path.is_file() && path.metadata()?.len().is_multiple_of(SECTOR_BYTES as u64) {
-                File::open(path)?.sync_all()?;
+            } else if path.file_name().and_then(|name| Piece::parse(name.to_str()?)).is_none()
+                && path.is_file()
+                && path.metadata()?.len().is_multiple_of(SECTOR_BYTES as u64)
+            {
+                let file = File::open(path)?;
+                // The next start would not be told of the failure, and must not read what the disk lacks.
+                file.sync_all().inspect_err(|_| _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED))?;
             }
         }
         // A new folder must outlive a power cut, or all that is synced inside it goes with it.

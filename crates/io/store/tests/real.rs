@@ -86,8 +86,9 @@ fn shelved_pieces_are_listed_read_replaced_and_removed_under_their_names() {
     (0..800).for_each(|at| std::fs::write(scratch.path().join(name(at)), at.to_string()).unwrap());
     let folder = Folder(scratch.path().into());
     let all = folder.list().unwrap();
-    assert_eq!(folder.list_recent().unwrap(), (all.clone(), false));
+    assert_eq!(folder.list_recent().unwrap(), (all[800 - 512..].to_vec(), true));
     folder.shelve();
+    assert!(!scratch.path().join(name(7)).exists());
     assert_eq!(folder.list_recent().unwrap(), (all[800 - 512..].to_vec(), true));
     assert_eq!(folder.list().unwrap(), all);
     assert_eq!(folder.read(&name(7), 0, 9).unwrap(), b"7");

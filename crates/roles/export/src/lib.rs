@@ -90,8 +90,10 @@ pub fn export(
     }
     let rows = [fills.finish()?, ledger.finish()?];
     for name in ["fills", "ledger"] {
+        fs::File::open(partial(name))?.sync_all()?;
         fs::rename(partial(name), folder.join(format!("{name}.parquet")))?;
     }
+    fs::File::open(folder)?.sync_all()?;
     Ok(rows)
 }
 

@@ -62,8 +62,6 @@ impl Epochs {
         data.iter().try_for_each(Data::check_rules).map_err(Stop::for_good)?;
         for data in data.iter() {
             data.check_owner().map_err(Stop::for_good)?;
-            // A restore and earlier releases leave all pieces in the folder itself.
-            tidewater_store::Folder(data.path.clone()).shelve();
             // Data that was moved to a new machine has left its marks behind.
             lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
         }

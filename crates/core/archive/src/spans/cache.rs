@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use hashlink::LruCache;
 
 use super::scratch::Checked;
-use super::{InMemory, Scratch};
+use super::{InMemory, Mark, Scratch};
 use crate::Extent;
 
 /// A file takes whole blocks of a disk.
@@ -21,11 +21,17 @@ pub struct Cache {
 struct Held {
     extents: LruCache<Extent, (Arc<Checked>, u64)>,
     bytes: u64,
+    /// How often manifests have been renewed.
+    renewals: u64,
 }
 
 impl Cache {
     pub fn new(scratch: Box<dyn Scratch>, limit_bytes: u64) -> Self {
-        Self { scratch, limit_bytes, held: Mutex::new(Held { extents: LruCache::new_unbounded(), bytes: 0 }) }
+        Self {
+            scratch,
+            limit_bytes,
+            held: Mutex::new(Held { extents: LruCache::new_unbounded(), bytes: 0, renewals: 0 }),
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -37,8 +43,17 @@ impl Cache {
         kept.read().ok()
     }
 
+    pub(super) fn renewals(&self) -> u64 {
+        self.held().renewals
+    }
+
     /// While the disk has no room, it keeps a little in memory, and gives the rest up.
     pub fn insert(&self, extent: Extent, content: &[u8]) {
+        self.insert_as_of(self.renewals(), extent, content);
+    }
+
+    /// A manifest that was asked for before the last renewal is not kept.
+    pub(super) fn insert_as_of(&self, renewals: u64, extent: Extent, content: &[u8]) {
         let (kept, limit_bytes) = match Checked::new(&*self.scratch, content) {
             Ok(kept) => (kept, self.limit_bytes),
             Err(_) => {
@@ -50,6 +65,9 @@ impl Cache {
         // They are freed once the lock is.
         let mut leaving = Vec::new();
         let mut held = self.held();
+        if held.renewals != renewals && Mark::height_of_manifest(&extent.name).is_some() {
+            return;
+        }
         held.bytes += bytes;
         let mut next = held.extents.insert(extent, (kept.into(), bytes));
         loop {
@@ -62,10 +80,13 @@ impl Cache {
         }
     }
 
-    pub(super) fn clear(&self) {
+    pub(super) fn renew(&self, is_stale: impl Fn(&Extent) -> bool) {
         let mut held = self.held();
-        held.bytes = 0;
-        held.extents.clear();
+        held.renewals += 1;
+        let stale =
+            Vec::from_iter(held.extents.iter().map(|(extent, _)| extent).filter(|it| is_stale(it)).cloned());
+        drop(held);
+        stale.iter().for_each(|extent| self.forget(extent));
     }
 
     pub(super) fn forget(&self, extent: &Extent) {

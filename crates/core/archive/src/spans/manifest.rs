@@ -72,6 +72,12 @@ impl Mark {
         format!("{prefix}{:016}-{:032x}", self.height.0, self.hash)
     }
 
+    /// Of a span or a summary.
+    pub fn height_of_manifest(name: &str) -> Option<Height> {
+        let of_summary = || name.strip_prefix("summary-")?.split('-').nth(1)?.parse().ok().map(Height);
+        Self::height_of_span(name).or_else(of_summary)
+    }
+
     pub fn height_of_span(manifest_name: &str) -> Option<Height> {
         manifest_name.strip_prefix(Self::SPAN_PREFIX)?.split_once('-')?.0.parse().ok().map(Height)
     }

@@ -12,10 +12,12 @@
 //! | `rows-HASH` | Some of an index or a summary, named by its own bytes. See `rows` |
 //! | `scratch-*` | Rows that a node with no room is sorting. It removes them, unless it is killed |
 //!
-//! A manifest is written after all that it names has been read back. It is only ever replaced by one that gives the same answers.
+//! A manifest is written after all that it names has been read back. It is replaced only by one that gives the same answers, or
+//! that fills a hole. So an index [renews](Reading::renew) cached manifests before it counts on them to have no hole.
 
 mod cache;
 mod manifest;
+mod read_ahead;
 mod reading;
 mod rows;
 mod scratch;

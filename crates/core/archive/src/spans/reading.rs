@@ -13,6 +13,7 @@ use std::{io, iter};
 use tidewater_types::disk::{self, Files};
 use tidewater_types::epoch::EpochTag;
 
+use super::read_ahead::ReadAhead;
 use super::rows::{self, Page};
 use super::{Cache, LIST_BYTES, Manifest, Mark, RowKey, RowsFile, Span};
 use crate::table::invalid;
@@ -20,6 +21,9 @@ use crate::{Archive, Catalog, Extent, Fault, Kind, Piece, ReadError, SPANS, Stor
 
 /// Pieces are fetched in stretches of this size, since a block takes several small reads.
 const STRETCH_BYTES: u64 = 128 << 10;
+/// A reader that has waited for the store this often is crossing many spans. Each further wait doubles how much it asks for.
+const WAITS_IN_TURN: u32 = 12;
+const MOST_DOUBLINGS: u32 = 6;
 
 type Found<'a, T> = Box<dyn DoubleEndedIterator<Item = io::Result<T>> + 'a>;
 
@@ -58,11 +62,15 @@ struct State {
     /// Each with the end of the span that names it.
     wanted: BTreeMap<Extent, Mark>,
     damaged: Option<Mark>,
+    /// The cache's, when it began.
+    renewals: u64,
+    waits: u32,
 }
 
 impl Reading {
     pub fn new(cache: Arc<Cache>, mark: Mark) -> Self {
-        Self { mark, tags: Arc::default(), cache, state: Arc::default() }
+        let state = State { renewals: cache.renewals(), ..State::default() };
+        Self { mark, tags: Arc::default(), cache, state: Arc::new(state.into()) }
     }
 
     /// Takes a piece for damaged if a rival of one of these histories has written over it.
@@ -70,9 +78,21 @@ impl Reading {
         Self { tags: tags.into(), ..self }
     }
 
-    /// Spans have been made again with other content, so no later reader may go by the cache.
-    pub fn clear_cache(&self) {
-        self.cache.clear();
+    /// Makes later readers fetch anew the manifests that end after the block `number`, but for that of the span `known`.
+    pub fn renew(&self, number: u64, known: Mark) {
+        let known = known.manifest_name(0);
+        self.cache.renew(|Extent { name, .. }| {
+            Mark::height_of_manifest(name).is_some_and(|it| it.number() > number) && *name != known
+        });
+    }
+
+    /// Call it before each run. A reader that has waited across a renewal gives up the manifests that it has had.
+    pub fn follow_renewals(&self) {
+        let (renewals, mut state) = (self.cache.renewals(), self.state());
+        if std::mem::replace(&mut state.renewals, renewals) != renewals {
+            state.decoded.retain(|it, _| Mark::height_of_manifest(&it.name).is_none());
+            state.fetched.retain(|it, _| Mark::height_of_manifest(&it.name).is_none());
+        }
     }
 
     pub fn wants_more(&self) -> bool {
@@ -87,6 +107,7 @@ impl Reading {
     /// Gets what the last run lacked, and returns the number of requests. It blocks.
     pub fn fetch(&self, store: &dyn Store) -> io::Result<usize> {
         let (wanted, mut lacking) = (std::mem::take(&mut self.state().wanted), Vec::new());
+        self.state().waits += 1;
         for extent in wanted.keys().cloned() {
             // Another reader may have wanted the same.
             match self.cache.get(&extent) {
@@ -94,11 +115,11 @@ impl Reading {
                 None => lacking.push(extent),
             }
         }
-        let mut result = Ok(lacking.len());
+        let (mut result, renewals) = (Ok(lacking.len()), self.cache.renewals());
         for (read, extent) in store.read(&lacking).into_iter().zip(lacking) {
             match read {
                 Ok(bytes) => {
-                    self.cache.insert(extent.clone(), &bytes);
+                    self.cache.insert_as_of(renewals, extent.clone(), &bytes);
                     self.state().fetched.insert(extent, bytes);
                 }
                 Err(error) => {
@@ -258,6 +279,15 @@ impl Reading {
             0 => Box::new(iter::once(self.manifest_of(branch).map(|_| branch))),
             _ => then(with_list(branch), |branches| self.below(branches, list, start..end)),
         }))
+    }
+
+    /// For `items` that come from many spans, and whose reader stops at a failure.
+    pub fn ahead<'a, T: 'a>(
+        &self,
+        items: impl DoubleEndedIterator<Item = io::Result<T>> + 'a,
+    ) -> Found<'a, T> {
+        let doublings = self.state().waits.saturating_sub(WAITS_IN_TURN).min(MOST_DOUBLINGS);
+        Box::new(ReadAhead { items, failures: (1 << doublings) - 1 })
     }
 
     /// The values of these keys in a span's index.

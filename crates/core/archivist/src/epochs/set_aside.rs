@@ -27,12 +27,18 @@ pub trait SetAside: Send + Sync {
 
     /// Puts these files in the node's own folder, durably. Returns those that were not there already.
     fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>>;
+
+    /// Whether it is the very backup from which release 0.2.0 restored this history. That undid none of its blocks.
+    fn is_the_restored_backup(&self) -> bool {
+        false
+    }
 }
 
 struct Folder {
     source: Box<dyn SetAside>,
     /// `None` if it has no sound snapshot of this venue.
     opened: OnceLock<Option<Opened>>,
+    is_the_restored_backup: OnceLock<bool>,
 }
 
 /// A folder's newest history. An operator may have copied its files among those of another.
@@ -67,7 +73,11 @@ pub struct Reclaim {
 
 impl Reclaim {
     pub fn add(&mut self, source: Box<dyn SetAside>) {
-        self.folders.push(Arc::new(Folder { source, opened: OnceLock::new() }));
+        self.folders.push(Arc::new(Folder {
+            source,
+            opened: OnceLock::new(),
+            is_the_restored_backup: OnceLock::new(),
+        }));
     }
 
     /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
@@ -147,9 +157,11 @@ impl Folder {
             last = last.max(if leading < parted { leading } else { 0 });
         }
         let newest = former.archive.newest_header().map_err(io::Error::other)?;
-        if *undoings == own.forks.undoings
-            && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
+        let was_restored =
+            || *self.is_the_restored_backup.get_or_init(|| self.source.is_the_restored_backup());
+        if newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
             && common.last().is_none_or(|common| common.end - 1 <= last)
+            && (*undoings == own.forks.undoings || last < former.last_number() && was_restored())
         {
             last = former.last_number().min(own.height.number());
         }

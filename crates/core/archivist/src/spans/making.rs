@@ -62,6 +62,16 @@ impl Turn {
         Ok(())
     }
 
+    /// Fails if another node has changed the manifest since it was read as `before`.
+    pub fn replace(&self, before: &Manifest, manifest: &Manifest) -> io::Result<()> {
+        let (name, file) = (manifest.span.until.manifest_name(0), manifest.encode());
+        if !self.store.replace(SPANS, &name, &before.encode(), &file)? || self.get(&name)? != file {
+            return Err(io::Error::other(format!("another node has just changed {name}")));
+        }
+        self.cache.insert(Extent { folder: SPANS, name, bytes: None }, &file);
+        Ok(())
+    }
+
     /// The last branch may have no manifest yet, so it comes with its lists.
     fn sum_up(&self, branches: [Span; BRANCHES], last_lists: Vec<RowsFile>) -> io::Result<Manifest> {
         let [older @ .., last] = branches;

@@ -8,7 +8,25 @@ use tidewater_archive::spans::{Mark, Reading, StoredPiece};
 use super::sources::Sources;
 use super::turn::{Outcome, Turn, if_sound};
 
+/// A node scrubs one old span for so many new ones, which it reads back in any case.
+const SPANS_PER_SCRUB: u64 = 4;
+/// The golden ratio's fraction, whose multiples cover any length evenly with nothing to remember.
+const SCRUB_STRIDE: u64 = 0x9e37_79b9_7f4a_7c15;
+
 impl Turn {
+    /// The old span to check, now that this one is `adopted`.
+    pub fn span_to_scrub(&self, adopted: Mark) -> Option<Mark> {
+        let turn = adopted.number() / self.span_blocks + self.rank;
+        if !turn.is_multiple_of(SPANS_PER_SCRUB) || self.checked == Mark::default() {
+            return None;
+        }
+        let fraction = (turn / SPANS_PER_SCRUB + (self.rank << 32)).wrapping_mul(SCRUB_STRIDE);
+        let number = ((u128::from(fraction) * u128::from(self.checked.number())) >> u64::BITS) as u64;
+        let reading = Reading::new(self.cache.clone(), self.mark);
+        let span = reading.patiently(&*self.store, || reading.first_span(|it| number < it.until.number()));
+        span.map_or_else(|_| reading.damaged(), |span| Some(span?.until))
+    }
+
     /// A span is made from those before it, which may need mending first.
     pub fn mend_all(&self, outcome: &mut Outcome) -> io::Result<()> {
         let mut spans = Vec::from_iter(self.suspect.take());
@@ -21,7 +39,9 @@ impl Turn {
                 (Ok(true), _) => outcome.mended += 1,
                 (Err(error), _) => {
                     if let Some(lacked) = self.lacked.take() {
-                        let is_mark_lost = if_sound(self.manifest(0, self.mark))?.is_none();
+                        // Going back may leave a hole.
+                        let is_mark_lost =
+                            self.may_fill_holes && if_sound(self.manifest(0, self.mark))?.is_none();
                         outcome.back_to =
                             is_mark_lost.then(|| self.newest_span_left()).transpose()?.flatten();
                         outcome.wanted.extend((!is_mark_lost && outcome.wanted.is_empty()).then_some(lacked));

@@ -6,9 +6,10 @@
 //!    does not miss those blocks.
 //! 3. Every node **reads back** the part of it that is on its own disk, and only then removes that. If any is damaged, it makes
 //!    the span again. So does a node whose reader finds damage.
+//! 4. Nodes take turns to **scrub** an old span with each new one, so that damage is found while it can be mended.
 //!
 //! If the store loses the newest spans, a node goes back to the last that is left. It then misses the later blocks again, and fetches
-//! them. What nobody has is gone, until it turns up in the store.
+//! them. What nobody has is gone, until it turns up in the store. Before `finalize` it waits for the files instead.
 //!
 //! An archive of an earlier release goes the same way from its first block, and a kill loses one span's work at most.
 
@@ -152,6 +153,7 @@ impl Keeper {
             failed_deletes: 0.into(),
             lacked: None.into(),
             again_from,
+            may_fill_holes: history.stored.may_fill_holes,
             lost_until: history.stored.lost_until,
             unfetched: Kind::ALL.map(|kind| history.unfetched(kind, newest.number())),
         };

@@ -49,6 +49,7 @@ pub struct Turn {
     pub lacked: Cell<Option<Piece>>,
     /// See [`Outcome::again_from`].
     pub again_from: Option<u64>,
+    pub may_fill_holes: bool,
     /// The number of the newest mark whose span the store has lost.
     pub lost_until: u64,
     /// What this node has no room to fetch. Its peers will have given that to the store.
@@ -114,11 +115,14 @@ impl Turn {
             });
         let again_from = match (self.again_from, &next) {
             (Some(number), _) => self.make_again(number),
-            (None, &Ok(Some((made, true)))) => self.turned_up(made),
+            (None, &Ok(Some((made, true)))) if self.may_fill_holes => self.turned_up(made),
             (None, _) => Ok(None),
         };
         let again = again_from.map(|it| outcome.again_from = it);
         let checked = self.read_next_back();
+        if let Ok(Some((adopted, _))) = next {
+            self.suspect.update(|it| it.or_else(|| self.span_to_scrub(adopted)));
+        }
         let mended = self.mend_all(&mut outcome);
         let results =
             [again, next.map(|it| outcome.next = it), checked.map(|it| outcome.checked = it), mended];
@@ -308,13 +312,13 @@ impl Turn {
     /// This node may have some of what the span's maker took for gone, as when it has discarded less.
     fn add_own_pieces(&self, manifest: &mut Manifest) -> io::Result<()> {
         let Some(mut sources) = Sources::new(self, Vec::new(), Default::default()) else { return Ok(()) };
-        let (count, last) = (manifest.pieces.len(), manifest.span.until.number());
+        let (before, last) = (manifest.clone(), manifest.span.until.number());
         for kind in Kind::ALL {
             while let Some(own) = (self.local.catalog.held(kind) & &lacking(manifest, kind)).first() {
                 manifest.pieces.extend(sources.take(kind, own.start, last)?.map(|(stored, _)| stored));
             }
         }
-        if manifest.pieces.len() > count { self.publish(manifest) } else { Ok(()) }
+        if *manifest == before { Ok(()) } else { self.replace(&before, manifest) }
     }
 
     /// This node's snapshots go with the span's input. So the store must have one from which a replay soon reaches each.

@@ -482,7 +482,46 @@ fn a_copy_that_fills_the_hole_at_a_fork_under_rules_2_shows_the_older_files_to_b
     assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
 }
 
-/// The test before this one has the remedy.
+struct RestoredBackup(Aside);
+
+impl SetAside for RestoredBackup {
+    fn files(&self) -> io::Result<Arc<dyn Files>> {
+        self.0.files()
+    }
+
+    fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>> {
+        self.0.bring_back(names)
+    }
+
+    fn is_the_restored_backup(&self) -> bool {
+        true
+    }
+}
+
+#[test]
+fn the_backup_that_was_restored_under_rules_2_shows_its_blocks_to_be_true_across_a_hole() {
+    for was_restored in [false, true] {
+        let Forked { mut world, former, fork, .. } = restart_with_a_hole_at_the_fork(false);
+        for (name, _) in former.list().unwrap() {
+            let snapshot = tidewater_verify::newest_snapshot([&name]).map(|it| it.number() + 1);
+            if Piece::parse(&name).map(|it| it.end).or(snapshot).is_none_or(|end| end > fork) {
+                remove(&former, &name);
+            }
+        }
+        let own = world.kill(ARCHIVE);
+        let backup = Aside { former, own: own.clone() };
+        world.set_aside =
+            Some(if was_restored { Box::new(RestoredBackup(backup)) } else { Box::new(backup) });
+        world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+        world.run_ms(3_000);
+        assert_eq!(
+            served_epochs(&mut world, [5, fork].into_iter()),
+            Vec::from_iter(was_restored.then_some(Epoch(0)))
+        );
+    }
+}
+
+/// The tests before this one have the remedy.
 #[test]
 fn an_archive_with_a_hole_at_a_fork_under_rules_2_keeps_what_lies_before_and_serves_none_of_it() {
     let Forked { mut world, old, undone, fork, .. } = restart_with_a_hole_at_the_fork(false);

@@ -1,6 +1,7 @@
 //! A node whose past is in the store, beside one that keeps everything.
 
 mod losses;
+mod rewrites;
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -42,7 +43,11 @@ struct Venue {
 
 impl Venue {
     fn new(replicas: u8) -> Self {
-        let mut venue = Self::without_a_store(Rules::CURRENT, replicas, in_spans());
+        Self::under(Rules::NEWEST, replicas)
+    }
+
+    fn under(rules: Rules, replicas: u8) -> Self {
+        let mut venue = Self::without_a_store(rules, replicas, in_spans());
         (0..replicas).for_each(|replica| venue.restart(replica, in_spans()));
         venue
     }
@@ -479,6 +484,22 @@ fn ten_times_the_age_costs_a_cold_page_only_a_few_more_requests() {
         cold
     });
     assert!(young > 0.0 && old <= young + 12.0, "{young} and {old}");
+}
+
+#[test]
+fn a_cold_page_across_many_spans_asks_for_them_side_by_side() {
+    let retention = Retention { span_blocks: Some(16), cache_mb: Some(100), ..frequent() };
+    let mut venue = Venue::without_a_store(Rules::NEWEST, 1, retention);
+    venue.restart(0, retention);
+    venue.world.trade_ms(25_000, 1);
+    venue.restart(0, retention);
+    venue.world.run_ms(2_000);
+    venue.store.round_trips.store(0, Relaxed);
+    let orders = Query::Past(PastQuery::Orders { account: MINE, span: Span { limit: 8, ..Span::default() } });
+    let [page, whole] = [NODE, WHOLE].map(|node| venue.ask(node, &orders));
+    assert!(matches!(&page, Answer::Past(PastAnswer::Orders(page)) if page.rows.len() == 8) && page == whole);
+    let round_trips = venue.store.round_trips.load(Relaxed);
+    assert!(round_trips < 80, "{round_trips}");
 }
 
 #[test]

@@ -1,19 +1,20 @@
 //! What can be restored: a backup, a replica's folders that were copied by hand, or a bare archive.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
 use tidewater_archive::spans::Mark;
 use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
 use tidewater_store::Folder;
-use tidewater_types::disk::Files;
-use tidewater_types::{Digest, Epoch, NodeId, ReplicaId, Shard, codec};
+use tidewater_types::disk::{Files, Seekable};
+use tidewater_types::{Digest, Epoch, NodeId, ReplicaId, Shard};
 use tidewater_verify::newest_snapshot;
 
-use super::manifest::{Manifest, hash};
+use super::manifest::{Manifest, digest, hash};
 use crate::data;
 
 /// Files by their paths within a backup.
@@ -57,7 +58,7 @@ pub(super) struct Source {
     pub files: Listing,
     pub epoch: Epoch,
     /// The folder of its pieces and snapshots.
-    pub archive: PathBuf,
+    folder: PathBuf,
     /// Of the names and contents of all its files.
     pub digest: Digest,
 }
@@ -81,17 +82,22 @@ impl Source {
         let hash = |name: &String, path| {
             manifest.as_ref().map_or_else(|| hash(path), |it| Ok(it.files[name].clone()))
         };
-        let hashes: Vec<_> = files
+        let hashes = files
             .iter()
-            .map(|(name, path): (_, &PathBuf)| Ok((name, hash(name, path.as_path())?)))
+            .map(|(name, path): (_, &PathBuf)| Ok((name.clone(), hash(name, path.as_path())?)))
             .collect::<Result<_>>()?;
-        let digest = Digest::of(&codec::encode(&hashes));
+        let digest = digest(&hashes);
         let beside = files
             .iter()
             .find(|&(name, _)| newest_snapshot([name]).is_some())
             .and_then(|(_, path)| path.parent());
-        let archive = beside.unwrap_or(path).to_owned();
-        Ok(Self { files, epoch: epoch.max(height.epoch()), archive, digest })
+        let folder = beside.unwrap_or(path).to_owned();
+        Ok(Self { files, epoch: epoch.max(height.epoch()), folder, digest })
+    }
+
+    /// Its pieces and snapshots, without any others in their folder, as of a backup that it was copied over.
+    pub(super) fn archive(&self) -> Arc<dyn Files> {
+        Arc::new(Chosen(Folder(self.folder.clone()), self.files.keys().cloned().collect()))
     }
 
     pub(super) fn has_logs(&self) -> bool {
@@ -110,6 +116,22 @@ impl Source {
         self.files.iter().filter_map(move |(name, path)| {
             name.strip_prefix(&part).filter(|name| !name.contains('/')).map(|name| (name, path.as_path()))
         })
+    }
+}
+
+struct Chosen(Folder, BTreeSet<String>);
+
+impl Files for Chosen {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.0.list()?.into_iter().filter(|(name, _)| self.1.contains(name)).collect())
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.0.read(name, offset, length)
+    }
+
+    fn open_seekable(&self, name: &str) -> io::Result<Box<dyn Seekable>> {
+        self.0.open_seekable(name)
     }
 }
 

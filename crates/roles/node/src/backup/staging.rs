@@ -13,10 +13,11 @@ use tidewater_log::DISTRUST_MARK;
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
 use tidewater_types::{Height, NodeId};
+use tidewater_verify::RolledForward;
 
 use super::logs::{self, Reach};
 use super::source::{Source, part};
-use super::{copy, roll_forward, settle_archive};
+use super::{copy, settle_archive};
 use crate::data;
 
 /// Nodes pass over names that begin with a dot.
@@ -59,7 +60,7 @@ pub(super) struct Staged {
 impl Staged {
     /// Every host comes to the same result, whichever `nodes` it has. With none, this only tries the backup.
     pub(super) fn new(cluster: &ClusterFile, source: &Source, nodes: &[NodeId]) -> Result<Self> {
-        let end = roll_forward(cluster, &source.archive, u64::MAX)?;
+        let end = RolledForward::run(source.archive(), &cluster.genesis(), u64::MAX)?;
         let of_logs = Scratch::within(cluster.folder.path())?;
         source
             .files

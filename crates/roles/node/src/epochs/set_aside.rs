@@ -10,6 +10,7 @@ use tidewater_store::Folder;
 use tidewater_types::NodeId;
 use tidewater_types::disk::Files;
 
+use crate::backup::Manifest;
 use crate::data;
 
 pub(crate) struct Discarded {
@@ -29,6 +30,13 @@ impl SetAside for Discarded {
     fn files(&self) -> io::Result<Arc<dyn Files>> {
         tidewater_upgrade::upgrade_folder(self.node, &self.folder)?;
         Ok(Arc::new(Folder(self.folder.clone())))
+    }
+
+    fn is_the_restored_backup(&self) -> bool {
+        let (Ok(Some(manifest)), Ok(own)) = (Manifest::load(&self.folder), data::lineage(&self.own)) else {
+            return false;
+        };
+        manifest.vouches_for(&self.folder, own.backup)
     }
 
     /// By hard links, so that it takes no room, and the folder can still be read whole or deleted.

@@ -8,11 +8,11 @@ use tidewater_archivist::{Named, Which, join_recent, stored_folders};
 use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, Repair, ToExecutor};
-use tidewater_types::query::Answer;
 use tidewater_types::query::past::{PastAnswer, Span};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Epoch, Height, NodeId};
 
-use super::{NODE, Venue, WHOLE, fills, in_spans};
+use super::{NODE, UNAVAILABLE, Venue, WHOLE, fills, in_spans};
 use crate::history::remove;
 use crate::store::verified;
 use crate::venue::frequent;
@@ -170,4 +170,33 @@ fn nearly_full_disks_that_each_have_a_gap_in_a_span_still_make_it() {
     venue.store.set_down(false);
     venue.trade(14);
     assert!(venue.world.metric(NODE, "archive_oldest_block") > 1_400.0);
+}
+
+#[test]
+fn old_blocks_that_nobody_reads_are_mended_while_a_follower_still_has_them() {
+    let mut venue = Venue::new(3);
+    venue.trade(4);
+    let is_hit =
+        |name: &str| Piece::parse(name).is_some_and(|it| it.kind == Kind::Input && it.range().contains(&150));
+    venue.trade(4);
+    venue.damage(is_hit);
+    venue.trade(60);
+    assert!(verified(&venue.store) > 2_500);
+}
+
+#[test]
+fn a_follower_is_asked_for_the_damaged_piece_of_a_span_whose_manifest_is_lost() {
+    let mut venue = Venue::new(1);
+    venue.trade(10);
+    let number = venue.orders[2].1.number();
+    let end = Height(number.next_multiple_of(100));
+    venue.store.files().retain(|(_, name), _| Mark::height_of_span(name) != Some(end));
+    venue.damage(|name| {
+        Piece::parse(name).is_some_and(|it| it.kind == Kind::Input && it.range().contains(&number))
+    });
+    venue.restart(0, in_spans());
+    venue.world.run_ms(2_000);
+    assert_eq!(venue.ask(NODE, &Query::Block { height: Height(number) }), UNAVAILABLE);
+    venue.world.run_ms(10_000);
+    venue.assert_same_once_mended();
 }

@@ -1,5 +1,7 @@
 //! A drill and a restore that begin the same epoch, with one store.
 
+mod drawn;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
@@ -11,7 +13,8 @@ use tidewater_store::{FakeBucket, FakeDisk};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::disk::Files;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
+use tidewater_types::query::market::MarketQuery;
+use tidewater_types::query::past::{Cursor, Lines, PastAnswer, PastQuery, Span};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 use tidewater_verify::verify;
@@ -31,6 +34,7 @@ struct Restored {
     /// What it has answered in the new epoch.
     keys: Vec<Key>,
     headers: Vec<BlockHeader>,
+    inherited: Vec<BlockHeader>,
 }
 
 impl Restored {
@@ -39,7 +43,9 @@ impl Restored {
         let (mut before, store) = (World::with_venue(1, in_spans()), Arc::new(FakeBucket::default()));
         before.store = Some(store.clone());
         restart(&mut before);
+        let mut headers = Vec::new();
         let backups = Vec::from_iter((0..12).map(|_| {
+            headers.push(before.header(NODE));
             before.trade_ms(1_000, 1);
             (before.node(NODE).disk.copy(), before.node(NODE).reported_snapshot)
         }));
@@ -52,7 +58,9 @@ impl Restored {
             world.begin_epoch(*index, EPOCH.0);
             world.now_us = before.now_us + 30_000;
             world.lineage = Lineage { epoch: EPOCH, backup: backup_s as u32, ..Lineage::default() };
-            Self { world, backup: Some(disk.copy()), keys: Vec::new(), headers: Vec::new() }
+            let last = before.chain[*index as usize].height;
+            let inherited = headers.iter().copied().filter(|it| it.height <= last).collect();
+            Self { world, backup: Some(disk.copy()), keys: Vec::new(), headers: Vec::new(), inherited }
         };
         (store, backups_s.map(restore))
     }
@@ -69,7 +77,7 @@ impl Restored {
     /// Asks again while a span is being mended.
     #[track_caller]
     fn assert_served_by(&mut self, node: NodeId) {
-        for (&key, header) in self.keys.iter().zip(&self.headers) {
+        for (&key, header) in self.keys.iter().cycle().zip(self.headers.iter().chain(&self.inherited)) {
             for query in [Query::Fate { key }, Query::Block { height: header.height }] {
                 let ask = |_| {
                     self.world.run_ms(100);
@@ -236,18 +244,53 @@ fn fates_that_a_drill_of_the_last_release_wrote_over_are_not_believed_nor_writte
     assert!(now.keys().any(|name| name.starts_with("attempt-2-input-")));
 }
 
-#[test]
-#[should_panic(expected = "a rival's cursor is taken")]
-fn known_issue_a_fills_cursor_does_not_say_whose_history_it_is_of() {
+fn fills(world: &mut World, span: Span) -> Answer {
+    world.query(NODE, ALICE, Query::Past(PastQuery::Fills { account: AccountId(0), span }))
+}
+
+/// Two restores, and the cursor of the first one's last fill. The second has so many other records at the start of each block.
+fn rivals_cursor(others: usize) -> (Cursor, [World; 2]) {
     let (_, [mut first, mut second]) = Restored::twice([4, 3]);
     (0..40).for_each(|_| first.trade());
-    (0..50).for_each(|_| second.trade());
-    let fills = |world: &mut World, span| {
-        world.query(NODE, ALICE, Query::Past(PastQuery::Fills { account: AccountId(0), span }))
-    };
+    (0..36).for_each(|_| second.trade());
+    for _ in 0..600 {
+        (0..others).for_each(|_| _ = second.world.junk(1, 1));
+        second.world.trade_ms(10, 1);
+    }
     let newest = fills(&mut first.world, Span { newest_first: true, ..Span::default() });
     let Answer::Past(PastAnswer::Fills(page)) = newest else { panic!("{newest:?}") };
     assert_eq!(page.rows[0].cursor.height.epoch(), EPOCH);
-    let answer = fills(&mut second.world, Span { after: Some(page.rows[0].cursor), ..Span::default() });
+    (page.rows[0].cursor, [first.world, second.world])
+}
+
+#[test]
+fn a_cursor_at_which_this_history_has_no_such_row_is_a_rivals() {
+    let (cursor, [mut own, mut rival]) = rivals_cursor(20);
+    let (account, span) = (AccountId(0), Span { after: Some(cursor), ..Span::default() });
+    for query in [
+        Query::Past(PastQuery::Fills { account, span }),
+        Query::Past(PastQuery::Orders { account, span }),
+        Query::Past(PastQuery::Ledger { account, lines: Lines::All, span }),
+        Query::Market(MarketQuery::Trades { market: MarketId(0), span }),
+    ] {
+        let [own, rivals] = [&mut own, &mut rival].map(|world| {
+            world.run_ms(100);
+            world.query(NODE, ALICE, query.clone())
+        });
+        assert!(!matches!(own, Answer::Error(_)), "{query:?} got {own:?}");
+        assert!(rivals == Answer::Error(QueryError::EpochEnded), "{query:?}");
+    }
+    let orders = Query::Past(PastQuery::Orders { account, span: Span { newest_first: true, ..span } });
+    let Answer::Past(PastAnswer::Orders(page)) = own.query(NODE, ALICE, orders) else { panic!() };
+    own.run_ms(100);
+    let after_an_order = Span { after: Some(page.rows[0].cursor), ..span };
+    assert!(matches!(fills(&mut own, after_an_order), Answer::Past(_)));
+}
+
+#[test]
+#[should_panic(expected = "a rival's cursor is taken")]
+fn known_issue_a_fills_cursor_is_taken_by_a_rival_that_has_given_the_same_one() {
+    let (cursor, [_, mut rival]) = rivals_cursor(0);
+    let answer = fills(&mut rival, Span { after: Some(cursor), ..Span::default() });
     assert!(answer == Answer::Error(QueryError::EpochEnded), "a rival's cursor is taken");
 }
