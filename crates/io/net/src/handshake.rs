@@ -41,6 +41,16 @@ struct Hello {
     bulk: bool,
 }
 
+impl Hello {
+    /// A node exits when it is told that its release is too old. But a restore that this node has missed may have undone the
+    /// upgrade, and only replicas are in its epoch before that trades. So the others are told only by a history that trades.
+    fn may_wrongly_stop(&self, mut caller: &[u8]) -> bool {
+        let would_stop =
+            |it: Self| it.versions.newest < self.versions.oldest && it.from.node.replica().is_none();
+        !self.from.lineage.is_live && Self::deserialize(&mut caller).is_ok_and(would_stop)
+    }
+}
+
 /// What releases after 0.4.0 add to their greetings, and earlier ones pass over. The stand-in for the next has one more.
 struct LaterFields(Hello);
 
@@ -296,6 +306,7 @@ impl Handshake {
         let Some(frame) = split_frame(&mut bytes, most).map_err(io::Error::other)? else {
             return open;
         };
+        let is_answered = self.dialled.is_none() && !mine.may_wrongly_stop(frame);
         let (theirs, used) =
             (self.identify(frame, &mine, admission), self.stream.received().len() - bytes.len());
         let (theirs, members) =
@@ -305,7 +316,7 @@ impl Handshake {
             let incumbent = incumbent(theirs.from.node).filter(|_| self.dialled.is_none());
             admission.judge(&theirs.from, incumbent, now_us).err()
         });
-        if self.dialled.is_none() {
+        if is_answered {
             // It is sent whatever the verdict, so that both ends can log a mismatch.
             let is_fed = refusal.is_none()
                 && theirs

@@ -193,7 +193,7 @@ fn a_peer_is_found_by_its_name() {
 }
 
 #[test]
-fn an_old_relay_stops_when_the_relay_above_it_has_finalized() {
+fn an_old_relay_stops_when_the_relay_above_it_has_finalized_and_gets_blocks() {
     let mut venue = Venue::new(false);
     let [root, inner] = [0, 1].map(RelayId);
     for (number, upstream) in [(root, NodeId::Executor(ReplicaId(0))), (inner, NodeId::Relay(root))] {
@@ -206,6 +206,14 @@ fn an_old_relay_stops_when_the_relay_above_it_has_finalized() {
     let mut new = venue.start(NodeId::Relay(root));
     link((&mut old, NodeId::Relay(inner)), (&mut new, NodeId::Relay(root)));
     new.command(Require(release::TEST_RULES));
+    // Until blocks come, the upgrade may have been undone.
+    while old.net.is_linked(NodeId::Relay(root)) {
+        [&mut old, &mut new].into_iter().for_each(|it| it.turn());
+    }
+    (old.seen, new.seen) = Default::default();
+    expect_silence(&mut [&mut old, &mut new]);
+    assert!(!old.net.take_news().iter().any(|news| matches!(news, News::Expelled(_))));
+    new.net.set_lineage(Lineage { is_live: true, ..Lineage::default() });
     let reason = expulsion(&mut [&mut old, &mut new], |_| {});
     assert!(reason.starts_with("relay-0 shuts this node out: its release is too old"), "{reason}");
 }
