@@ -63,4 +63,6 @@ The first guess was that the venue had missed the worker's return, since some ca
 2. The last minute's fates on the disks.
 3. [The upgrade's pause](live-upgrade.md#what-is-left). `Engine::derive_with` rebuilds accounts, positions and grants at the switch. The release that is upgraded *to* runs that code, so
    the next one can still fix it.
-4. On a starved machine the audit saw six terms in 2.6 s, four of them handovers to a replica that seemed better placed. An urgent handover has no wait (`Election::better_placed`). Not traced.
+4. On a starved machine the audit saw six terms in 2.6 s, four of them handovers to a replica that seemed better placed. An urgent handover has no wait (`Election::better_placed`). The simulator
+   shows it when every worker stalls for 60 to 160 ms about once in 0.7 s: 9 to 18 terms in 5 s, and at most one without urgent handovers. It does no harm. The
+   longest gap in eight seeds was 174 ms against 168, and p99 was 102 to 130 ms against 102 to 116. So the rule stays, for the worker that is really dead.

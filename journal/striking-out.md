@@ -15,7 +15,8 @@ This is the price, with replicas 0 to 2 struck:
 | in reach | restarted | without the strike | with it |
 |---|---|---|---|
 | 3 to 6 | One | Waits | Trades |
-| 3 to 6 | Two | Waits | Waits |
+| 3 to 6 | Two | Waits | Trades, from rules 5 on |
+| 3 to 6 | Three | Waits | Waits |
 | 0, 4, 5, 6 | None | Trades | Trades |
 | 0, 4, 5, 6 | 0 | Waits | Trades |
 | 0 to 2, and one or two others | None | Trades | **Waits** for a third of the four |
@@ -73,6 +74,25 @@ chain, so no anchor or message has changed. 0.4.0's `verify` would refuse such a
 
 The random histories find both. One wait remains: every heir in reach restarts before the return has committed. No rule can end it while
 any four members are a quorum, since those heirs may have caught up and gone on with the replicas that are out of reach.
+
+## Two restarts at once, and the waits that remain
+
+A region of two that loses power is the likeliest second fault, and it stopped the venue until six were in reach. But any two of the four meet any
+three, so they know of every commit. They may go on if the other two vote with them, which also makes two such quorums meet. The election
+repeats its promises, so that both restarts are known to have happened. It needs all three lost replicas struck: leaders often struck only the
+first two to be missed, which left 9 of the simulator's 24 seeds waiting. Disks that are known to be empty do not count, or two stray machines could revive a history.
+
+Five replicas have no such quorum, so only scripts and random histories at seven check it: 300,000 that begin after a strike, and as many others, gave no fork.
+
+Each wait that is left has a twin within the fault model, which those in reach cannot tell from it, and in which going on forks. The model plays each.
+
+| wait | twin |
+|---|---|
+| 3 restarts before the strike | 0 to 2 were only cut off from 4 to 6. They have committed with 3, which is back on an old disk |
+| 3, 4 and 5 restart after it | They had committed with 0 as their fourth, and are back on old disks |
+| Only 3 and 4 are in reach of the struck | After they commit, they come back on old disks beside 5 and 6, who readmit them |
+
+So a rule can end the wait for two restarts, or the last row's, and not both. With only one of the four in reach of the struck, the same holds against a single restart.
 
 ## Smaller choices
 

@@ -20,7 +20,30 @@ No rule can wait for it. Take two venues in which replica 0 has the flag, 2 to 4
 In one, replica 1 has burnt. In the other it is sound, and switched off. Every disk and message in reach is the same. The manual promises that the
 first starts, so the second does. The flag is the operator's word that the silent are gone.
 
+## A seal that never committed
+
+A leader that is cut off may seal a block which the others then make differently. If it later forces a start with fewer than four intact disks, it
+commits that seal, and the height has been used twice in the old epoch. Its disk is the same as that of a leader whose seal was committed, and
+confirmed, just before the disaster.
+
+| option | verdict |
+|---|---|
+| Drop every seal that is not known to be committed | Not built. A log learns of a commit only with its next sync, so an ordinary forced start would lose a confirmed block that its survivors hold |
+| Run those anchors again under heights of the new epoch | It would keep both, and is not built: the anchors of a start name no batches, and `verify` demands certificates that only the dropped ones have |
+| Drop them only if the survivor ran on for long without hearing of their commit | Not built. It covers the leader that was cut off, but one that was only deaf would lose confirmed blocks |
+| Keep them | As it is. This is open |
+
 ## What the simulator draws
 
 `story/disasters.rs` plays three disasters in a row for each seed, and demands trading on all seven after each: four lost disks with
 repeated restarts, survivors that get their flags slowly, and three kinds of stray machines. It has seeds of its own.
+
+| fix taken out | seeds of 24 that fail |
+|---|---|
+| A restart hides an empty disk | 12 |
+| A forced start waits for no survivor | 18 |
+| An empty replica follows anybody, and vouches for them | 16 |
+| A visit's end forgets the survivors | 3 |
+
+The last was first caught in none, since the flagged survivors had always heard the absent one themselves. They now may stay off until then. The other
+rows are from before that change.

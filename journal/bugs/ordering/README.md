@@ -4,6 +4,7 @@
 |---|---|
 | Three stray machines and one empty replica made a trading venue set all its data aside | [abandoned-history-took-over](abandoned-history-took-over.md) |
 | After a restore that undid `finalize`, one absent host stopped every gateway | [absent-host-stopped-a-restored-venue](absent-host-stopped-a-restored-venue.md) |
+| After a restore to 0.4.0 itself, an absent host still stopped every gateway | [absent-host-stopped-released-gateways](absent-host-stopped-released-gateways.md) |
 | Six replicas waited for a seventh that had a bad sector, and it waited for them | [bad-sector-in-the-seventh](bad-sector-in-the-seventh.md) |
 | A bad sector in a log stopped its node at each start | [bad-sector-stopped-each-start](bad-sector-stopped-each-start.md) |
 | With four left, one bad sector stopped the venue until a person came | [bad-sector-with-four-left](bad-sector-with-four-left.md) |
@@ -44,6 +45,7 @@
 | A leader's worker that got SIGTERM stayed for 8 s, and then left under that leader | [stopping-worker-waited-for-its-leader](stopping-worker-waited-for-its-leader.md) |
 | While the venue's clock was steered, a take could be stamped later than the watermark behind it, and ran a block late | [take-stamped-past-its-watermark](take-stamped-past-its-watermark.md) |
 | With every disk slow, killing the leader left a gap of more than four syncs | [takeover-on-slow-disks](takeover-on-slow-disks.md) |
+| Two restarts at once among the last four stopped the venue until six were in reach | [two-of-the-last-four-restarted](two-of-the-last-four-restarted.md) |
 | Two struck replicas that returned together left five sound ones without a leader for good | [two-returned-and-none-rejoined](two-returned-and-none-rejoined.md) |
 | After an outage that ended in two steps, four sound replicas elected nobody for 8.5 s | [two-slow-commits-prevented-an-election](two-slow-commits-prevented-an-election.md) |
 | A node whose log could not be read did not say which file, or what to do | [unreadable-log-was-not-named](unreadable-log-was-not-named.md) |

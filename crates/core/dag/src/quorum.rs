@@ -5,6 +5,8 @@
 //!
 //! Every commit and every election takes four disks. Usually all four must be caught up. Once all but a *few* have been
 //! struck out, three will do, since any two threes among five meet. The fourth is there for a cold start to find.
+//! Where the few are four, two will do if the other two are with them. Those two meet any three, and two such quorums
+//! have the same replicas.
 //!
 //! On the way from seven to a few and back, nobody may know which of the two has committed, so a quorum must meet those of
 //! both. Three that are caught up and not struck meet any three of the few. With a *witness* they also meet any four
@@ -40,7 +42,7 @@ pub struct Roll<'a> {
     pub struck: Replicas,
     pub is_few: bool,
     pub start: Start,
-    /// Release 0.4.0 would take a history in which one has counted for a broken one.
+    /// Release 0.4.0 would take a history for a broken one if a witness, or a quorum with two caught up, had counted in it.
     pub has_witnesses: bool,
     /// The members that the anchor after the last few one named already. What their replicas did before, three of the few
     /// know too. No anchor says who they are, so this takes the chain, and it is safe to leave any out.
@@ -72,6 +74,23 @@ impl<'a> Roll<'a> {
         })
     }
 
+    /// Whether the few are just a quorum, and all are `in_favour` with disks that seem whole, and the `active` among them meet
+    /// any three. With empty disks allowed, two machines of a history that was given up could bring it back.
+    fn is_unanimous(
+        self,
+        ballots: &[Option<Ballot>],
+        active: usize,
+        in_favour: impl Fn(usize, &Ballot) -> bool,
+    ) -> bool {
+        let mut left = (0..ballots.len()).filter(|&index| !self.struck.contains(index));
+        self.is_few
+            && self.has_witnesses
+            && active + ballots.len() / 2 > left.clone().count()
+            && left.all(|index| {
+                ballots[index].is_some_and(|it| it.standing != Standing::Blank && in_favour(index, &it))
+            })
+    }
+
     /// Whether four of the `ballots` that are `in_favour` come from witnesses. All that are caught up are.
     fn is_witnessed(self, ballots: &[Option<Ballot>], in_favour: impl Fn(&Ballot) -> bool) -> bool {
         let is_witness = |index: usize, it: &Ballot| {
@@ -97,6 +116,9 @@ pub fn commits(ballots: &[Option<Ballot>], roll: Roll, anchor: AnchorId, follows
             && active + 1 >= majority
             && any >= majority
         || active + 1 >= majority && roll.is_witnessed(ballots, is_for)
+        || follows_few
+            && roll
+                .is_unanimous(ballots, active, |index, it| roll.counts(index, it.incarnation) && is_for(it))
         || match roll.start {
             Start::Warm => false,
             Start::Cold => any + most_absent() >= ballots.len(),
@@ -143,6 +165,7 @@ pub fn elects_warm(promises: &[Option<Ballot>], roll: Roll, vote: AnchorId, is_c
     let three_will_do = (roll.is_few || Bug::ReadmitWithoutAStrike.is_planted()) && has_a_fourth
         || roll.is_witnessed(promises, |it| is_behind(it, vote));
     active + usize::from(three_will_do) >= majority
+        || is_confirmed && roll.is_unanimous(promises, active, |_, _| true)
 }
 
 /// The promise of an incarnation that has been replaced does not count: its successor may have voted since, knowing

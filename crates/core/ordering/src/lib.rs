@@ -30,6 +30,7 @@
 //! - A struck incarnation is never again one of the three. Its replica takes a new one, which catches up only after three of
 //!   the five have committed its name.
 //! - While a strike or a return is under way, three need a witness as their fourth. Such a quorum meets those of either side.
+//! - Two of the four readmit the other two only together. One of the first two was in any three, and all four held at one moment.
 //! - Commits and elections still take four disks, which is what a cold start relies on.
 //!
 //! **Otherwise, with fewer than four caught up**, the venue makes a cold start. Every committed anchor was on four

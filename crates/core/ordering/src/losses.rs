@@ -30,8 +30,11 @@ impl Default for Losses {
 impl Losses {
     /// Whom to strike in the anchor after `parent`: nobody, unless that makes the rest few.
     pub fn strikes(&self, parent: &Anchor) -> Replicas {
-        let lost = Replicas::from_iter((0..REPLICAS).filter(|&at| self.lost_us[at].1 > self.patience_us));
-        if !leaves_few(parent.struck) && leaves_few(parent.struck | lost) { lost } else { Replicas::NONE }
+        let lost_for =
+            |span_us| Replicas::from_iter((0..REPLICAS).filter(|&at| self.lost_us[at].1 > span_us));
+        let is_due = !leaves_few(parent.struck) && leaves_few(parent.struck | lost_for(self.patience_us));
+        // Three that fail together are not missed in the same instant, and it takes all three to leave four.
+        if is_due { lost_for(self.patience_us / 2) } else { Replicas::NONE }
     }
 }
 
@@ -54,15 +57,17 @@ pub fn is_struck_out(view: &View) -> bool {
 /// For the leader of a warm term: the struck replicas that its next anchor must not link to, since that would name them.
 ///
 /// While only three are caught up, the few are not given up for a replica that cannot vote yet, and may restart before it can.
-/// But a term's first anchor must show four promises.
+/// While only two are, they stay four. But a term's first anchor must show four promises.
 pub fn held_back(now_us: Micros, is_first: bool, view: &View) -> Replicas {
-    let (parent, term) = (view.chain.tip(), view.chain.term());
-    if !parent.is_few || view.caught_up(now_us) >= QUORUM {
+    let (parent, term, caught_up) = (view.chain.tip(), view.chain.term(), view.caught_up(now_us));
+    if !parent.is_few || caught_up >= QUORUM {
         return Replicas::NONE;
     }
     let promises = view.peers.all().filter(|it| it.term == term);
     let spare = if is_first { (promises.clone().count() + 1).saturating_sub(QUORUM) } else { REPLICAS };
-    let unready = promises.filter(|it| parent.struck.contains(it.author.index()) && it.vote.term != term);
+    let unready = promises.filter(|it| {
+        parent.struck.contains(it.author.index()) && (it.vote.term != term || caught_up + 1 < QUORUM)
+    });
     unready.take(spare).map(|it| it.author.index()).collect()
 }
 

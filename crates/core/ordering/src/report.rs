@@ -108,7 +108,12 @@ impl Primary {
             let roll = view.roll();
             let left = Vec::from_iter((0..REPLICAS).filter(|&it| !roll.struck.contains(it)));
             let few = if roll.is_few {
-                format!(" or three of replicas {left:?} and any fourth,")
+                let all = if roll.has_witnesses && left.len() == QUORUM {
+                    " or all of those with sound disks if two are,"
+                } else {
+                    ""
+                };
+                format!(" or three of replicas {left:?} and any fourth,{all}")
             } else {
                 String::new()
             };

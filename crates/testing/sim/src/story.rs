@@ -13,11 +13,15 @@ mod gaps;
 pub mod histories;
 #[cfg(test)]
 mod hung_disks;
+#[cfg(test)]
+mod last_four;
 mod pages;
 #[cfg(test)]
 mod recovery;
 #[cfg(test)]
 mod short_shard;
+#[cfg(test)]
+mod starved;
 mod stored;
 #[cfg(test)]
 mod tenfold;

@@ -19,6 +19,7 @@
 //! | Three that are caught up suffice only after a committed strike, among five, and with a fourth of the same moment | A fork |
 //! | A struck incarnation is never named again, and its replica still counts as running | A fork |
 //! | A witness is only ever the fourth, and an heir that restarts is none | A fork |
+//! | Two that are caught up suffice only with the other two of four, and one never does | A fork |
 //! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
 //! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
 //! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
@@ -205,7 +206,8 @@ fn harm(flaw: Flaw) -> &'static str {
 }
 
 /// Once faults stop and all can talk, one more election makes every replica active on the same chain. It takes a second
-/// if the first tells a replica that it was struck. The batch can be had only from a worker that holds it.
+/// if the first tells a replica that it was struck, or only readmits two of the last four.
+/// The batch can be had only from a worker that holds it.
 fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
     let is_held = venue.workers.iter().any(|worker| worker.holds);
     for at in 0..N {
@@ -224,9 +226,17 @@ fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
     let term = venue.replicas[leader].term;
     (0..N).for_each(|at| venue.promise(at, term));
     [Start::Warm, Start::Cold].into_iter().for_each(|start| venue.win(leader, start, None));
-    venue.propose(leader, Proposal::USUAL, None);
+    let was_struck = venue.replicas[leader].chain.last().is_some_and(|it| it.struck.contains(leader));
+    let holds_back = venue.leads_two(leader);
+    venue.propose(leader, Proposal { holds_back, ..Proposal::USUAL }, None);
     let length = venue.replicas[leader].chain.len() + 1;
     (0..N * length).for_each(|turn| venue.vote(turn % N, None));
+    if holds_back {
+        venue.come_back(leader);
+        (0..N).for_each(|at| venue.catch_up(at, None));
+        // A struck leader has named itself, which leaves the next election to a cold start.
+        return (was_struck || !venue.leads_two(leader)) && heals(venue, flaw);
+    }
     let runs = |venue: &Venue<N>| venue.replicas.each_ref().map(|it| it.incarnation);
     let before = runs(&venue);
     (0..N).for_each(|at| venue.come_back(at));

@@ -67,6 +67,10 @@ pub enum Flaw {
     HeirsInherit,
     /// Witnesses count as if they were caught up and not struck, however many they are.
     WitnessesSuffice,
+    /// Two that are caught up go on with any other two.
+    TwoNeedNotAll,
+    /// One that is caught up goes on with the rest of the few.
+    OneSuffices,
     /// A replica votes for a cancel that it lacks, and has seen no certificate of.
     VotesWithoutTheBatch,
     /// One receipt fewer makes a certificate.
@@ -132,7 +136,26 @@ impl<const N: usize> Anchor<N> {
 
     /// The ballots as they are counted.
     fn weigh(&self, ballots: [Option<Ballot>; N], flaw: Option<Flaw>) -> [Option<Ballot>; N] {
-        let is_promoted = |at| flaw == Some(Flaw::WitnessesSuffice) && self.heirs.contains(at);
+        let in_reach = |at: &usize| ballots[*at].is_some();
+        let left = (0..N).filter(|&at| !self.struck.contains(at));
+        if flaw == Some(Flaw::TwoNeedNotAll) {
+            let mut moved = ballots;
+            for (away, other) in left.filter(|at| !in_reach(at)).zip(self.struck.iter().filter(in_reach)) {
+                let incarnation = self.members[away];
+                moved[away] = moved[other].take().map(|it| Ballot {
+                    incarnation,
+                    standing: Standing::Recovering,
+                    ..it
+                });
+            }
+            return moved;
+        }
+        let stands_as = |standing| move |at: &usize| ballots[*at].is_some_and(|it| it.standing == standing);
+        let is_alone =
+            flaw == Some(Flaw::OneSuffices) && left.clone().filter(stands_as(Standing::Active)).count() == 1;
+        let second = left.clone().find(stands_as(Standing::Recovering)).filter(|_| is_alone);
+        let is_promoted =
+            |at| flaw == Some(Flaw::WitnessesSuffice) && self.heirs.contains(at) || second == Some(at);
         let promote = |it| Ballot { standing: Standing::Active, ..it };
         std::array::from_fn(|at| if is_promoted(at) { ballots[at].map(promote) } else { ballots[at] })
     }
@@ -147,10 +170,13 @@ pub struct Proposal {
     pub adds: Option<Kind>,
     /// The anchor is of rules 5, whatever its parent is of. A real one is announced first, which only makes fewer histories.
     pub finalizes: bool,
+    /// It names no struck replica.
+    pub holds_back: bool,
 }
 
 impl Proposal {
-    pub const USUAL: Self = Self { listens: true, strikes: Replicas::NONE, adds: None, finalizes: false };
+    pub const USUAL: Self =
+        Self { listens: true, strikes: Replicas::NONE, adds: None, finalizes: false, holds_back: false };
 }
 
 type Chain<const N: usize> = Vec<Anchor<N>>;
@@ -277,6 +303,18 @@ impl<const N: usize> Venue<N> {
     pub fn may_restart(&self, at: usize, disk: Disk) -> bool {
         matches!(disk, Disk::Kept | Disk::InUse)
             || (0..N).filter(|&other| other != at && self.is_bad(other)).count() < N / 2
+    }
+
+    /// Whether this leader was elected with only two of the few caught up. The real one then holds the struck back.
+    pub fn leads_two(&self, at: usize) -> bool {
+        let Some(office) = self.own_term(at, None).and_then(|place| self.terms[place].1.as_ref()) else {
+            return false;
+        };
+        let parent = newest(&office.chain);
+        let counts = |&(at, it): &(usize, &Replica<N>)| {
+            it.standing == Standing::Active && parent.roll().counts(at, it.incarnation)
+        };
+        office.start == Start::Warm && self.replicas.iter().enumerate().filter(counts).count() < N / 2
     }
 
     pub fn is_bad(&self, at: usize) -> bool {
@@ -416,7 +454,7 @@ impl<const N: usize> Venue<N> {
     pub fn propose(
         &mut self,
         at: usize,
-        Proposal { listens, strikes, adds, finalizes }: Proposal,
+        Proposal { listens, strikes, adds, finalizes, holds_back }: Proposal,
         flaw: Option<Flaw>,
     ) {
         let Some(place) = self.own_term(at, flaw) else { return };
@@ -460,7 +498,9 @@ impl<const N: usize> Venue<N> {
                 may_name(ballot.incarnation, office.electors[other], office.start) || names_anyone;
             let is_named = match anchor.members[other] == ballot.incarnation {
                 true => flaw == Some(Flaw::ReturnsCaughtUp) && !strikes.contains(other),
-                false => other == at || !is_active && is_welcome,
+                false => {
+                    other == at || !is_active && is_welcome && !(holds_back && anchor.struck.contains(other))
+                }
             };
             if is_named {
                 (anchor.members[other], anchor.struck) =

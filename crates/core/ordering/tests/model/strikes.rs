@@ -237,6 +237,29 @@ fn heirs_cannot_commit_their_own_return() {
     });
 }
 
+/// So the struck and two of the four must wait, as long as the other two can readmit those.
+#[test]
+fn two_of_the_four_cannot_go_on_with_the_struck() {
+    forks_only_with(Flaw::TwoNeedNotAll, |it| {
+        it.strike();
+        it.elect(3, &[0, 1, 2, 3, 4]);
+        it.anchor(3, &[], &[0, 1, 2, 3, 4]);
+        it.restart(&[3, 4], AS_OF_THE_STRIKE);
+        it.anchor(6, &[], FOUR);
+    });
+}
+
+#[test]
+fn one_of_the_four_cannot_readmit_three() {
+    forks_only_with(Flaw::OneSuffices, |it| {
+        it.strike();
+        it.elect(3, &[0, 3, 4, 5]);
+        it.anchor(3, &[], &[0, 3, 4, 5]);
+        it.restart(&[3, 4, 5], AS_OF_THE_STRIKE);
+        it.anchor(6, &[], FOUR);
+    });
+}
+
 /// Four processes run throughout, so the fault model allows three old disks.
 #[test]
 fn three_that_were_struck_and_three_that_restarted_wait_for_the_seventh() {
@@ -268,24 +291,27 @@ fn goes_on(rules: Rules, anchors: usize, in_reach: &[usize], history: impl Fn(&m
 
 #[test]
 fn after_a_strike_it_takes_three_of_the_four_and_any_fourth_or_else_six() {
-    let cases: [(&[usize], &[usize], [bool; 2]); 12] = [
-        (FOUR, &[3], [false, true]),
-        (FOUR, &[6], [false, true]),
-        (FOUR, &[3, 4], [false, false]),
-        (&[0, 4, 5, 6], &[], [true, true]),
-        (&[0, 4, 5, 6], &[0], [false, true]),
-        (&[0, 1, 2, 4, 5, 6], REGION, [false, true]),
-        (&[0, 1, 2, 4, 5, 6], &[4], [true, true]),
-        (&[0, 1, 2, 4, 5, 6], &[4, 5], [true, true]),
-        (&[0, 1, 2, 5, 6], &[], [true, false]),
-        (&[0, 1, 2, 3], &[], [true, false]),
-        (SIX, SIX, [true, true]),
-        (ALL, &[3, 4], [true, true]),
-    ];
+    let cases = |rules| -> [(&[usize], &[usize], [bool; 2]); 13] {
+        [
+            (FOUR, &[3], [false, true]),
+            (FOUR, &[6], [false, true]),
+            (FOUR, &[3, 4], [false, rules == Rules::V5]),
+            (FOUR, &[3, 4, 5], [false, false]),
+            (&[0, 4, 5, 6], &[], [true, true]),
+            (&[0, 4, 5, 6], &[0], [false, true]),
+            (&[0, 1, 2, 4, 5, 6], REGION, [false, true]),
+            (&[0, 1, 2, 4, 5, 6], &[4], [true, true]),
+            (&[0, 1, 2, 4, 5, 6], &[4, 5], [true, true]),
+            (&[0, 1, 2, 5, 6], &[], [true, false]),
+            (&[0, 1, 2, 3], &[], [true, false]),
+            (SIX, SIX, [true, true]),
+            (ALL, &[3, 4], [true, true]),
+        ]
+    };
     // One anchor a term is the harder for those that must go on, and two for those that must not.
     let settings = [(Rules::V4, 1), (Rules::V4, 2), (Rules::V5, 1), (Rules::V5, 2)];
     for ((rules, anchors), (in_reach, restarted, expected)) in
-        settings.into_iter().flat_map(|it| cases.map(|case| (it, case)))
+        settings.into_iter().flat_map(|it| cases(it.0).map(|case| (it, case)))
     {
         let found = [false, true].map(|is_struck| {
             goes_on(rules, anchors, in_reach, |it| {
@@ -341,7 +367,7 @@ impl Search<5> {
     }
 }
 
-fn strike(venue: &mut Venue<5>) {
+pub fn strike<const N: usize>(venue: &mut Venue<N>) {
     Script { venue, flaw: None }.strike();
 }
 

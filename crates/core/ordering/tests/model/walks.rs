@@ -19,6 +19,15 @@ const SCENES: usize = 12;
 /// Each flaw must show within so many walks, and no fork in as many.
 const WALKS: u32 = 150_000;
 
+#[derive(Clone, Copy, PartialEq)]
+enum Strikes {
+    Never,
+    /// Leaders strike out those on the other side.
+    Drawn,
+    /// So they do, and the walk begins after a strike. Those left mostly keep together, and restart in pairs.
+    AtOnce,
+}
+
 struct Walk<const N: usize> {
     venue: Venue<N>,
     random: Xoshiro256PlusPlus,
@@ -26,15 +35,14 @@ struct Walk<const N: usize> {
     /// Who has last restarted. Histories are richest if those change sides.
     restarted: Vec<usize>,
     side: Vec<usize>,
-    /// Leaders strike out those on the other side.
-    has_strikes: bool,
+    strikes: Strikes,
     /// Leaders are told to change to rules 5.
     finalizes: bool,
 }
 
 impl<const N: usize> Walk<N> {
     /// The venue after the history of `seed`.
-    fn take(seed: u32, flaw: Option<Flaw>, has_strikes: bool, rules: Rules) -> Venue<N> {
+    fn take(seed: u32, flaw: Option<Flaw>, strikes: Strikes, rules: Rules) -> Venue<N> {
         let random = Xoshiro256PlusPlus::seed_from_u64(seed.into());
         let mut walk = Self {
             venue: Venue::new(rules),
@@ -42,11 +50,13 @@ impl<const N: usize> Walk<N> {
             flaw,
             restarted: Vec::new(),
             side: Vec::new(),
-            has_strikes,
+            strikes,
             finalizes: false,
         };
-        // A start is forced only here, where it loses nothing.
-        if !seed.is_multiple_of(3) {
+        if strikes == Strikes::AtOnce {
+            crate::strikes::strike(&mut walk.venue);
+        } else if !seed.is_multiple_of(3) {
+            // A start is forced only here, where it loses nothing.
             (0..N).for_each(|at| walk.venue.restart(at, Disk::Kept, flaw));
             walk.venue.is_forced = seed % 3 == 1;
         }
@@ -97,12 +107,13 @@ impl<const N: usize> Walk<N> {
                     strikes,
                     adds: None,
                     finalizes: self.finalizes,
+                    holds_back: false,
                 },
                 flaw,
             );
             let length = self.venue.replicas.iter().map(|it| it.chain.len()).max().unwrap() + 1;
             self.for_most(|venue, at| (0..length).for_each(|_| venue.vote(at, flaw)));
-            if self.has_strikes && self.random.random() {
+            if self.strikes != Strikes::Never && self.random.random() {
                 self.for_most(Venue::come_back);
             }
             if self.random.random_bool(0.7) {
@@ -118,7 +129,7 @@ impl<const N: usize> Walk<N> {
     }
 
     fn draw_strikes(&mut self) -> Replicas {
-        let strikes = self.has_strikes && self.random.random();
+        let strikes = self.strikes != Strikes::Never && self.random.random();
         (0..N)
             .filter(|at| strikes && self.random.random_bool(if self.side.contains(at) { 0.03 } else { 0.95 }))
             .collect()
@@ -127,11 +138,13 @@ impl<const N: usize> Walk<N> {
     fn restart_some(&mut self) {
         self.restarted.clear();
         let count = *[0, 0, 0, 1, N / 2, N / 2, N / 2 + 1].choose(&mut self.random).unwrap();
-        let count = if self.has_strikes && self.random.random() { count.min(1) } else { count };
+        let count = if self.strikes != Strikes::Never && self.random.random() { count.min(1) } else { count };
+        let count = if self.strikes == Strikes::AtOnce && self.random.random_bool(0.4) { 2 } else { count };
         self.side.shuffle(&mut self.random);
         for &at in self.side.iter().take(count) {
             let length = self.random.random_range(0..=self.venue.replicas[at].chain.len());
-            let disks = [Disk::Kept, Disk::Empty, Disk::Empty, Disk::Old, Disk::CutBack(length)];
+            let usual = if self.strikes == Strikes::AtOnce { Disk::CutBack(length) } else { Disk::Empty };
+            let disks = [Disk::Kept, Disk::Empty, usual, Disk::Old, Disk::CutBack(length)];
             let disk = disks.choose(&mut self.random).filter(|&&disk| self.venue.may_restart(at, disk));
             self.venue.restart(at, *disk.unwrap_or(&Disk::Kept), self.flaw);
             self.restarted.push(at);
@@ -144,8 +157,11 @@ impl<const N: usize> Walk<N> {
         if self.random.random_bool(0.7) {
             order.sort_by_key(|at| self.side.contains(at) && !self.restarted.contains(at));
         }
-        if self.has_strikes && self.random.random_bool(0.3) {
+        if self.strikes != Strikes::Never && self.random.random_bool(0.3) {
             order.sort_by_key(|at| !self.side.contains(at));
+        }
+        if self.strikes == Strikes::AtOnce && self.random.random_bool(0.7) {
+            order.sort_by_key(|&at| at < N / 2);
         }
         order.truncate(*[N / 2 + 1, N / 2 + 1, N / 2 + 1, N - 1, N - 1, N].choose(&mut self.random).unwrap());
         order.shuffle(&mut self.random);
@@ -164,13 +180,13 @@ impl<const N: usize> Walk<N> {
 fn find<const N: usize>(
     walks: u32,
     flaw: Option<Flaw>,
-    (has_strikes, rules): (bool, Rules),
+    (strikes, rules): (Strikes, Rules),
     wrong: fn(Venue<N>) -> bool,
 ) -> Option<u32> {
     let found = (0..walks)
         .into_par_iter()
         .by_exponential_blocks()
-        .find_first(|&seed| wrong(Walk::take(seed, flaw, has_strikes, rules)));
+        .find_first(|&seed| wrong(Walk::take(seed, flaw, strikes, rules)));
     println!("{N} replicas, flaw {flaw:?}: walk {found:?} of {walks}");
     found
 }
@@ -178,7 +194,13 @@ fn find<const N: usize>(
 #[test]
 fn no_walk_forks_or_fails_to_heal() {
     let walks = std::env::var("MODEL_WALKS").map_or(WALKS, |walks| walks.parse().unwrap());
-    for kind in [(false, Rules::V5), (true, Rules::V5), (true, Rules::V4)] {
+    for kind in [
+        (Strikes::Never, Rules::V5),
+        (Strikes::Drawn, Rules::V5),
+        (Strikes::Drawn, Rules::V4),
+        (Strikes::AtOnce, Rules::V4),
+        (Strikes::AtOnce, Rules::V5),
+    ] {
         assert_eq!(find::<5>(walks, None, kind, |venue| venue.forked || !heals(venue, None)), None);
         assert_eq!(find::<7>(walks, None, kind, |venue| venue.forked || !heals(venue, None)), None);
     }
@@ -195,7 +217,10 @@ fn walks_fork_without_each_rule_of_a_start() {
         Flaw::PresumesDeath,
         Flaw::TrustsDisk,
     ] {
-        assert!(find::<5>(WALKS, Some(flaw), (false, Rules::V5), |venue| venue.forked).is_some(), "{flaw:?}");
+        assert!(
+            find::<5>(WALKS, Some(flaw), (Strikes::Never, Rules::V5), |venue| venue.forked).is_some(),
+            "{flaw:?}"
+        );
     }
 }
 
@@ -212,6 +237,18 @@ fn walks_fork_without_the_rules_of_a_strike() {
         Flaw::ReturnsCaughtUp,
         Flaw::WitnessesSuffice,
     ] {
-        assert!(find::<5>(WALKS, Some(flaw), (true, Rules::V5), |venue| venue.forked).is_some(), "{flaw:?}");
+        assert!(
+            find::<5>(WALKS, Some(flaw), (Strikes::Drawn, Rules::V5), |venue| venue.forked).is_some(),
+            "{flaw:?}"
+        );
+    }
+}
+
+/// Five replicas have no such rule.
+#[test]
+fn walks_fork_without_the_rules_for_two_that_are_caught_up() {
+    for flaw in [Flaw::OneSuffices, Flaw::TwoNeedNotAll] {
+        let kind = (Strikes::AtOnce, Rules::V5);
+        assert!(find::<7>(WALKS, Some(flaw), kind, |venue| venue.forked).is_some(), "{flaw:?}");
     }
 }

@@ -52,14 +52,32 @@ fn nobody_is_struck_while_five_run_or_as_soon_as_an_outage_ends() {
 }
 
 #[test]
-fn two_restarts_at_once_or_one_before_the_strike_wait_for_six() {
+fn any_two_of_the_four_restart_at_once() {
+    let mut venue = without_the_region();
+    for pair in [[3, 4], [5, 6], [3, 5], [4, 6], [3, 6], [4, 5]] {
+        venue.restart(&pair, Disk::Kept);
+        venue.run_until(|venue| venue.are_caught_up(FOUR));
+    }
+    // Naming a fifth at once would leave two of five.
+    venue.pause(&[0], false);
+    venue.restart(&[0, 3, 4], Disk::Kept);
+    venue.run_until(|venue| venue.are_caught_up(&[0, 3, 4, 5, 6]));
+}
+
+#[test]
+fn three_restarts_at_once_or_two_on_empty_disks_or_one_before_the_strike_wait_for_a_cold_start() {
     let mut early = Venue::running();
     early.pause(REGION, true);
     early.run(PROMISED_MS / 2);
-    for (mut venue, restarted) in [(without_the_region(), &FOUR[..2]), (early, &FOUR[..1])] {
-        venue.restart(restarted, Disk::Kept);
+    for (mut venue, restarted, disk) in [
+        (without_the_region(), 3, Disk::Kept),
+        (without_the_region(), 2, Disk::Empty),
+        (early, 1, Disk::Kept),
+    ] {
+        venue.restart(&FOUR[..restarted], disk);
         commits_nothing(&mut venue);
-        venue.pause(&[0, 1], false);
+        // Three that have restarted and three that have not would wait for the seventh.
+        venue.pause(&REGION[..restarted.max(2)], false);
         venue.await_a_commit();
         venue.run_until(|venue| venue.are_caught_up(ALL));
     }

@@ -70,6 +70,24 @@ fn known_issue_a_forced_start_waits_for_a_survivor_that_has_not_run_since_the_ve
     assert_eq!(outcome.failure, None);
 }
 
+/// It cannot tell that seal from one that was committed (`journal/survivors.md`).
+#[test]
+#[should_panic(expected = "sealed another block")]
+fn known_issue_a_start_that_a_deposed_leader_forces_alone_uses_no_height_twice() {
+    assert_all_pass(|seed| {
+        tell(seed, |story, order| {
+            let (leader, kept) = (story.world.witness.leader(), story.world.witness.newest);
+            story.cut_off(&[leader], FOR_GOOD_US);
+            story.wait_beats(4)?;
+            story.stop(&story.nodes_of(order));
+            story.cut_off(&[leader], 0);
+            story.world.witness.go_back_to(kept, story.world.scenario.layout.shards);
+            let others = Vec::from_iter(order.iter().copied().filter(|&it| it != leader));
+            story.force(&[leader], &others[..3])
+        })
+    });
+}
+
 #[test]
 fn four_machines_of_a_history_that_was_given_up_take_nobody_with_them() {
     assert_all_pass(|seed| tell(seed, boot_four_strays));
