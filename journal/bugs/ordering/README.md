@@ -39,6 +39,7 @@
 | Links that slowed down and delivered in lumps cost the leader its term, and blocks stopped for over 5 s | [slow-links-deposed-the-leader](slow-links-deposed-the-leader.md) |
 | A gateway stayed with the workers of a region that slowed by degrees | [slow-region-kept](slow-region-kept.md) |
 | On slow disks, a segment that was begun too early made messages late | [segment-begun-before-its-file](segment-begun-before-its-file.md) |
+| A forced start by four intact disks undid the last commit, if a snapshot had just been taken | [snapshot-dropped-later-votes](snapshot-dropped-later-votes.md) |
 | After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](stale-answers-after-a-power-cut.md) |
 | After a short cut had healed, the venue waited for TCP's backed-off timers | [stall-after-a-cut-healed](stall-after-a-cut-healed.md) |
 | After its disks had hung once, a quiet venue stayed stopped for half as long again | [stopped-after-disks-hung](stopped-after-disks-hung.md) |

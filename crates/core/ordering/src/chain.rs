@@ -245,9 +245,13 @@ impl Chain {
         Ok(())
     }
 
-    /// Starts again from a committed anchor, because the others no longer keep those before it.
+    /// Starts again from a committed anchor, because nobody in reach keeps those before it. A chain that has it stays as it is,
+    /// since its later votes may have committed.
     pub fn restart_from(&mut self, base: Arc<Anchor>) {
         assert!(base.id.index > self.committed, "committed anchors are never given up");
+        if self.get(base.id.index).is_some_and(|held| held.id == base.id) {
+            return self.commit_late(base.id.index);
+        }
         self.offered.clear();
         (self.committed, self.matched) = (base.id.index, base.id.index);
         self.write(Some(base), Vec::new());
@@ -389,3 +393,6 @@ fn splice(chain: &mut VecDeque<Accepted>, mut next: Accepted) {
     next.heirs = chain.back().map_or(Replicas::NONE, |last| last.roll().heirs_among(&next.anchor.members));
     chain.push_back(next);
 }
+
+#[cfg(test)]
+mod tests;
