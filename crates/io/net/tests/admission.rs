@@ -201,6 +201,7 @@ fn an_old_relay_stops_when_the_relay_above_it_has_finalized_and_gets_blocks() {
         venue.file.relays.push(Relay { number, region: 0, address, admin, upstreams });
         issue(&venue.file, NodeId::Relay(number));
     }
+    venue.file.save(&venue.file.folder).unwrap();
     let mut old = venue.start(NodeId::Relay(inner));
     release::play_next(true);
     let mut new = venue.start(NodeId::Relay(root));
