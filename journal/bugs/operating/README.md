@@ -74,3 +74,4 @@
 | `trace` showed no order or take for a cancel by label, a cancel-all or an empty mass quote | [trace-of-other-cancels](trace-of-other-cancels.md) |
 | `watch account` printed a rejected order in a new market as null | [watch-hides-a-rejected-order](watch-hides-a-rejected-order.md) |
 | The JSON API could call a new market unknown for 5 ms | [new-market-unknown-for-5-ms](new-market-unknown-for-5-ms.md) |
+| A reference from 0.4.0 vouched for a payment that was never made | [old-reference-vouches-for-another](old-reference-vouches-for-another.md) |

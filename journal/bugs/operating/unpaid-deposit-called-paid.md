@@ -8,8 +8,8 @@ has been used for this already".
 **Cause.** The engine asked only whether the reference was known.
 
 **Fix.** Under rules 5 it compares the account, the amount and the reversal, and for a payment with no account the whole
-action. A mismatch is `ReferenceTaken`. Payments with no account from before rules 5 are compared by amount alone, since
-nothing more of them was kept.
+action. A mismatch is `ReferenceTaken`. Payments with no account from before rules 5 can be compared
+[only by amount](old-reference-vouches-for-another.md).
 
 **Cost.** None.
 

@@ -102,7 +102,7 @@ twins! {
         Late, UnknownOrder, Ambiguous, CancelsOnly, Protected, GrantLimit, Overloaded,
         TriggerReached, TooManyStops, NotLinkable,
         BadLeverage, BadTiers, MarginModeLocked, NotIsolated,
-        AwaitsApproval, UnknownProposal, ReferenceTaken,
+        AwaitsApproval, UnknownProposal, ReferenceTaken, ReferenceUnclear,
         #[serde(skip_deserializing)]
         Unknown,
     }

@@ -118,7 +118,7 @@ pub enum Rejection {
     KeyInFuture,
     #[error("the operator has frozen the account")]
     Frozen,
-    #[error("that reference has been used for this already, so no money moved")]
+    #[error("that reference has been used already, so no money moved")]
     ReferenceUsed,
     #[error("no deposit has that reference")]
     UnknownReference,
@@ -168,6 +168,11 @@ pub enum Rejection {
         "this payment has not been made: its reference belongs to another, or was reversed. Give it a new one"
     )]
     ReferenceTaken,
+    #[error(
+        "no money moved: release 0.4.0 or its rules used that reference for this amount, and did not note whether it paid fees \
+         or funded insurance. `operator log` shows which"
+    )]
+    ReferenceUnclear,
     /// One that a [later release](crate::later) added.
     #[error("the reason is newer than this client")]
     Unknown = 255,

@@ -181,9 +181,14 @@ impl Engine {
             // An enrolment that stands has been rejected for its public key by now.
             _ => false,
         };
-        let stands = is_the_same && paid.reversed.is_none();
-        let is_told_apart = self.block.has(AuthorityFix::ReferenceNamesItsPayment);
-        Err(if stands || !is_told_apart { Rejection::ReferenceUsed } else { Rejection::ReferenceTaken })
+        Err(match () {
+            () if !self.block.has(AuthorityFix::ReferenceNamesItsPayment) => Rejection::ReferenceUsed,
+            () if !is_the_same || paid.reversed.is_some() => Rejection::ReferenceTaken,
+            () if paid.account.is_none() && registry.purpose(reference).is_none() => {
+                Rejection::ReferenceUnclear
+            }
+            () => Rejection::ReferenceUsed,
+        })
     }
 
     fn record_payment(&mut self, reference: &str, account: Option<AccountId>, amount: Money) {

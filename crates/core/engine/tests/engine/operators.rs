@@ -197,3 +197,32 @@ fn the_reader_and_named_keys_get_the_operators_answer_about_working_orders() {
         |asker| venue.engine.query(asker, &query::Query::WorkingOrders { account: ACCOUNT, after: None });
     assert_eq!([ask(ann), ask(SenderId::READER)], [ask(ROOT), ask(ROOT)]);
 }
+
+#[test]
+fn payments_of_rules_4_still_count_and_vouch_only_for_what_is_known_of_them() {
+    let mut venue = Venue::under(seal::Rules(4));
+    venue.open(0);
+    let ann = add(&mut venue, terms(0, &ALL, 100));
+    let fund = Admin::FundInsurance { amount: Money(9), reference: "q1".into() };
+    assert!(
+        run(&mut venue, ann, credit(100, "a\r")).and(run(&mut venue, ROOT, Operation::Admin(fund))).is_ok()
+    );
+    venue.engine = tidewater_engine::Successor::of(venue.engine.snapshot()).finish(seal::Rules(5));
+    venue.wait(DAY - venue.now % DAY);
+
+    let pay = |amount| {
+        Operation::Admin(Admin::PayFees {
+            amount: Money(amount),
+            to_insurance: false,
+            reference: "q1".into(),
+        })
+    };
+    for (payment, rejection) in [
+        (credit(100, "a\r"), ReferenceUsed),
+        (credit(1, "b"), AwaitsApproval),
+        (pay(8), ReferenceTaken),
+        (pay(9), ReferenceUnclear),
+    ] {
+        assert_eq!(run(&mut venue, ann, payment), Err(rejection));
+    }
+}
