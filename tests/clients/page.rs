@@ -41,6 +41,10 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
         "const it = document.forms[0]; it.sender.value = 2; it.key.value = '{key}'; it.requestSubmit()"
     ));
     browser.await_text("#certificate", "of sender 2 reached gateway 0");
+    browser.run("const it = document.forms[0]; it.key.value = 'mistyped'; it.requestSubmit()");
+    browser.await_text("#certificate", "a key is a UUID");
+    let narrow = "const it = document.forms[0]; it.style.width = '240px'; return it.scrollWidth";
+    assert_eq!(browser.run(narrow), 240);
     assert_says(ok("whoami --as reader"), "4294967295");
 
     ok("operator restrict alice 20");

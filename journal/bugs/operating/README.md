@@ -75,3 +75,5 @@
 | `watch account` printed a rejected order in a new market as null | [watch-hides-a-rejected-order](watch-hides-a-rejected-order.md) |
 | The JSON API could call a new market unknown for 5 ms | [new-market-unknown-for-5-ms](new-market-unknown-for-5-ms.md) |
 | A reference from 0.4.0 vouched for a payment that was never made | [old-reference-vouches-for-another](old-reference-vouches-for-another.md) |
+| The certificate's form showed a parser's error, and was wider than a small phone | [certificate-form](certificate-form.md) |
+| The manual's upgrade from before 0.4.0 left a venue on rules 4 | [manual-leaves-out-finalize](manual-leaves-out-finalize.md) |

@@ -11,6 +11,9 @@ other.
 **Fix.** Each process reports its wall clock, and one that is 10 s from the median is a problem. So are other members,
 which makes the runbook wait until a removal holds everywhere. The last gateway for traders that is not slow must stay.
 
+The first version failed for any node's clock, and so for a venue that worked with gateways a day off. Only primaries
+steer the venue's clock, so another node's is now a warning.
+
 **Cost.** `status` exits 1 in those cases.
 
 **Test.** `a_node_with_a_wrong_clock_or_other_members_is_named_as_a_problem` and

@@ -97,7 +97,7 @@ impl Overview {
                 .filter(|(node, _)| !shards::is_retiring(cluster, node.0) || now.silent.contains_key(&node.0))
                 .chain(short_archives(cluster, now))
                 .chain(other_members(cluster, now))
-                .chain(wrong_clocks(now))
+                .chain(wrong_clocks(now).into_iter().filter(|(node, _)| steers_the_clock(*node)))
                 .chain(shards::problem(cluster, now))
                 .collect(),
         }
@@ -131,6 +131,11 @@ fn other_members(cluster: &ClusterFile, now: &Sample) -> Option<(NodeName, Strin
         "and {more} more nodes have other members or private gateways than this cluster file. Copy the newest to every host"
     );
     Some((NodeName(first), problem))
+}
+
+/// The venue's clock follows the primaries' alone.
+fn steers_the_clock(node: NodeName) -> bool {
+    matches!(node.0, NodeId::Primary(_))
 }
 
 /// By the median of all, so that this machine's own clock does not matter.
@@ -198,6 +203,8 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     {
         warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
     }
+    let others = wrong_clocks(now).into_iter().filter(|(node, _)| !steers_the_clock(*node));
+    warnings.extend(others.map(|(node, fault)| format!("{} {fault}.", node.0)));
     warnings.extend(incomplete_past(cluster, now));
     let slow: BTreeSet<_> =
         now.metrics("slow_gateway", &[]).filter_map(|(_, it)| label(it, "gateway")).collect();

@@ -16,7 +16,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tidewater_client::{Error, Sender};
 use tidewater_config::ClusterFile;
-use tidewater_json::{Key, KeyCertificate};
+use tidewater_json::KeyCertificate;
 use tidewater_types::SenderId;
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{self, Answer, QueryError};
@@ -67,10 +67,11 @@ struct Choice {
     symbol: String,
 }
 
+/// As it was typed.
 #[derive(Deserialize)]
 struct Message {
-    sender: SenderId,
-    key: Key,
+    sender: String,
+    key: String,
 }
 
 impl Dashboard {
@@ -152,7 +153,11 @@ async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -
 }
 
 async fn certificate(State(venue): State<Arc<Venue>>, Query(message): Query<Message>) -> Response {
-    let query = PastQuery::Certificate { sender: Some(message.sender), key: message.key.0 };
+    let query = match (message.sender.parse(), message.key.parse()) {
+        (Ok(sender), Ok(key)) => PastQuery::Certificate { sender: Some(SenderId(sender)), key },
+        (Err(_), _) => return (StatusCode::BAD_REQUEST, "that is no sender's number").into_response(),
+        (_, Err(_)) => return (StatusCode::BAD_REQUEST, "a key is a UUID, of 32 hex digits").into_response(),
+    };
     venue
         .read(|reader| async move {
             match reader.query(query::Query::Past(query)).await? {

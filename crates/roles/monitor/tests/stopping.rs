@@ -79,10 +79,11 @@ fn a_node_with_a_wrong_clock_or_other_members_is_named_as_a_problem() {
     for name in ["wall_clock_seconds", "members_digest"] {
         let (cluster, mut now) = venue();
         for (&node, report) in &mut now.reports {
-            let error = if node == worker(2) { 600.0 } else { 0.0 };
+            let error = if [PRIMARY, worker(2)].contains(&node) { 600.0 } else { 0.0 };
             report.status.add(name, &[], f64::from(cluster.members_digest()) + error);
         }
-        let problems = Overview::new(&cluster, &now, &now).problems;
-        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.0.0)), [worker(2)], "{name}");
+        let Overview { problems, warnings, .. } = Overview::new(&cluster, &now, &now);
+        assert_eq!(Vec::from_iter(problems.iter().map(|it| it.0.0)), [PRIMARY], "{name}");
+        assert_eq!(warnings.concat().contains("worker-2-0 has a clock"), name == "wall_clock_seconds");
     }
 }
