@@ -19,8 +19,8 @@ REFUSED: Json = {"type": "refused", "error": {"code": "invalid", "message": "no"
 async def test_known_issue_another_client_reads_from_before_a_confirmed_write(tmp_path: Path) -> None:
     async with two_gateways(tmp_path) as venue:
         writer, peer = await venue.login_alone()
-        outcome, _ = await asyncio.gather(writer.execute(tw.CancelAll()), peer.judge(RAN))
         reader, _ = await venue.login(gateways=venue.options.gateways[1:])
+        outcome, _ = await asyncio.gather(writer.execute(tw.CancelAll()), peer.judge(RAN))
         assert (await reader.header()).height >= outcome.height
 
 
