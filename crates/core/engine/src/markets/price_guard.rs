@@ -125,10 +125,16 @@ impl Market {
         if self.is_frozen() { gain.min(0) } else { gain }
     }
 
-    /// The same, but no gain counts once the oracle has fallen silent, since only another price can make a pending one act.
+    /// The pending price, or the mark if the oracles have fallen silent, since only another price can make a pending one act.
+    pub fn imminent_price(&self, now: UnixMillis) -> Price {
+        let is_heard = now.saturating_sub(self.prices.heard_at) < NEXT_PRICE_WAIT_MS;
+        self.prices.pending.filter(|_| is_heard).unwrap_or(self.mark)
+    }
+
+    /// A [`pending_gain`](Self::pending_gain), which is no gain unless that price is imminent.
     pub fn imminent_gain(&self, lots: i64, now: UnixMillis) -> i128 {
         let gain = self.pending_gain(lots);
-        if now.saturating_sub(self.prices.heard_at) < NEXT_PRICE_WAIT_MS { gain } else { gain.min(0) }
+        if self.imminent_price(now) == self.mark { gain.min(0) } else { gain }
     }
 
     /// The best for a position on `side` of the mark and the last second's prices, whether or not they acted. If the oracles fall

@@ -1,6 +1,7 @@
 //! The engine against the reference model, and against a twin that is restored from snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use rand::prelude::*;
 use tidewater_engine::{Crew, Engine};
@@ -10,6 +11,7 @@ use tidewater_types::*;
 
 use crate::generate::{Traffic, add_attempts};
 use crate::reference::Reference;
+use crate::seeds::seeds;
 use crate::venue::{assert_conserved, audit, genesis, restored};
 
 const BLOCKS: usize = 120;
@@ -233,9 +235,10 @@ fn an_order_that_replaces_itself_has_the_models_records() {
 /// `ENGINE_SEEDS=100000` runs more seeds.
 #[test]
 fn the_engine_agrees_with_the_reference_model() {
-    let seeds = std::env::var("ENGINE_SEEDS").map_or(460, |seeds| seeds.parse().expect("a number of seeds"));
+    let Range { start, end } = seeds("ENGINE_SEEDS", 460, 1);
     let seen: BTreeSet<String> = std::thread::scope(|scope| {
-        let share = move |first| BTreeSet::from_iter((first..seeds).step_by(THREADS as usize).flat_map(run));
+        let share =
+            move |first| BTreeSet::from_iter((start + first..end).step_by(THREADS as usize).flat_map(run));
         let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || share(first))));
         threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     });

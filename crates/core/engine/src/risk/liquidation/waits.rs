@@ -3,22 +3,27 @@
 use std::mem;
 
 use tidewater_types::fixes::MoneyFix;
+use tidewater_types::{Price, Side};
 
 use crate::accounts::Pool;
 use crate::limits::{NEXT_PRICE_WAIT_MS, SLIP_WAIT_MS};
+use crate::markets::Market;
 use crate::risk::RiskPass;
 
 impl RiskPass<'_> {
     /// Whether a pool is below maintenance margin only by prices that may yet be put right, or by marks that a slip holds back. A
-    /// bankrupt one keeps its markets unsettled, so it gets that benefit only for a while.
+    /// true price is among the last second's in each market. But a bankrupt pool keeps its markets unsettled, so after a while
+    /// only the newest count for it.
     pub(super) fn may_have_slipped(&mut self, pool: Pool) -> bool {
+        let now = self.now;
         self.block.has(MoneyFix::NearSlipWaits)
-            && self.is_sound_at_best_prices(pool)
-            && (self.worst_standing(pool).equity >= 0 || self.waited_ms(pool) < SLIP_WAIT_MS)
+            && self.is_sound_at(pool, |market, side| market.best_recent_price(side, now))
+            && (self.worst_standing(pool).equity >= 0
+                || self.waited_ms(pool) < SLIP_WAIT_MS
+                || self.is_sound_at(pool, |market, _| market.imminent_price(now)))
     }
 
-    /// If prices are wrong for under a second, then a true one is among the last second's in each market.
-    fn is_sound_at_best_prices(&mut self, pool: Pool) -> bool {
+    fn is_sound_at(&mut self, pool: Pool, price: impl Fn(&Market, Side) -> Price) -> bool {
         let (standing, swing) = (self.standing(pool), self.accounts.swing(self.markets, pool));
         let (mut at_marks, mut settled) = (swing.at_marks(standing).slack(), swing.settled_slack(standing));
         for (_, it) in self.accounts.positions_in(pool) {
@@ -27,8 +32,7 @@ impl RiskPass<'_> {
                 i128::from(it.lots) * market.lot_value(mark)
                     - i128::from(it.lots.abs()) * market.maintenance_of(mark, it.tier)
             };
-            let lost = slack_at(market.best_recent_price(it.closing_side().opposite(), self.now))
-                - slack_at(market.mark);
+            let lost = slack_at(price(market, it.closing_side().opposite())) - slack_at(market.mark);
             at_marks += lost;
             settled += if market.is_frozen() { 0 } else { lost };
         }

@@ -13,14 +13,17 @@ use tidewater_types::action::Operation;
 use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
 use tidewater_types::margin::{LeverageChoice, MarginMove, MarketTiers, Tier};
+use tidewater_types::orders::{Expiring, Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
 use tidewater_types::query::Query;
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
+use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
 use super::terms;
+use crate::seeds::seeds;
 use crate::venue::{START, Venue, audit, genesis, order, public_key, restored, spec};
 
 const MARKETS: u16 = 3;
@@ -181,6 +184,68 @@ impl Trial {
         }
     }
 
+    /// An owner or its agent sends orders of the other kinds, with every number at one end of its range.
+    fn send_odd_orders(&mut self) {
+        let (account, market) =
+            (AccountId(self.rng.random_range(0..ACCOUNTS)), MarketId(self.rng.random_range(0..MARKETS)));
+        let (agent, mark) = (owner(AccountId(account.0 + 1)), self.prices[usize::from(market.0)].0);
+        let prices = [0, 1, mark - 1, mark, mark, mark.saturating_add(1), u32::MAX].map(Price);
+        let (sizes, times) = ([0, 1, 1, u32::MAX, u32::MAX].map(Size), [None, None, Some(0), Some(u64::MAX)]);
+        let amounts = [i128::MIN, 0, 1, MAX_DEPOSITS, i128::MAX, i128::MAX].map(Money);
+        let [max_order_value, max_position_value] = [(); 2].map(|()| Some(self.pick(&amounts)));
+        let limits =
+            Limits { max_order_value, max_position_value, max_distance_bps: Some(self.pick(&[0, u16::MAX])) };
+        let grant = LimitedGrant { account, agent, markets: Vec::new(), expires: self.pick(&times), limits };
+        self.send(owner(account), Action::GrantWithin(grant.into()));
+        let sender = self.pick(&[owner(account), agent]);
+        for _ in 0..8 {
+            let order = Order {
+                market,
+                time_in_force: self.pick(&[
+                    GoodTillCancelled,
+                    PostOnly,
+                    ImmediateOrCancel,
+                    FillOrKill,
+                    Market,
+                ]),
+                reduce_only: self.rng.random(),
+                ..order(
+                    account,
+                    self.pick(&[Side::Buy, Side::Sell]),
+                    self.pick(&sizes).0,
+                    self.pick(&prices).0,
+                )
+            };
+            let near = [0, 0, 1, 2].map(|ahead| Some(Key::new(self.now, self.keys + ahead)));
+            let [old, entry, pair] = [(); 3].map(|()| self.pick(&[near, [None; 4]].concat()));
+            let (deadline, expires, label) = (self.pick(&times), self.pick(&times), None);
+            let placement = Placement { order, after: old.map(Predecessor::Amend), deadline };
+            let action = match self.rng.random_range(0..9) {
+                0..4 => {
+                    let trigger = self.pick(&[Trigger::stop, Trigger::take_profit])(self.pick(&prices));
+                    let trigger = Trigger { entry, pair, whole_position: order.size.0 == 0, ..trigger };
+                    Stop { order, trigger, replaces: old, deadline, label, expires }.into()
+                }
+                4 => placement.into(),
+                5 => Expiring { placement, label, expires: expires.unwrap_or(self.now) }.into(),
+                6 => {
+                    let [bids, asks] = [(); 2].map(|()| vec![(self.pick(&prices), self.pick(&sizes)); 32]);
+                    Action::Quote(Ladder { account, market, bids, asks, cancels_only: false }.into())
+                }
+                7 => MarginMove { account, market, amount: self.pick(&amounts) }.into(),
+                _ => Action::Protect(Some(
+                    Protection {
+                        limit: self.pick(&amounts),
+                        window_ms: self.pick(&[0, 1, 60_000, u32::MAX]),
+                    }
+                    .into(),
+                )),
+            };
+            self.send(sender, action);
+        }
+        assert!(self.engine.query(owner(account), &Query::FullOpenOrders { account, after: None }).is_some());
+    }
+
     fn step(&mut self) {
         if self.has_leverage {
             self.use_leverage();
@@ -225,6 +290,10 @@ impl Trial {
         self.block(20);
         self.engine = restored(&self.engine.snapshot());
         (0..60).for_each(|_| self.step());
+        for _ in 0..30 {
+            self.send_odd_orders();
+            self.step();
+        }
         (0..MARKETS).for_each(|market| self.operate(Operation::Resume { market: MarketId(market) }));
         [1_100; 5].into_iter().chain([20; 20]).for_each(|ms| self.block(ms));
         assert_eq!(self.engine.status().negative_equity, 0, "an account stays negative");
@@ -235,9 +304,8 @@ impl Trial {
 /// `MONEY_SEEDS=100000` runs more seeds.
 #[test]
 fn no_extreme_stops_the_engine_or_leaves_an_account_negative() {
-    let seeds: u64 = std::env::var("MONEY_SEEDS").map_or(4000, |it| it.parse().expect("a number of seeds"));
     let fails = |&seed: &u64| std::panic::catch_unwind(|| Trial::new(seed).run()).is_err();
-    assert_eq!(Vec::from_iter((0..seeds / 10).filter(fails)), [], "these seeds fail");
+    assert_eq!(Vec::from_iter(seeds("MONEY_SEEDS", 4000, 10).filter(fails)), [], "these seeds fail");
 }
 
 /// Funding has taken the settled value below the lowest price or above the highest, where an order rests.

@@ -3,6 +3,7 @@
 //! A market's *base* is what a lot was worth when the market last held nothing back, plus the funding since.
 //! It is in billionths, as funding is.
 
+mod fills;
 mod giving_back;
 mod pledges;
 mod pools;
@@ -66,6 +67,8 @@ pub struct Watch {
     were_bankrupt: BTreeSet<AccountId>,
     /// By market: what deleveraging has taken from winners.
     pub deleveraged: Vec<i128>,
+    /// Whether rules 4 are held to all that the manual says.
+    pub is_strict: bool,
 }
 
 impl Watch {
@@ -87,6 +90,7 @@ impl Watch {
             penalties: 0,
             pledges: Pledges::new(),
             deleveraged,
+            is_strict: false,
         }
     }
 
@@ -185,9 +189,13 @@ impl Watch {
             .filter(|id| !is_matching || status.halted.contains(id) || status.stale.contains(id))
             .collect();
         let Some(Answer::Risk(risks)) = engine.query(SenderId::OPERATOR, &Query::Risk) else { panic!() };
-        self.check_trades(engine, &risks, &before, records)?;
+        let left_by_winners = self.check_trades(engine, &risks, &before, records)?;
         self.check_relief(&before, records, &earlier)?;
         self.move_bases(&risks);
+        ensure(
+            !left_by_winners.iter().any(|&it| self.is_unsettled(it)),
+            "a winner gets out of an unsettled market",
+        )?;
         let has_stood = |id: &MarketId| self.bases[usize::from(id.0)] == bases[usize::from(id.0)];
         ensure(self.frozen.iter().all(has_stood), "a price at which nobody could trade is settled")?;
         self.check_pledges(records, &earlier)?;

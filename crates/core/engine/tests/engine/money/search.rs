@@ -4,6 +4,7 @@
 //! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
 
 mod leverage;
+mod marks;
 mod paths;
 mod plants;
 mod scenarios;
@@ -11,7 +12,7 @@ mod stops;
 mod upgrades;
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -22,8 +23,10 @@ use tidewater_types::block::Record;
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::*;
 
+use self::marks::Truth;
 use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
 use crate::desk::{Trader, changes};
+use crate::seeds::seeds;
 use crate::venue::{DOLLAR, Venue, assert_conserved, fills, order, restored};
 
 const FEW: RangeInclusive<u16> = 5..=5;
@@ -60,6 +63,7 @@ struct Search {
     oracles: Vec<SenderId>,
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
+    truths: Vec<Truth>,
     /// Withdrawals, less deposits and the funding that the outsider paid.
     taken: i128,
 }
@@ -98,6 +102,7 @@ impl Search {
         // With the least budget, a block has time for one debtor.
         watch.longest_delay += if halvings > 0 { gang.len() + 1 } else { 0 };
         let is_quoting = is_exposed && rng.random();
+        let truths = prices.iter().map(|it| Truth::new(it.0, venue.now)).collect();
         let taken = -STAKE * gang.len() as i128;
         Self {
             seed,
@@ -117,6 +122,7 @@ impl Search {
             plays_withdrawals: false,
             oracles,
             prices,
+            truths,
             taken,
         }
     }
@@ -162,6 +168,7 @@ impl Search {
         }
         self.watch.follow(&self.venue.engine, &records)?;
         self.check_savings()?;
+        self.check_marks()?;
         if self.plays_withdrawals {
             self.play_withdrawals()?;
         }
@@ -452,9 +459,18 @@ fn search(
     seeds: u64,
     run: &(impl Fn(&mut Search) -> Verdict + Sync),
 ) -> BTreeMap<&'static str, (usize, u64)> {
+    search_among(markets, 0..seeds, run)
+}
+
+fn search_among(
+    markets: &RangeInclusive<u16>,
+    seeds: Range<u64>,
+    run: &(impl Fn(&mut Search) -> Verdict + Sync),
+) -> BTreeMap<&'static str, (usize, u64)> {
+    let Range { start, end } = seeds;
     let share = |first| {
         let finding = |seed| run(&mut Search::new(markets, seed)).err().map(|finding| (seed, finding));
-        (first..seeds).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
+        (start + first..end).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
     };
     let all: BTreeMap<_, _> = std::thread::scope(|scope| {
         let threads: Vec<_> = (0..THREADS).map(|first| scope.spawn(move || share(first))).collect();
@@ -465,10 +481,9 @@ fn search(
     found
 }
 
-/// `MONEY_SEEDS=100000` runs more seeds. A longer course takes one in `rarity` of them.
+/// A longer course takes one in `rarity` of them.
 fn assert_nothing_found(markets: RangeInclusive<u16>, rarity: u64, run: fn(&mut Search) -> Verdict) {
-    let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
-    let found = search(&markets, seeds / rarity, &run);
+    let found = search_among(&markets, seeds("MONEY_SEEDS", 4000, rarity), &run);
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }
 
@@ -525,6 +540,11 @@ fn a_ring_of_pledges_adds_nothing_to_a_deficit() {
 #[test]
 fn no_gang_gains_by_trading_while_a_price_is_pending() {
     assert_nothing_found(FEW, 2, Search::run_hand_overs);
+}
+
+#[test]
+fn no_money_leaves_from_behind_a_stale_position() {
+    assert_nothing_found(FEW, 4, Search::run_beside_a_stale_market);
 }
 
 #[test]

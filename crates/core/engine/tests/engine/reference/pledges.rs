@@ -62,7 +62,7 @@ impl Exchange {
     }
 
     /// At its best marks of the last second.
-    pub fn was_sound(&self, account: AccountId) -> bool {
+    pub fn was_sound(&self, account: AccountId, by_newest: bool) -> bool {
         let best = |id, is_settled: bool| {
             let market = self.market(id);
             let at = |mark| {
@@ -72,6 +72,9 @@ impl Exchange {
             match is_settled && market.is_frozen {
                 true => {
                     -self.frozen_gain(account, id) - self.maintenance_in(account, id, market.firm_price())
+                }
+                false if by_newest => {
+                    at(market.pending.filter(|_| !market.is_silent(self.now)).unwrap_or(market.mark))
                 }
                 false => market.marks(self.now).map(at).max().unwrap(),
             }

@@ -400,9 +400,10 @@ impl Exchange {
         if self.worst_equity(account) >= self.worst_maintenance(account) || markets.is_empty() && !is_flat {
             return vec![];
         }
-        if self.was_sound(account)
+        if self.was_sound(account, false)
             && (self.worst_equity(account) >= 0
-                || self.now - *self.controls.waits.entry(account).or_insert(self.now) < 4_000)
+                || self.now - *self.controls.waits.entry(account).or_insert(self.now) < 4_000
+                || self.was_sound(account, true))
         {
             return vec![];
         }

@@ -9,8 +9,9 @@ use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
 
+use super::fills::Pool;
 use super::giving_back::owner;
-use super::{Verdict, Watch, ensure, lots_in, value};
+use super::{Verdict, Watch, ensure, exact, lots_in, value};
 
 type Lots = BTreeMap<(AccountId, MarketId), i128>;
 
@@ -18,13 +19,19 @@ type Lots = BTreeMap<(AccountId, MarketId), i128>;
 struct Deal(Fill, Lots);
 
 impl Watch {
+    /// Returns the markets in which a trade has let a winner out.
     pub(super) fn check_trades(
         &mut self,
         engine: &Engine,
         risks: &[MarketRisk],
         before: &Audit,
         records: &[Record],
-    ) -> Verdict {
+    ) -> Result<BTreeSet<MarketId>, &'static str> {
+        let Some(Answer::FullMarkets(markets)) = engine.query(SenderId::OPERATOR, &Query::FullMarkets) else {
+            panic!()
+        };
+        let (markets, is_newest, mut left_by_winners) =
+            (&markets, self.is_strict || engine.rules() == seal::Rules::NEWEST, BTreeSet::new());
         let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
         for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
             *equities.get_mut(&account).unwrap() -= gain;
@@ -46,19 +53,21 @@ impl Watch {
                 bankrupt.extend((*equity < self.frozen_gain(account).max(0)).then_some(account));
                 *equity += gain;
             }
+            if let Record::Balance(change) = record {
+                let lots = &|it| lots[&(change.account, it)];
+                Pool { markets, equity: equities[&change.account], lots }.check_payment(change)?;
+            }
             let Record::Fill(fill) = record else { continue };
+            let is_dealt_late =
+                fill.maker.order.is_none() && gains[0].1 > 1 && left_by_winners.contains(&fill.market);
+            ensure(!is_dealt_late, "a winner gets out before a deficit is dealt")?;
             if let (account, gain) = gains[0]
                 && fill.taker.order.is_none()
                 && fill.maker.order.is_some()
                 && liquidated.insert(account)
             {
-                let Some(Answer::FullMarkets(markets)) =
-                    engine.query(SenderId::OPERATOR, &Query::FullMarkets)
-                else {
-                    panic!()
-                };
                 let is_sound =
-                    self.is_sound(&markets, account, equities[&account] - gain, |it| lots[&(account, it)]);
+                    self.is_sound(markets, account, equities[&account] - gain, |it| lots[&(account, it)]);
                 ensure(!is_sound || bankrupt.contains(&account), "a sound account is liquidated")?;
             }
             let is_dealt = matches!(records.get(at + 1), Some(Record::Balance(it))
@@ -80,7 +89,22 @@ impl Watch {
             for ((party, bought), (account, gain)) in
                 [(fill.taker, bought), (fill.maker, -bought)].into_iter().zip(gains)
             {
+                let winning =
+                    (exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)]).signum();
+                let is_trade = fill.taker.order.is_some()
+                    || fill.maker.order.is_some() && !bankrupt.contains(&fill.taker.account);
+                if is_newest
+                    && is_trade
+                    && winning * lots[&(account, fill.market)] > 0
+                    && winning * bought < 0
+                {
+                    left_by_winners.insert(fill.market);
+                }
                 *lots.get_mut(&(account, fill.market)).unwrap() += bought;
+                if is_newest && party.order.is_some() && self.pools.real(account) == account {
+                    let pool = Pool { markets, equity: equities[&account], lots: &|it| lots[&(account, it)] };
+                    pool.check_fill(fill, party, bought, &risks[usize::from(fill.market.0)])?;
+                }
                 // A post-only order is accepted without its fee.
                 let fee = party.fee.0.max(0);
                 let lost = -gain - fee - bought * pending(&risks[usize::from(fill.market.0)]);
@@ -104,7 +128,7 @@ impl Watch {
             }
             self.note_bankrupt(&equities);
         }
-        deal.map_or(Ok(()), |deal| self.check_deal(deal, &lots))
+        deal.map_or(Ok(()), |deal| self.check_deal(deal, &lots)).map(|()| left_by_winners)
     }
 
     fn note_bankrupt(&mut self, equities: &BTreeMap<AccountId, i128>) {

@@ -16,7 +16,7 @@ const STEP: u32 = 4;
 
 impl Search {
     /// All markets at 100 and a leverage of 50, without fees.
-    fn level(&mut self) -> Verdict {
+    pub(super) fn level(&mut self) -> Verdict {
         for market in (0..self.moving).map(MarketId) {
             let terms = Terms {
                 max_leverage: Some(50),
@@ -185,6 +185,21 @@ impl Search {
                 (self.held_by(trader.1).unwrap_or(MAIN), self.pick(&[other, self.outsider]));
             self.close(market, [trader, other])?;
         }
+        self.finish()
+    }
+
+    /// All of the gang hold a market whose oracles fall silent, and others that they may trade.
+    pub(super) fn run_beside_a_stale_market(&mut self) -> Verdict {
+        self.is_exposed = true;
+        for trader in self.gang.clone() {
+            for (market, percents) in [(MarketId(0), [1, 3, 30]), (MAIN, [10, 50, 90])] {
+                let percent = self.pick(&percents);
+                self.open(market, [trader, self.outsider], percent)?;
+            }
+        }
+        self.prices[0].1 = true;
+        (0..2).try_for_each(|_| self.block(16_000))?;
+        (0..30).try_for_each(|_| self.step())?;
         self.finish()
     }
 

@@ -42,7 +42,7 @@ impl Search {
         }
     }
 
-    fn run_stops(&mut self) -> Verdict {
+    pub(super) fn run_stops(&mut self) -> Verdict {
         if self.seed.is_multiple_of(2) {
             self.isolate_some();
             self.block(20)?;

@@ -13,7 +13,7 @@ impl Search {
         self.block(0)
     }
 
-    fn go_back_to_rules_4(&mut self) -> Verdict {
+    pub(super) fn go_back_to_rules_4(&mut self) -> Verdict {
         self.block(0)?;
         self.adopt(Rules::V4)
     }
@@ -63,4 +63,21 @@ fn the_sound_accounts_that_rules_4_liquidate_are_found() {
         search.run_to_maintenance()
     });
     assert!(found.contains_key("a sound account is liquidated"), "{found:#?}");
+}
+
+#[test]
+fn so_are_their_ways_out_of_a_deficit_and_from_behind_a_stale_position() {
+    let found = search(&FEW, 300, &|search: &mut Search| {
+        search.watch.is_strict = true;
+        search.go_back_to_rules_4()?;
+        if search.seed.is_multiple_of(3) { search.run_beside_a_stale_market() } else { search.run_stops() }
+    });
+    for finding in [
+        "a winner gets out before a deficit is dealt",
+        "a winner gets out of an unsettled market",
+        "a fill spends what a stale position may have lost",
+        "a stale position's pool closes far from the mark",
+    ] {
+        assert!(found.contains_key(finding), "{finding}: {found:#?}");
+    }
 }

@@ -1,0 +1,110 @@
+//! What `docs/risk.md` says of the mark, against the prices that the honest oracles gave.
+
+use rand::prelude::*;
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use super::{FEW, Search, Verdict, assert_nothing_found, ensure, search};
+
+/// A market's true prices.
+#[derive(Clone, Copy)]
+pub struct Truth {
+    /// The least and the greatest since the mark was last right.
+    range: [u32; 2],
+    /// The newest, when it was first given, and when last.
+    price: u32,
+    since: UnixMillis,
+    given: UnixMillis,
+    /// When one was last the mark.
+    borne: UnixMillis,
+}
+
+impl Truth {
+    pub fn new(price: u32, now: UnixMillis) -> Self {
+        Self { range: [price; 2], price, since: now, given: now, borne: now }
+    }
+}
+
+impl Search {
+    pub(super) fn check_marks(&mut self) -> Verdict {
+        let (now, is_newest) = (self.venue.now, self.venue.engine.rules() == Rules::NEWEST);
+        for ((truth, &(price, is_silent)), view) in
+            self.truths.iter_mut().zip(&self.prices).zip(&self.watch.audit.markets)
+        {
+            if !is_silent {
+                let since = if price == truth.price && is_newest { truth.since } else { now };
+                *truth = Truth {
+                    range: [truth.range[0].min(price), truth.range[1].max(price)],
+                    price,
+                    since,
+                    given: now,
+                    borne: if price == view.mark.0 { now } else { truth.borne },
+                };
+            }
+            let mark = view.mark.0;
+            if !is_newest || view.halted && self.venue.risk(view.id).delisted {
+                truth.range = [truth.range[0].min(mark), truth.range[1].max(mark)];
+                continue;
+            }
+            ensure(
+                (truth.range[0]..=truth.range[1]).contains(&mark),
+                "a mark leaves the honest oracles' prices",
+            )?;
+            ensure(view.stale || now - truth.given <= 30_000, "a market stays open with no price")?;
+            ensure(!view.stale || now - truth.borne > 30_000, "a mark that is borne out is stale")?;
+            if truth.given - truth.since >= 1_100 {
+                ensure(mark == truth.price, "a mark does not follow a price that has stood for a second")?;
+                truth.range = [mark; 2];
+            }
+        }
+        Ok(())
+    }
+
+    /// The gang is hedged in two markets that move as one, so it is sound at every true price. Each market's are now and then wrong
+    /// for under a second.
+    fn run_slips_among_true_moves(&mut self) -> Verdict {
+        (self.is_exposed, self.is_quoting) = (true, false);
+        self.level()?;
+        for trader in self.gang.clone() {
+            let (lots, long) = (self.pick(&[700, 2_100]), self.pick(&[0, 1]));
+            self.venue.cross(MarketId(long), trader, self.outsider, lots);
+            self.venue.cross(MarketId(1 - long), self.outsider, trader, lots);
+            self.block(20)?;
+        }
+        self.is_quoting = true;
+        let held = |it: &Self| Vec::from_iter(it.watch.audit.accounts.iter().map(|it| it.1.clone()));
+        let (before, gap_ms) = (held(self), self.pick(&[50, 300, 450, 990]));
+        let (mut truth, mut slips) = (10_000, [(0, 0); 2]);
+        for _ in 0..60 {
+            truth = (truth * self.pick(&[1_000, 1_000, 1_000, 1_000, 997, 1_003, 940, 1_060]) / 1_000)
+                .clamp(5_000, 20_000);
+            let now = self.venue.now + gap_ms;
+            // A bankrupt account is spared a slip only in its first 4 s.
+            let are_together = self.watch.mark(MarketId(0)).0.abs_diff(self.watch.mark(MarketId(1)).0) < 100;
+            for (market, (until, wrong)) in slips.iter_mut().enumerate() {
+                if now > *until + 1_000 && are_together && self.rng.random_ratio(1, 5) {
+                    *wrong = self.pick(&[self.watch.mark(MarketId(market as u16)).0, truth / 2, truth + 30]);
+                    *until = now + gap_ms * self.rng.random_range(1..=999 / gap_ms);
+                }
+                self.prices[market].0 = if now < *until { *wrong } else { truth };
+            }
+            self.block(gap_ms)?;
+            ensure(held(self) == before, "a slip closes a sound position")?;
+        }
+        Ok(())
+    }
+}
+
+#[test]
+fn no_slip_closes_a_sound_position_while_the_true_prices_move() {
+    assert_nothing_found(FEW, 10, Search::run_slips_among_true_moves);
+}
+
+#[test]
+fn under_rules_4_one_does() {
+    let found = search(&FEW, 20, &|search: &mut Search| {
+        search.go_back_to_rules_4()?;
+        search.run_slips_among_true_moves()
+    });
+    assert!(found.contains_key("a slip closes a sound position"), "{found:#?}");
+}
