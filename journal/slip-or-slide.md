@@ -16,7 +16,7 @@ so it must not be sold. Until 1.6 s the engine has had the same messages in both
 
 An independent reading agreed, on one premise: nobody else pays for a sale below the bankruptcy price. At 1.8 s the fall has stood for a
 second, and a sale to the bid of 97.9 lacks only 500. If the winner paid that in cash, it would keep its position. That was refused, since a
-friend's low bid could then take winners' money. The option of acting where the book agrees has no figures yet.
+friend's low bid could then take winners' money.
 
 ## The options
 
@@ -24,7 +24,7 @@ friend's low bid could then take winners' money. The option of acting where the 
 |---|---|---|
 | Act on each near price, as 0.3.0 did | Ten steps in 5 ms moved a mark by 11% | Keeps up with 1% a second |
 | Guard far prices only, as 0.4.0 did | Liquidates whoever has under 1.5 times its maintenance margin | As below |
-| Act at once where the best bid bears the price out | Liquidates anybody if makers follow the slip, or if one bids low in a thin book. Reasoned | Would keep up with that slide. Reasoned |
+| Act at once where the best bid bears the price out | [Takes whole deposits](#where-the-book-agrees) | Keeps up with 1 to 10% a second |
 | **Wait for the second, near or far** | Closes nothing | As below |
 
 The fastest slide in which that long is sold whole to the bid, in steps of 0.05%, is the same under rules 4 and 5:
@@ -39,3 +39,27 @@ bid was in reach, in 5 of 10,000 seeds.
 
 The promise is kept, and the slide stays a known issue. Its deficit is bounded by about a second of the move, and falls on the fund and on
 profit from that move. A slip would take the deposits of accounts that did nothing wrong. `money::prices` has the figures and the failing case.
+
+## Where the book agrees
+
+This was built, measured and thrown away. A fall acted at once, with no second's grace, if the best bid was at or just under it: within half the
+maintenance rate, and nearer to it than the old price. A stricter version wanted the best ask as near.
+
+| | today | by the bid | by the bid and the ask |
+|---|---|---|---|
+| The tester's slip on real processes, with a bid that stays | Spared | Spared | Spared |
+| The tester's slide on real processes, which has no ask | Outruns it | Sold whole | Outruns it |
+| The fastest slide over a quote on both sides, in % a second, at the three rhythms above | 0.8, 0.6, 0.45 | 9.7, 2.4, 0.95 | The same |
+
+So the bid alone passes both of those cases. But take a sound long with 20,500 at a leverage of 50, and one price that is wrong for 50 ms. Today it
+loses nothing in any of these books. With the option it loses:
+
+| the book | wrong by 1.2% | by 1.9% | by 3% to 9% |
+|---|---|---|---|
+| A maker quotes around the true price | 0 | 0 | 0 |
+| A maker quotes by the same wrong source | 17,940 | All | All |
+| The makers have pulled, and the short quotes around the wrong price | 17,040, and the short gains 12,100 | All, and it gains 19,100 | All, to the short |
+| Deep bids begin 1.2% down, as when the top is pulled | 16,940, or 0 with the ask | 0 | 0 |
+
+The book is no second witness. Makers read the sources that oracles read, and in a thin book whoever gains from the slip can supply the quote,
+at no risk, since it buys below the true price.

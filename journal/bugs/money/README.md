@@ -39,8 +39,11 @@
 | A large ring of bankrupt hedgers settled slowly, and left its dust with one member | [large-ring-is-slow-and-uneven](large-ring-is-slow-and-uneven.md) |
 | A bankrupt position was sold at the last price that there is, and its account stayed negative for good | [limit-beyond-the-last-price](limit-beyond-the-last-price.md) |
 | A maker paid its fee on a liquidation's fill | [maker-pays-in-a-liquidation](maker-pays-in-a-liquidation.md) |
+| Thousands of bankrupt hedgers waited out a slide, a few hundred at a time | [many-bankrupts-wait-in-turn](many-bankrupts-wait-in-turn.md) |
 | One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](many-positions-freeze-every-market.md) |
+| An order needed margin for a fee that its holder does not pay | [margin-for-a-fee-that-is-not-paid](margin-for-a-fee-that-is-not-paid.md) |
 | With one of three oracles silent, or four sound ones, the mark stood still through a slide | [mark-stands-still-in-a-slide](mark-stands-still-in-a-slide.md) |
+| A stop that was placed as isolated could open as cross | [mode-changes-under-a-stop](mode-changes-under-a-stop.md) |
 | A price that was 1.2% wrong for 50 ms liquidated a sound account | [near-slip-liquidates](near-slip-liquidates.md) |
 | After a cut in leverage, one more lot liquidated an isolated position | [one-lot-liquidates-in-the-notice](one-lot-liquidates-in-the-notice.md) |
 | A pair traded with itself to put its part of a deficit on an outsider | [pair-trades-to-go-last](pair-trades-to-go-last.md) |
@@ -72,5 +75,6 @@
 | While its market was stale, a loser moved its money out by trades | [trades-pass-the-stale-guard](trades-pass-the-stale-guard.md) |
 | Two wrong oracles of five set a new market's mark | [two-of-five-oracles-set-the-mark](two-of-five-oracles-set-the-mark.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](two-owners-on-opposite-sides.md) |
+| Stops and tiers kept the mistakes of rules 4 after the upgrade | [upgrade-keeps-old-stops-and-tiers](upgrade-keeps-old-stops-and-tiers.md) |
 | The margin view showed money as withdrawable that was not | [withdrawable-was-not](withdrawable-was-not.md) |
 | A mark that wobbled in a halt moved an owner's own pledge onto the fund | [wobble-moves-a-pledge-to-the-fund](wobble-moves-a-pledge-to-the-fund.md) |

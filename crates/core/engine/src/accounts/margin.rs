@@ -5,6 +5,7 @@
 //! one could.
 
 use std::cell::OnceCell;
+use std::ops::Deref;
 
 use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{Order, Price, Side, Size, TimeInForce};
@@ -17,17 +18,17 @@ use crate::markets::{Market, Markets};
 use crate::store::Slot;
 
 #[inline]
-fn ticks_lost(market: &Market, order: &Order, price: Price) -> i64 {
+fn ticks_lost(market: &Market, order: &Checked, price: Price) -> i64 {
     order.side.sign() * (i64::from(price.0) - i64::from(market.mark.0))
 }
 
 /// What so many lots of the order would lose at once if they traded at its limit. The band bounds it.
 #[inline]
-fn loss_at(market: &Market, order: &Order, price: Price, lots: i64) -> i128 {
+fn loss_at(market: &Market, order: &Checked, price: Price, lots: i64) -> i128 {
     let loss = market.lot_value(Price(ticks_lost(market, order, price).max(0) as u32)) * i128::from(lots);
     match order.time_in_force {
         TimeInForce::PostOnly => loss,
-        _ => loss + market.fee(price, lots as u64, market.spec.taker_fee_ppm),
+        _ => loss + market.fee(price, lots as u64, order.taker_fee_ppm),
     }
 }
 
@@ -41,8 +42,8 @@ fn added_margin(market: &Market, before: &Position, side: Side, lots: i64) -> i1
 
 /// Each fill's fee is rounded up. An isolated position gives back a share of any allowance with each, so it needs one for
 /// every lot.
-fn rounding(market: &Market, order: &Order, position: &Position, lots: i64) -> i128 {
-    match order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0 {
+fn rounding(order: &Checked, position: &Position, lots: i64) -> i128 {
+    match order.time_in_force != TimeInForce::PostOnly && order.taker_fee_ppm > 0 {
         true if position.is_isolated => lots.into(),
         true => (lots.min(MAX_MATCHES as i64) - 1).into(),
         false => 0,
@@ -76,26 +77,35 @@ struct Means {
     position_margin: i128,
 }
 
+/// An order as its margin is checked, maybe at many prices.
+pub struct Checked {
+    terms: Order,
+    taker_fee_ppm: i32,
+    /// So that all those checks read the pool's positions once.
+    means: OnceCell<Means>,
+}
+
+impl Checked {
+    #[inline]
+    pub fn new(terms: Order, taker_fee_ppm: i32) -> Self {
+        Self { terms, taker_fee_ppm, means: OnceCell::new() }
+    }
+}
+
+impl Deref for Checked {
+    type Target = Order;
+
+    fn deref(&self) -> &Self::Target {
+        &self.terms
+    }
+}
+
 impl Accounts {
     #[inline]
     pub fn check_margin(
         &mut self,
         markets: &Markets,
-        order: &Order,
-        position: Slot,
-        price: Price,
-        size: Size,
-    ) -> Result<(), Shortfall> {
-        self.check_margin_by(&OnceCell::new(), markets, order, position, price, size)
-    }
-
-    /// Checks of one order at many prices share `means`, so that they read the pool's positions once.
-    #[inline]
-    fn check_margin_by(
-        &mut self,
-        means: &OnceCell<Means>,
-        markets: &Markets,
-        order: &Order,
+        order: &Checked,
         position: Slot,
         price: Price,
         size: Size,
@@ -107,7 +117,7 @@ impl Accounts {
 
         let loss = match before.is_isolated {
             true if only_closes => {
-                return Ok(self.check_closing(means, markets, order, &before, price, lots)?);
+                return Ok(self.check_closing(markets, order, &before, price, lots)?);
             }
             true => self.check_isolated(markets, order, &before, price, lots)?,
             false => loss_at(market, order, price, lots),
@@ -115,8 +125,7 @@ impl Accounts {
         let added = added_margin(market, &before, side, lots);
         let needed = added + loss + self.debtors().owed_by(order.account.into(), self, markets);
         unless_lacking(needed - self.least_free(markets, order.account, needed)).or_else(|lacking| {
-            let may_close =
-                only_closes && self.check_closing(means, markets, order, &before, price, lots).is_ok();
+            let may_close = only_closes && self.check_closing(markets, order, &before, price, lots).is_ok();
             if may_close { Ok(()) } else { Err(lacking) }
         })?;
         let held = self.held_for_stale(markets, order.account);
@@ -132,14 +141,14 @@ impl Accounts {
     fn check_isolated(
         &self,
         markets: &Markets,
-        order: &Order,
+        order: &Checked,
         position: &Position,
         price: Price,
         lots: i64,
     ) -> Result<i128, i128> {
         let (market, closed) = (&markets[order.market], lots.min(closable(position.lots, order.side) as i64));
         if closed > 0 {
-            self.check_closing(&OnceCell::new(), markets, order, position, price, closed)?;
+            self.check_closing(markets, order, position, price, closed)?;
         } else {
             let reached = position.lots + order.side.sign() * lots;
             unless_lacking(self.isolated(markets, *position).lacks_to_grow(markets, reached))?;
@@ -147,22 +156,21 @@ impl Accounts {
         let (opened, is_post_only) = (lots - closed, order.time_in_force == TimeInForce::PostOnly);
         let fee =
             if is_post_only { market.fee(price, opened as u64, market.spec.maker_fee_ppm.max(0)) } else { 0 };
-        Ok(loss_at(market, order, price, opened) + rounding(market, order, position, opened) + fee)
+        Ok(loss_at(market, order, price, opened) + rounding(order, position, opened) + fee)
     }
 
     /// Whether the position's pool can bear closing `lots` of it at `price`.
     #[cold]
     fn check_closing(
         &self,
-        means: &OnceCell<Means>,
         markets: &Markets,
-        order: &Order,
+        order: &Checked,
         position: &Position,
         price: Price,
         lots: i64,
     ) -> Result<(), i128> {
         let (market, pool) = (&markets[order.market], position.pool());
-        let &Means { equity, firm, pending_gain, position_margin } = means.get_or_init(|| {
+        let &Means { equity, firm, pending_gain, position_margin } = order.means.get_or_init(|| {
             let mut standing = self.appraise(markets, pool);
             standing.equity -= self.debtors().owed_by(pool, self, markets);
             let firm = self.without_doubt(markets, pool, standing, |it| it != order.market);
@@ -175,7 +183,7 @@ impl Accounts {
                 position_margin: self.position_margin(markets, pool),
             }
         });
-        let most_lost = loss_at(market, order, price, lots) + rounding(market, order, position, lots);
+        let most_lost = loss_at(market, order, price, lots) + rounding(order, position, lots);
         let won =
             market.lot_value(Price((-ticks_lost(market, order, price)).max(0) as u32)) * i128::from(lots);
         if firm.may_close(market, position, lots, [most_lost, most_lost - won], pending_gain) {
@@ -187,7 +195,13 @@ impl Accounts {
     /// A market order's limit is usually further off than margin reaches. So if an order would close a position, and cannot rest,
     /// its limit moves in to the worst price that the margin pays for, and that a [stale](super::stale) market allows.
     #[inline]
-    pub fn affordable_limit(&mut self, markets: &Markets, order: &Order, slot: Slot, limit: Price) -> Price {
+    pub fn affordable_limit(
+        &mut self,
+        markets: &Markets,
+        order: &Checked,
+        slot: Slot,
+        limit: Price,
+    ) -> Price {
         if may_rest(order) {
             return limit;
         }
@@ -197,17 +211,11 @@ impl Accounts {
         if size.0 == 0 || most <= 0 || !position.is_isolated && !markets.has(MoneyFix::CrossLimitMovesIn) {
             return limit;
         }
-        let closing = Order { reduce_only: true, ..*order };
-        let (mut ticks, means) = (most, OnceCell::new());
+        let closing = Checked::new(Order { reduce_only: true, ..order.terms }, order.taker_fee_ppm);
+        let mut ticks = most;
         while safe < most {
-            match self.check_margin_by(
-                &means,
-                markets,
-                &closing,
-                slot,
-                market.worse_by(order.side, ticks.into()),
-                size,
-            ) {
+            match self.check_margin(markets, &closing, slot, market.worse_by(order.side, ticks.into()), size)
+            {
                 Ok(()) => safe = ticks,
                 Err(_) => most = ticks - 1,
             }

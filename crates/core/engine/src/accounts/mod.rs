@@ -40,7 +40,7 @@ use self::isolated::Isolated;
 pub use self::ledger::Ledger;
 use self::liquidation_index::LiquidationIndex;
 pub use self::maker::{Maker, Offer};
-pub use self::margin::Shortfall;
+pub use self::margin::{Checked, Shortfall};
 use self::margin_cache::MarginCache;
 pub use self::pool::Pool;
 use self::settings::Setting;

@@ -1,6 +1,8 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::fees::FeeRates;
+use tidewater_types::fixes::MoneyFix;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use super::Trading;
@@ -9,7 +11,7 @@ use super::order::{Location, Resting};
 use super::prefetch::Guesses;
 use super::stakes::Stake;
 use super::ticks::Priority;
-use crate::accounts::{Shortfall, closable};
+use crate::accounts::{Checked, Shortfall, closable};
 use crate::incoming::{Incoming, may_rest};
 use crate::limits::{
     FREE_STEPS, MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
@@ -36,7 +38,7 @@ impl Trading<'_> {
         let position = self.books.stakes.slab[stake].position;
         self.controls.check_open()?;
         let asked = self.markets[market].check_price(order, self.now)?;
-        let price = self.accounts.affordable_limit(self.markets, order, position, asked);
+        let price = self.affordable_limit(order, position, asked);
         let size = loop {
             match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
                 Err(rejection) if self.make_room(sender, account, rejection) => {}
@@ -174,6 +176,20 @@ impl Trading<'_> {
             .is_some_and(|best| reaches(order.side, price, best))
     }
 
+    #[inline]
+    fn checked(&self, order: &Order) -> Checked {
+        let pays_own =
+            order.time_in_force != TimeInForce::PostOnly && self.block.has(MoneyFix::MarginCountsOwnFee);
+        let own = pays_own.then(|| self.access.fees_of(self.accounts, order.account)).flatten();
+        Checked::new(*order, FeeRates::in_market(&self.markets[order.market].spec, own).taker_fee_ppm)
+    }
+
+    #[inline]
+    pub(super) fn affordable_limit(&mut self, order: &Order, position: Slot, asked: Price) -> Price {
+        let order = self.checked(order);
+        self.accounts.affordable_limit(self.markets, &order, position, asked)
+    }
+
     /// Ends the overdue orders that may have made a check fail. False if there are none.
     #[cold]
     fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
@@ -196,7 +212,8 @@ impl Trading<'_> {
         if is_limited {
             self.check_grant_limits(sender, order, position, price, size)?;
         }
-        let margin = self.accounts.check_margin(self.markets, order, position, price, size);
+        let order = self.checked(order);
+        let margin = self.accounts.check_margin(self.markets, &order, position, price, size);
         margin.map(|()| size).map_err(|shortfall| match shortfall {
             Shortfall::Margin(lacking) => self.block.lacks_margin(lacking),
             Shortfall::Stale => Rejection::StaleOracle,

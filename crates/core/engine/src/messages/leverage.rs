@@ -40,7 +40,11 @@ impl Engine {
         self.trading().release_overdue_in(Scope::of_account(account));
         let position = self.accounts.position_in(account, market);
         let has_margin = position.is_isolated && self.accounts.funds(position.pool()) != 0;
-        if isolated != old.is_isolated && (position.worst_lots() > 0 || has_margin) {
+        let has_stop = || {
+            self.block.has(MoneyFix::StopLocksMarginMode)
+                && self.books.has_stop(account, market, self.clock.now())
+        };
+        if isolated != old.is_isolated && (position.worst_lots() > 0 || has_margin || has_stop()) {
             return Err(Rejection::MarginModeLocked);
         }
         let by = if is_overtaken { old.by } else { key };

@@ -122,9 +122,11 @@ impl RiskPass<'_> {
             self.finish_closing(budget, &mut sequel);
         }
         if self.markets.iter().all(|it| it.winners().is_none()) {
-            (self.risk.cut, self.risk.waits) = Default::default();
+            self.risk.cut = CutAccounts::default();
         }
-        self.forget_waits();
+        if self.block.has(MoneyFix::BankruptWaitsOnce) {
+            self.note_unsettled();
+        }
         self.tend_pledges();
         self.settle_delisted();
     }

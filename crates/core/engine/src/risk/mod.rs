@@ -23,7 +23,7 @@ pub use self::pledges::Pledge;
 use self::pledges::Pledges;
 use self::settling_budget::SettlingBudget;
 use crate::access::Access;
-use crate::accounts::{Accounts, Ledger, Pool};
+use crate::accounts::{Accounts, Ledger};
 use crate::block::OpenBlock;
 use crate::books::{Books, Trading};
 use crate::controls::Controls;
@@ -39,8 +39,8 @@ pub struct Risk {
     settling: SettlingBudget,
     turns: Turns,
     cut: CutAccounts,
-    /// When each bankrupt pool began to wait for pending prices.
-    waits: BTreeMap<Pool, UnixMillis>,
+    /// Since when liquidation has been leaving each of these markets unsettled.
+    unsettled_since: BTreeMap<MarketId, UnixMillis>,
 
     // Local to this engine.
     liquidations: u64,
@@ -53,7 +53,7 @@ impl Risk {
         visit("settling", &mut Whole(&mut self.settling));
         visit("liquidation_turns", &mut Whole(&mut self.turns));
         visit("cut_accounts", &mut Whole(&mut self.cut));
-        visit("bankrupt_waits", &mut Whole(&mut self.waits));
+        visit("unsettled_since", &mut Whole(&mut self.unsettled_since));
     }
 
     pub fn derive(&self, accounts: &mut Accounts, markets: &Markets) {

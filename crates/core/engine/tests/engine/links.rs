@@ -113,3 +113,19 @@ fn a_dead_order_holds_no_label() {
     venue.send(link, Action::CancelAll { account: None, market: None, agent: None });
     assert!(is_placed(run(&mut venue, link, labelled(bid, None))));
 }
+
+#[test]
+fn a_label_is_free_once_its_order_has_expired_however_many_others_have() {
+    let mut venue = Venue::new();
+    let (bob, bobs) = venue.open(1_000_000 * DOLLAR);
+    let (link, account) = add_link(&mut venue);
+    let others = std::iter::repeat_n((bob, bobs, None), 3 * tidewater_engine::limits::EXPIRED_PER_BLOCK);
+    for (sender, account, label) in others.chain([(link, account, "mine".parse().ok())]) {
+        let placement = Placement { order: order(account, Side::Buy, 1, 9_900), after: None, deadline: None };
+        venue.send(sender, orders::Expiring { placement, label, expires: venue.now + 5 }.into());
+    }
+    venue.seal();
+    venue.wait(10);
+    venue.seal();
+    assert!(is_placed(run(&mut venue, link, labelled(order(account, Side::Buy, 1, 9_900), None))));
+}

@@ -1,5 +1,6 @@
 //! What stops promise. The reference model has their details.
 
+use tidewater_engine::Successor;
 use tidewater_engine::limits::{
     MAX_STOPS_PER_POSITION, STEPS_PER_STOP, STOP_STEPS_PER_SEAL, STOPS_PER_WEIGHT, TIMER_STEPS_PER_BLOCK,
 };
@@ -13,6 +14,7 @@ use tidewater_types::stops::{Stop, Trigger};
 use tidewater_types::*;
 
 use crate::desk::{A, Trader};
+use crate::script::Script;
 use crate::venue::{DOLLAR, Venue, bytes, fills, order, post_only};
 
 const RICH: i128 = 1_000_000_000 * DOLLAR;
@@ -377,4 +379,31 @@ fn a_stop_ends_with_its_grant_however_many_others_expire_first() {
     venue.seal();
     assert_eq!(waiting(&venue, ann), []);
     assert_eq!(venue.run(last, Action::CancelLabelled(label.into())), Effect::Swept { orders: 0 });
+}
+
+/// Ann's stop has fired under rules 4 and found no bid. The mark has come back, and then the rules have changed.
+fn fired_before_an_upgrade(stop: &str) -> Script {
+    let mut script = Script::after("");
+    script.venue = Venue::under(seal::Rules::V4);
+    script.play("open ann 1000; open bob 9000; bob sell 10 at 100; ann buy 10 at 100; seal");
+    script
+        .play(&format!("ann sell 10 {stop} reduce-only stop 99; seal; mark 98.9; mark 99.1; wait 2s; seal"));
+    script.venue.engine = Successor::of(script.venue.engine.snapshot()).finish(seal::Rules::NEWEST);
+    script
+}
+
+#[test]
+fn a_market_stop_that_fired_under_rules_4_is_finished_under_rules_5() {
+    let mut script = fired_before_an_upgrade("within 5%");
+    script.play("bob buy 10 at 99.05 post-only; seal");
+    script.assert_lots("ann", 0);
+}
+
+/// Rules 4 keep nothing that tells it from a plain reduce-only order.
+#[test]
+#[should_panic(expected = "known issue: the switch removes it")]
+fn known_issue_a_stop_that_came_to_rest_under_rules_4_outlives_a_switch() {
+    let mut script = fired_before_an_upgrade("at 98.5");
+    script.play("ann dead-man 1s; seal; wait 2s; seal");
+    assert_eq!(script.venue.engine.resting_orders(), 1, "known issue: the switch removes it");
 }

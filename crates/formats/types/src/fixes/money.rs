@@ -2,7 +2,7 @@
 
 fixes! {
     MoneyFix:
-    /// A bankrupt pool's wait for pending prices counts from when it began.
+    /// A bankrupt pool's wait for pending prices counts from when its market was first left unsettled.
     BankruptWaitsOnce,
     /// Cover that was cut to a quarter of the fund returns as the fund grows.
     CoverReturns,
@@ -26,6 +26,8 @@ fixes! {
     IsolatedNetsWithOwner,
     /// A liquidation's maker pays no fee.
     LiquidationIsFree,
+    /// An order needs margin for its holder's own fee, and not the market's.
+    MarginCountsOwnFee,
     /// The mark moves exactly as far as most of all oracles agree.
     MarkByMajority,
     /// A pool that is sound at its best prices of the last second is not yet liquidated.
@@ -50,6 +52,8 @@ fixes! {
     SoundAtBothPrices,
     /// No trade spends what a position in a stale market may have lost.
     StaleBindsTrades,
+    /// A stop that waits keeps its market's margin mode from changing, as any order does.
+    StopLocksMarginMode,
     /// A tier that is eased or removed stops binding the positions in it.
     TiersEase,
     /// No order, and no solvent pool's liquidation, lets a winner out of an unsettled market.

@@ -60,6 +60,11 @@ impl Trading<'_> {
                 false => stops.make_due(slot),
             }
         }
+        if self.block.has(OrderFix::FiredStopFinishes) {
+            let rearmed = stops.rearmed.values().copied().take(most / 2);
+            let unfinished = rearmed.filter(|&slot| !self.markets[stops.table[slot].order.market].delisted);
+            Vec::from_iter(unfinished).into_iter().for_each(|slot| stops.make_due(slot));
+        }
         let lines =
             self.markets.ids().take(stops.armed.len()).flat_map(|market| [(market, false), (market, true)]);
         let reached = |trading: &Self, (market, rises)| {
@@ -165,7 +170,7 @@ impl Trading<'_> {
             {
                 // Like any market order that only closes, it takes what its margin allows.
                 let position = self.books.stakes.slab[stake].position;
-                order.price = self.accounts.affordable_limit(self.markets, &order, position, order.price);
+                order.price = self.affordable_limit(&order, position, order.price);
             }
             is_held_back = order.size < size
                 || (order.price != own_limit || is_too_large) && self.block.has(OrderFix::HeldBackStopWaits);

@@ -124,6 +124,8 @@ pub struct Stops {
     keeps_brackets: bool,
     due: Line,
     paused: Line,
+    /// The armed ones that have fired before, as rules 4 leave them.
+    rearmed: BTreeMap<u64, Slot>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -180,6 +182,10 @@ impl Stops {
         let (line, place) = match stop.stage {
             Stage::AwaitsEntry => return,
             Stage::Armed => {
+                if stop.has_fired() {
+                    self.rearmed.remove(&stop.number);
+                    self.rearmed.extend(slot.map(|slot| (stop.number, slot)));
+                }
                 let (market, rises) = (usize::from(stop.order.market.0), stop.awaits_rise());
                 self.armed.resize_with(self.armed.len().max(market + 1), Default::default);
                 (&mut self.armed[market][usize::from(rises)], rank(rises, stop.trigger.price))
@@ -221,6 +227,13 @@ impl Books {
     #[inline(always)]
     pub fn stops(&self) -> &Stops {
         &self.stops
+    }
+
+    /// One that has not expired.
+    pub fn has_stop(&self, account: AccountId, market: MarketId, now: UnixMillis) -> bool {
+        self.stops
+            .on(account, Some(market))
+            .any(|slot| !self.expiries.has_passed(self.stops.table[slot].name, now))
     }
 
     pub fn follow_rules(&mut self, block: &OpenBlock) {

@@ -193,7 +193,10 @@ impl Exchange {
         ensure(newest == entry.key || (old.0, old.1) == (leverage, isolated), Superseded)?;
         let size = self.size(holder, market);
         let has_orders = self.open.iter().any(|it| (it.order.account, it.order.market) == (account, market));
-        ensure(old.1 == isolated || size == 0 && !has_orders, MarginModeLocked)?;
+        ensure(
+            old.1 == isolated || size == 0 && !has_orders && !self.has_stop(account, market),
+            MarginModeLocked,
+        )?;
 
         let mut new = self.clone();
         new.leverages.choices.insert((account, market), (leverage, isolated, newest));
@@ -307,7 +310,8 @@ impl Exchange {
     /// What so many lots of the order lose at its limit, and then with their fees rounded up as often as they can be.
     pub fn losses(&self, order: &Order, limit: i128, size: i128) -> [i128; 2] {
         let terms = self.market(order.market);
-        let ppm = if order.time_in_force == PostOnly { 0 } else { terms.spec.taker_fee_ppm };
+        let own = self.rates_of(order.account).map_or(i32::MAX, |it| it.taker_fee_ppm);
+        let ppm = if order.time_in_force == PostOnly { 0 } else { terms.spec.taker_fee_ppm.min(own) };
         let loss = (direction(order.side) * (limit - terms.mark)).max(0) * size * terms.tick()
             + self.fee(order.market, limit, size, ppm);
         let rounding = if self.choice(order.account, order.market).1 { size } else { size.min(4096) - 1 };

@@ -69,8 +69,8 @@ pub struct Controls {
     pub reopens: u64,
     traded_at: Option<u64>,
     pause: Pause,
-    /// Since when each bankrupt account has waited for pending prices.
-    pub waits: BTreeMap<AccountId, u64>,
+    /// Since when each market's bankrupt accounts have waited for pending prices.
+    pub waits: BTreeMap<MarketId, u64>,
     ages: Ages,
     is_funding_due: bool,
     newest: BTreeMap<String, Key>,

@@ -318,16 +318,25 @@ impl Exchange {
         }
         if self.markets.iter().all(|it| it.is_frozen || it.moved() == 0) {
             self.cut_accounts.clear();
-            self.controls.waits.clear();
         }
-        self.controls.waits =
-            self.controls.waits.clone().into_iter().filter(|it| self.worst_equity(it.0) < 0).collect();
+        for id in self.market_ids() {
+            if self.liquidates_in(id) && !self.market(id).is_frozen && self.market(id).moved() != 0 {
+                self.controls.waits.entry(id).or_insert(self.now);
+            } else {
+                self.controls.waits.remove(&id);
+            }
+        }
         self.tend_pledges();
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
                 self.settle(id);
             }
         }
+    }
+
+    fn waited(&self, account: AccountId) -> u64 {
+        let its = self.controls.waits.iter().filter(|it| self.loss(account, *it.0) > 0);
+        its.map(|(_, since)| self.now - since).fold(0, u64::max)
     }
 
     fn take_turns(&mut self, mut accounts: Vec<AccountId>, unfinished: &mut BTreeSet<AccountId>) {
@@ -402,7 +411,7 @@ impl Exchange {
         }
         if self.was_sound(account, false)
             && (self.worst_equity(account) >= 0
-                || self.now - *self.controls.waits.entry(account).or_insert(self.now) < 4_000
+                || self.waited(account) < 4_000
                 || self.was_sound(account, true))
         {
             return vec![];
@@ -415,7 +424,7 @@ impl Exchange {
         if self.worst_equity(account)
             + self.pending_gain(account, |it| it.is_frozen || it.is_silent(self.now))
             >= 0
-            && self.now - *self.controls.waits.entry(account).or_insert(self.now) < 2_000
+            && self.waited(account) < 2_000
         {
             return vec![];
         }

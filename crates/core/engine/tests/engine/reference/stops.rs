@@ -252,6 +252,10 @@ impl Exchange {
         })
     }
 
+    pub fn has_stop(&self, account: AccountId, market: MarketId) -> bool {
+        self.stops.iter().any(|it| (it.order.account, it.order.market) == (account, market))
+    }
+
     pub fn has_ready_stop(&self, holder: AccountId, market: MarketId) -> bool {
         self.ready_stops(holder).iter().any(|it| it.order.market == market)
     }

@@ -204,6 +204,10 @@ impl Exchange {
         Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
     }
 
+    pub fn rates_of(&self, account: AccountId) -> Option<fees::FeeRates> {
+        self.own_fees.get(&self.senders[self.account(account).owner.0 as usize].1).copied().flatten()
+    }
+
     fn is_own(&self, take: &Take, account: AccountId) -> bool {
         let owner = self.account(account).owner;
         let is_as_one = take.name.is_some() && self.as_one.get(&owner).is_some_and(|it| it.1);
@@ -253,8 +257,7 @@ impl Exchange {
             }
             let spec = &self.market(take.market).spec;
             let fee = |ppm| Money(self.fee(take.market, order.price.0.into(), size, ppm));
-            let own =
-                |it| self.own_fees.get(&self.senders[self.account(it).owner.0 as usize].1).copied().flatten();
+            let own = |it| self.rates_of(it);
             let mut rates = take.name.map_or([0; 2], |_| [spec.maker_fee_ppm, spec.taker_fee_ppm]);
             own(order.account).inspect(|it| rates[0] = rates[0].min(it.maker_fee_ppm));
             own(take.account).inspect(|it| rates[1] = rates[1].min(it.taker_fee_ppm));

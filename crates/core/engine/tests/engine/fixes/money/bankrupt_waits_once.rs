@@ -24,3 +24,24 @@ fn a_hedger_that_is_bankrupt_by_a_lagging_mark_waits_2_s_of_a_long_slide() {
     }
     assert_eq!(negative_ms, 2_000);
 }
+
+/// With budgets this small, a block has time for a dozen.
+#[test]
+fn and_more_of_them_than_a_block_reviews_wait_together() {
+    let mut venue = Venue::new();
+    venue.operate(Operation::ListMarket(MarketSpec { max_leverage: 100, ..spec("B") }));
+    let bob = venue.open(1_000_000 * DOLLAR);
+    for _ in 0..600 {
+        let hedger = venue.open(115 * DOLLAR);
+        venue.trade(A, hedger, bob, 10);
+        venue.trade(B, bob, hedger, 10);
+    }
+    venue.move_marks(&[(A, 8_900)]);
+    venue.engine.halve_budgets(6);
+    for step in 1..=125 {
+        venue.wait(50);
+        let prices = vec![(A, Price(8_900 - 8 * step)), (B, Price(10_000 - 8 * step))];
+        venue.run(SenderId::ORACLE, Action::Prices(prices));
+    }
+    assert_eq!(venue.engine.status().negative_equity, 0);
+}

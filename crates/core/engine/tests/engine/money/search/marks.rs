@@ -60,8 +60,8 @@ impl Search {
         Ok(())
     }
 
-    /// The gang is hedged in two markets that move as one, so it is sound at every true price. Each market's are now and then wrong
-    /// for under a second.
+    /// The gang is hedged in two markets that move as one, so it is sound at every true price. Now and then the prices of one or both
+    /// are wrong for under a second.
     fn run_slips_among_true_moves(&mut self) -> Verdict {
         (self.is_exposed, self.is_quoting) = (true, false);
         self.level()?;
@@ -74,19 +74,21 @@ impl Search {
         self.is_quoting = true;
         let held = |it: &Self| Vec::from_iter(it.watch.audit.accounts.iter().map(|it| it.1.clone()));
         let (before, gap_ms) = (held(self), self.pick(&[50, 300, 450, 990]));
-        let (mut truth, mut slips) = (10_000, [(0, 0); 2]);
+        let (mut truth, mut until, mut wrong) = (10_000, 0, [None; 2]);
         for _ in 0..60 {
             truth = (truth * self.pick(&[1_000, 1_000, 1_000, 1_000, 997, 1_003, 940, 1_060]) / 1_000)
                 .clamp(5_000, 20_000);
             let now = self.venue.now + gap_ms;
-            // A bankrupt account is spared a slip only in its first 4 s.
-            let are_together = self.watch.mark(MarketId(0)).0.abs_diff(self.watch.mark(MarketId(1)).0) < 100;
-            for (market, (until, wrong)) in slips.iter_mut().enumerate() {
-                if now > *until + 1_000 && are_together && self.rng.random_ratio(1, 5) {
-                    *wrong = self.pick(&[self.watch.mark(MarketId(market as u16)).0, truth / 2, truth + 30]);
-                    *until = now + gap_ms * self.rng.random_range(1..=999 / gap_ms);
-                }
-                self.prices[market].0 = if now < *until { *wrong } else { truth };
+            // A bankrupt account is spared a slip only in the first 4 s of an unsettled market.
+            if now > until + 1_000 && !self.watch.holds_back() && self.rng.random_ratio(1, 5) {
+                until = now + gap_ms * self.rng.random_range(1..=999 / gap_ms);
+                wrong = [0, 1].map(|it| {
+                    let price = self.pick(&[self.watch.mark(MarketId(it)).0, truth / 2, truth + 30]);
+                    self.rng.random_ratio(2, 3).then_some(price)
+                });
+            }
+            for (price, wrong) in self.prices.iter_mut().zip(wrong) {
+                price.0 = wrong.filter(|_| now < until).unwrap_or(truth);
             }
             self.block(gap_ms)?;
             ensure(held(self) == before, "a slip closes a sound position")?;
