@@ -186,18 +186,37 @@ fn an_attempt_that_the_last_release_began_is_claimed_by_its_own_history_alone() 
     second.assert_is_in(read(&store, Which::Attempt(1), false).unwrap());
 }
 
+/// Puts both histories in one attempt, as release 0.4.0 did.
+fn mix(store: &FakeBucket) {
+    // Of two pieces with one name, the drill's has taken the other's place.
+    store.files().retain(|(_, name), _| !name.starts_with("owner-"));
+    for (name, file) in of_the_epoch(store) {
+        let (mut files, Some(bare)) = (store.files(), name.strip_prefix("attempt-1-")) else { continue };
+        let prefix = if files.contains_key(&(EPOCH, bare.into())) { "abandoned-" } else { "" };
+        files.insert((EPOCH, format!("{prefix}{bare}")), file);
+        files.remove(&(EPOCH, name));
+    }
+}
+
+#[test]
+fn a_later_epoch_inherits_only_its_own_history_from_a_mixed_attempt() {
+    for backups in [[3, 11], [11, 3]] {
+        let (store, _, mut venue) = drill_and_venue(backups);
+        mix(&store);
+        venue.world.lineage.epoch = EPOCH.next();
+        venue.world.begin_epoch(venue.world.next.id.index, EPOCH.next().0);
+        venue.world.run_ms(3_000);
+        restart(&mut venue.world);
+        venue.start_archive();
+        [ARCHIVE, NODE].into_iter().for_each(|node| venue.assert_served_by(node));
+    }
+}
+
 #[test]
 fn an_attempt_in_which_the_last_release_mixed_two_histories_is_told_apart() {
     for backups in [[3, 11], [11, 3]] {
         let (store, drill, mut venue) = drill_and_venue(backups);
-        // Of two pieces with one name, the drill's has taken the other's place.
-        store.files().retain(|(_, name), _| !name.starts_with("owner-"));
-        for (name, file) in of_the_epoch(&store) {
-            let (mut files, Some(bare)) = (store.files(), name.strip_prefix("attempt-1-")) else { continue };
-            let prefix = if files.contains_key(&(EPOCH, bare.into())) { "abandoned-" } else { "" };
-            files.insert((EPOCH, format!("{prefix}{bare}")), file);
-            files.remove(&(EPOCH, name));
-        }
+        mix(&store);
         for is_recent in [false, true] {
             for which in [Which::Restored(venue.world.lineage), Which::Attempt(0)] {
                 let name = format!("history-{:08x}", venue.world.next.seal.tag);
