@@ -117,6 +117,10 @@ class History:
             chain[len(chain) + 1] = Block(block.header, decode_run("Record", block.body))
         return chain
 
+    def sightings(self) -> list[Value]:
+        """The replies that showed a client a new block."""
+        return [reply for _, reply in self.updates("Block")]
+
     def updates(self, kind: str) -> Iterator[tuple[Exchange, Value]]:
         for feed in self.feeds:
             for reply in feed.replies:

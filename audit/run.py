@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-import re
 import subprocess
 import time
 from collections.abc import Coroutine
@@ -55,7 +54,7 @@ def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None
             recorder.write("stuck", why=repr(errors.exceptions[0]))
         finally:
             venue.stop()
-        for said in _hold_ups(folder).values():
+        for said in venue.hold_ups():
             recorder.write("held up", **said)
         with ThreadPoolExecutor() as threads:
             archives = [
@@ -64,16 +63,6 @@ def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None
             ]
             for note in threads.map(partial(_verify, binary), archives):
                 recorder.write("verified", **note)
-
-
-def _hold_ups(folder: Path) -> dict[int, dict[str, int]]:
-    """By height: what the executors logged of each outage, and of each long gap."""
-    lines = (line for log in folder.glob("nodes/*/log") for line in log.read_text().splitlines())
-    fields = r'"(height|blocked_ms|outage_after_ms)":(\d+)[,}]'
-    found = (re.findall(fields, line) for line in lines if "makers were held up" in line)
-    # A kill may have cut a line short.
-    whole = ({name: int(number) for name, number in it} for it in found if len(it) == 3)
-    return {said["height"]: said for said in whole}
 
 
 def _verify(binary: Path, archive: Path) -> dict[str, str | int]:

@@ -171,6 +171,8 @@ def fees(history: History) -> Iterator[str]:
         if record.effect.kind == "Listed"
     }
     settled = {market: SettledValues(spec) for market, spec in specs.items()}
+    upgrade = history.times("previous release") and history.times("finalized")
+    old_until_ms = 1000 * max(upgrade, default=0)
     for height, block in history.blocks.items():
         for place, record in enumerate(block.records):
             if record.kind == "Ran" and record.effect.kind == "Listed":
@@ -184,7 +186,7 @@ def fees(history: History) -> Iterator[str]:
             elif record.kind == "Fill":
                 fill, values = record.value, settled[record.value.market]
                 if not (_deleverages(block.records[place + 1 :][:1]) and values.explain(fill)):
-                    wrong = _wrong_fees(fill, specs[fill.market])
+                    wrong = _wrong_fees(fill, specs[fill.market], block.header.time < old_until_ms)
                     yield from (f"in block {height}, {how}" for how in wrong)
                 values.trade(fill)
 
@@ -194,9 +196,11 @@ def _deleverages(following: list[Value]) -> bool:
     return any(kind and kind.kind == "Deleveraging" for kind in kinds)
 
 
-def _wrong_fees(fill: Value, spec: Value) -> Iterator[str]:
+def _wrong_fees(fill: Value, spec: Value, may_be_rules_4: bool) -> Iterator[str]:
+    """Under rules 4 a liquidation's maker paid its fee."""
     value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
     for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
-        due = -(-value * ppm // 10**6) if fill.taker.order else 0
-        if party.fee != due:
+        usual = -(-value * ppm // 10**6)
+        due = usual if fill.taker.order else 0
+        if party.fee != due and not (may_be_rules_4 and party.order and party.fee == usual):
             yield f"account {party.account} paid {party.fee}, not {due}"

@@ -22,7 +22,7 @@ def _as_long_again(gap_ms: int) -> int:
 
 def _first_seen_ms(history: History) -> dict[int, float]:
     seen_ms: dict[int, float] = {}
-    for _, reply in history.updates("Block"):
+    for reply in history.sightings():
         seen_ms[reply.height] = min(reply.at_s * 1000, seen_ms.get(reply.height, inf))
     return seen_ms
 

@@ -21,12 +21,16 @@ class Excerpt(History):
         for feed, reply in self.updates("Header"):
             source, header = f"the headers of gateway {feed.session.gateway}", reply.update.header
             self.seen.setdefault(source, []).append((header, header.body))
+        self._sightings = [reply for _, reply in self.updates("Header")]
         self.feeds = [feed for feed in self.feeds if feed.request.topic.kind != "Headers"]
         self.cast = next(note for note in self.notes if note.kind == "cast")
         """The first sender, account and market of the `speculators`, and of the `generator`."""
 
     def _chain(self) -> dict[int, Block]:
         return {n: Block(it, [], []) for n, (it, _) in enumerate(self.seen["seen-live"], 1)}
+
+    def sightings(self) -> list[Value]:
+        return self._sightings
 
     def fill_blocks(self) -> None:
         """Reads what the scanner has extracted."""

@@ -110,6 +110,7 @@ class MoreFaults(Faults):
                 raise StuckError("`finalize` keeps failing")
             await asyncio.sleep(1)
         self._recorder.write("shown", finalized=1)
+        self._recorder.write("finalized")
 
 
 async def fail_relays(venue: Continent, recorder: Recorder, random: Random) -> None:

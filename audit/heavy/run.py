@@ -71,6 +71,8 @@ class Run:
                 self._venue.stop()
                 self._processes.shutdown()
                 asyncio.run(self._venue.store.kill())
+            for said in self._venue.hold_ups():
+                self._recorder.write("held up", **said)
 
     def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         self._tasks.append(self._group.create_task(work))
@@ -127,6 +129,11 @@ class Run:
         if await command.wait():
             raise RuntimeError(f"the load generator failed in its step {step}: see generator.log")
 
+    async def _reopen(self) -> None:
+        """A new outage may supersede this. Its reopening then ends by itself."""
+        ending = variant("Operate", variant("Control", variant("Reopen", in_ms=0)))
+        await self._officers.settle(OPERATOR, new_key(), ending)
+
     async def _set_up(self) -> None:
         officers = [self._venue.signer("operator"), self._venue.signer("oracle")]
         self._officers = self._pool(officers)
@@ -135,7 +142,7 @@ class Run:
         holders = self._pool(list(self._cast.signers))
         await cast.mint(holders, self._cast, self._random("mint"))
         await cast.add_accounts(holders, self._cast)
-        await cast.operate(self._officers, variant("Control", variant("Reopen", in_ms=0)))
+        await self._reopen()
         await revoke_hoarder(self._pool(officers + self._cast.signers), self._cast)
         troupe = self._troupe = await speculators.onboard(self._officers, self._random("troupe"))
         self._recorder.write(
@@ -215,6 +222,7 @@ class Run:
         self._reach("trading")
         load = [self._spawn(self._traffic.run(PLAYS_PER_S))]
         if self._first != self._builds.tested:
+            self._recorder.write("previous release")
             await asyncio.sleep(10)
             await faults.upgrade_cold(self._builds.tested)
         self._is_steady = False
@@ -237,12 +245,15 @@ class Run:
             await asyncio.sleep(rests.choice([0.2, 2, 5]))
         await asyncio.gather(*beside, asyncio.sleep(self._end_s - time.time()))
         self._is_steady = True
+        async with asyncio.timeout(PATIENCE_S):
+            await self._reopen()
+            await self._speculators.crash()
         for task in load:
             task.cancel()
 
     async def _drain(self, generator: asyncio.Task[None]) -> None:
         await asyncio.gather(*self._traffic.plays, *self._speculators.plays)
-        await cast.operate(self._officers, variant("Control", variant("Reopen", in_ms=0)))
+        await self._reopen()
         sent = self._traffic.sent + self._speculators.sent
         await asyncio.gather(generator, asyncio.sleep(DEADLINE_MS / 1000 + 1))
         self._reach("drained")

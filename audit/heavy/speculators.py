@@ -6,21 +6,25 @@ from random import Random
 from typing import Any
 
 from audit.client.keys import ORACLE, Signer, created_ms, new_key
-from audit.client.pool import Pool
+from audit.client.pool import RETRY_S, Pool
 from audit.client.wire import Value, variant
 from audit.load.cast import PRICE, Cast, operate
 from audit.load.readers import FIRST, Reader
 from audit.load.traffic import Message, Play, Traffic
 
 MARKETS = range(2, 4)
-DEPOSITS = [10**13] * 2 + [3 * 10**9] * 6 + [4 * 10**8] * 2
-"""The first two accounts make the markets. The last two are thin, and never isolate."""
+DEPOSITS = [10**13] * 2 + [3 * 10**9] * 7 + [4 * 10**8] * 2
+"""The first two accounts make the markets. The last two are thin, and never isolate. The one
+before those trades only in the final crash."""
+STOPS_PATIENCE_S, STOPS_PATIENCE_BLOCKS = 5, 200
+"""More than the scanner waits for a stop."""
 
 
 @dataclass
 class Troupe(Cast):
     makers: list[int] = field(default_factory=list)
     cross: list[int] = field(default_factory=list)
+    victim: int = 0
 
 
 async def onboard(pool: Pool, random: Random) -> Troupe:
@@ -38,6 +42,7 @@ async def onboard(pool: Pool, random: Random) -> Troupe:
         else:
             troupe.agents.append(joined.effect.sender)
     troupe.makers, troupe.cross = list(troupe.owners)[:2], list(troupe.owners)[-2:]
+    troupe.victim = list(troupe.owners)[-3]
     return troupe
 
 
@@ -51,6 +56,7 @@ def _changed(order: Value, time_in_force: str, **changes: Any) -> Value:
 
 class Speculators(Traffic):
     _cast: Troupe
+    _is_crashing = False
 
     def _weights(self) -> dict[Play, float]:
         return {
@@ -72,6 +78,8 @@ class Speculators(Traffic):
     async def move_prices(self) -> None:
         while True:
             await asyncio.sleep(self._random.choice([0.3, 2, 3, 4]))
+            if self._is_crashing:
+                return
             reach = self._random.choice([100, 100, 350, 800])
             toward = 1 if self._random.randint(-1000, 1000) > self._mark - PRICE else -1
             self._mark += toward * self._random.randint(reach // 2, reach)
@@ -82,7 +90,7 @@ class Speculators(Traffic):
 
     def _trader(self) -> tuple[int, int]:
         account = self._random.choice(
-            [it for it in self._cast.owners if it not in self._cast.makers]
+            [it for it in self._cast.owners if it not in (*self._cast.makers, self._cast.victim)]
         )
         is_agent = self._random.random() < 0.2
         return (self._cast.agents[0] if is_agent else self._cast.owners[account]), account
@@ -181,6 +189,33 @@ class Speculators(Traffic):
             for topic in ("Fills", "Margin")
         ]
         await asyncio.gather(super().run(plays_per_s), self.move_prices(), *feeds)
+
+    async def crash(self) -> None:
+        """Fires a stop and liquidates an isolated position, which chance may not have done."""
+        self._is_crashing, account = True, self._cast.victim
+        owner = self._cast.owners[account]
+        terms = {"market": MARKETS[0], "side": _side(1), "size": 2, "price": self._mark + 200}
+        buy = _changed(self._order(account), "ImmediateOrCancel", **terms)
+        choice = Value(account=account, market=buy.market, leverage=20, isolated=True)
+        await self._pool.perform(owner, variant("SetLeverage", choice))
+        while not await self._positions(account):
+            await self._pool.settle(owner, new_key(), variant("Place", buy))
+        _, _, stop = self._stop(owner, buy, kind="TakeProfit")
+        stop.value.trigger.price, stop.value.expires = self._mark * 85 // 100, None
+        stop.value.order = _changed(buy, "ImmediateOrCancel", price=self._mark * 75 // 100)
+        await self._pool.perform(owner, stop)
+        self._mark = self._mark * 84 // 100
+        await asyncio.sleep(STOPS_PATIENCE_S)
+        last = await self._height() + STOPS_PATIENCE_BLOCKS
+        while await self._height() < last or await self._positions(account):
+            await asyncio.sleep(RETRY_S)
+
+    async def _height(self) -> int:
+        while True:
+            newest = await self._pool.query(ORACLE, variant("Header", height=None))
+            if newest and newest.kind == "Header":
+                return int(newest.value.height)
+            await asyncio.sleep(RETRY_S)
 
     async def _move_margin(self) -> None:
         sender, account = self._trader()

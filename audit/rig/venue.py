@@ -82,6 +82,15 @@ class Venue:
         for process in self._processes.values():
             process.wait()
 
+    def hold_ups(self) -> list[dict[str, int]]:
+        """What the executors logged of each outage, and of each long gap."""
+        logs = (log.read_text() for log in self.folder.glob("nodes/*/log"))
+        lines = (line for log in logs for line in log.splitlines() if "makers were held up" in line)
+        found = (re.findall(r'"(height|blocked_ms|outage_after_ms)":(\d+)[,}]', it) for it in lines)
+        # A kill may have cut a line short.
+        whole = ({name: int(number) for name, number in it} for it in found if len(it) == 3)
+        return list({said["height"]: said for said in whole}.values())
+
     def _expect_running(self) -> None:
         for name, process in self._processes.items():
             if process.poll() is not None:

@@ -60,6 +60,7 @@ impl Chain {
         self.books.seal(&mut self.found);
         self.isolated.seal(&self.money, &mut self.found);
         self.stops.seal(&self.books, &self.marks, &self.money, self.now, &mut self.found);
+        self.marks.iter_mut().for_each(|it| it.exact = None);
         self.headers.push(header.clone());
         self.found.count("blocks", true);
     }
@@ -91,6 +92,10 @@ impl Chain {
             }
             Record::Level { market, side, price, size } => {
                 self.books.publish((*market, side.sign(), *price), *size)
+            }
+            Record::Mark(mark) => {
+                self.marks[usize::from(mark.market)].learn(mark.price, &mut self.found);
+                self.stops.must_finish = true;
             }
             Record::Balance(change) => self.balance(change),
             Record::IsolatedMargin(change) => self.isolated.change(change, &mut self.found),

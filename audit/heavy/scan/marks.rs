@@ -1,5 +1,6 @@
-//! Bounds on each mark, which blocks do not show, from the one oracle's prices.
+//! Bounds on each mark, which blocks show only for a liquidation, from the one oracle's prices.
 
+use crate::findings::Findings;
 use crate::wire::*;
 
 /// A price that has been repeated for this long is the mark, however far it jumped.
@@ -9,6 +10,8 @@ const SETTLES_MS: Time = 1200;
 pub struct Mark {
     pub least: Price,
     pub most: Price,
+    /// What a liquidation of this block has recorded.
+    pub exact: Option<Price>,
     /// The width of the bounds before they last closed, which the market may have yet to settle.
     pub last_move: Price,
     /// What a lot is worth for each tick of its price.
@@ -20,7 +23,14 @@ pub struct Mark {
 impl Mark {
     pub fn new(spec: &MarketSpec) -> Self {
         let tick_value = Money::from(spec.tick_micros) * Money::from(spec.lot_micros) / 1_000_000;
-        Self { least: spec.price, most: spec.price, last_move: 0, tick_value, standing: (spec.price, 0, 0) }
+        Self {
+            least: spec.price,
+            most: spec.price,
+            exact: None,
+            last_move: 0,
+            tick_value,
+            standing: (spec.price, 0, 0),
+        }
     }
 
     /// A mark only ever moves toward the newest price.
@@ -37,6 +47,20 @@ impl Mark {
         } else {
             (self.least.min(price), self.most.max(price))
         };
+    }
+
+    /// A liquidation has recorded it.
+    pub fn learn(&mut self, price: Price, found: &mut Findings) {
+        found.require((self.least..=self.most).contains(&price), "marks", || {
+            format!("{price} is not {self:?}")
+        });
+        self.exact = Some(price);
+    }
+
+    /// As narrow as this block has shown it.
+    pub fn now(&self) -> Self {
+        let (least, most) = self.exact.map_or((self.least, self.most), |it| (it, it));
+        Self { least, most, ..*self }
     }
 
     /// Whether it may have reached the trigger, and whether it must have.

@@ -79,14 +79,11 @@ const IN_BLOCKS: &[InBlocks] = &[
         check: "block_order",
         what: "a liquidation comes before a stop",
         spoil: |records, _, _| {
-            first!(records, Record::Fired(_) => ())?;
-            let forced = first!(records, Record::Fill(it) if it.taker.order.is_none() => it.clone());
-            forced.map(|it| {
-                records.insert(
-                    records.iter().position(|it| matches!(it, Record::Fired(_))).unwrap(),
-                    Record::Fill(it),
-                )
-            })
+            let place = records.iter().position(|it| matches!(it, Record::Fired(_)))?;
+            let mut forced = first!(records, Record::Fill(it) => it.clone())?;
+            forced.taker.order = None;
+            records.insert(place, Record::Fill(forced));
+            Some(())
         },
     },
     Plant {
@@ -195,8 +192,13 @@ const IN_BLOCKS: &[InBlocks] = &[
                 matches!(it, Record::Fired(Fired { name, order, effect: Effect::Placed { filled: 0, resting: 0, .. }, .. })
                 if chain.stops.has(name.name()) && !order.reduce_only)
             };
-            leave_out(records, is_it)
+            (records.extract_if(.., |it| is_it(it)).count() > 0).then_some(())
         },
+    },
+    Plant {
+        check: "marks",
+        what: "a liquidation's mark is none that the oracle allows",
+        spoil: |records, _, _| first!(records, Record::Mark(it) => it.price /= 2),
     },
     Plant {
         check: "isolated",

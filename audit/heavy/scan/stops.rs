@@ -8,6 +8,10 @@ use crate::wire::*;
 
 /// How long a market may trade beyond a trigger before the stop's turn must have come. Tries are up to 1.6 s apart.
 const PATIENCE: (Time, Height) = (2000, 100);
+/// A stop that has been due for so many blocks has its turn, and keeps it wherever the mark goes.
+const NOTICED_BLOCKS: Height = 8;
+/// After a longer time with no fill, the market may have been closed. A stop then awaits its trigger again.
+const CLOSED_MS: Time = 1000;
 const AFFORDABLE_BPS: u32 = 30;
 
 #[derive(Debug)]
@@ -21,6 +25,7 @@ struct Waiting {
     /// It has had no position since its entry first filled, and so may await another fill.
     may_be_disarmed: bool,
     due_since: Option<(Time, Height)>,
+    has_turn: bool,
 }
 
 #[derive(Default)]
@@ -33,6 +38,9 @@ pub struct Stops {
     trading: Table<MarketId, ()>,
     /// The accounts that this block has liquidated at a price that one of their stops would have taken.
     passed_over: Table<AccountId, String>,
+    traded_at: Table<MarketId, Time>,
+    /// The blocks have shown rules 5, under which a stop that has fired is tried again wherever the mark is.
+    pub must_finish: bool,
 }
 
 impl Waiting {
@@ -41,8 +49,8 @@ impl Waiting {
     }
 
     /// A reduce-only stop's try leaves no record unless it fills. It surely would if this order did.
-    fn closing(&self, affordable_bps: u32, marks: &[Mark]) -> Option<Order> {
-        let (order, mark) = (&self.stop.order, &marks[usize::from(self.stop.order.market)]);
+    fn closing(&self, affordable_bps: u32, mark: &Mark) -> Option<Order> {
+        let order = &self.stop.order;
         let is_market = order.time_in_force == TimeInForce::Market;
         let bps = if is_market { order.price.min(affordable_bps) } else { affordable_bps };
         let slippage = mark.least / 10_000 * bps;
@@ -50,12 +58,10 @@ impl Waiting {
         order.reduce_only.then(|| Order { price, ..order.clone() })
     }
 
-    fn is_due(&self, sender: SenderId, traded: &Table<Name, ()>, marks: &[Mark]) -> bool {
+    fn is_due(&self, sender: SenderId, traded: &Table<Name, ()>, mark: &Mark, must_finish: bool) -> bool {
         let Stop { order, trigger, .. } = &self.stop;
-        !self.has_fired
-            && !self.may_be_disarmed
-            && marks[usize::from(order.market)].reaches(&order.side, trigger).1
-            && self.is_armed(sender, traded)
+        let is_triggered = if self.has_fired { must_finish } else { mark.reaches(&order.side, trigger).1 };
+        is_triggered && !self.may_be_disarmed && self.is_armed(sender, traded)
     }
 }
 
@@ -77,6 +83,7 @@ impl Stops {
                 has_protected: false,
                 may_be_disarmed: false,
                 due_since: None,
+                has_turn: false,
             },
         );
     }
@@ -125,19 +132,21 @@ impl Stops {
         found.count("stops fired at a known mark", mark.least == mark.most);
         if fired.waits_again {
             (waiting.left, waiting.has_fired) = (waiting.left.saturating_sub(filled), true);
+            waiting.due_since = None;
             self.waiting.insert(name, waiting);
         }
     }
 
     pub fn before_liquidating(&mut self, fill: &Fill, marks: &[Mark]) {
+        let mark = &marks[usize::from(fill.market)].now();
         for (name, waiting) in &self.waiting {
             let Order { account, market, ref side, .. } = waiting.stop.order;
             let would_fill =
                 |order: Order| side.sign() * (i64::from(order.price) - i64::from(fill.price)) >= 0;
             let is_passed_over = (account, market, side)
                 == (fill.taker.account, fill.market, &fill.taker_side)
-                && waiting.is_due(name.0, &self.traded, marks)
-                && waiting.closing(0, marks).is_some_and(would_fill);
+                && waiting.is_due(name.0, &self.traded, mark, self.must_finish)
+                && waiting.closing(0, mark).is_some_and(would_fill);
             if is_passed_over {
                 self.passed_over.insert(account, format!("{fill:?} came before {waiting:?}"));
             }
@@ -155,7 +164,8 @@ impl Stops {
         let trading = std::mem::take(&mut self.trading);
         for (name, waiting) in &mut self.waiting {
             let Order { account, market, reduce_only, ref side, .. } = waiting.stop.order;
-            waiting.may_be_triggered |= marks[usize::from(market)].reaches(side, &waiting.stop.trigger).0;
+            let mark = &marks[usize::from(market)];
+            waiting.may_be_triggered |= mark.reaches(side, &waiting.stop.trigger).0;
             if !trading.contains_key(&market) {
                 continue;
             }
@@ -168,13 +178,19 @@ impl Stops {
             let is_armed = waiting.is_armed(name.0, &self.traded);
             waiting.may_be_disarmed |= is_armed && reduce_only && !protects;
             waiting.has_protected = is_armed && protects;
-            let is_due = waiting.is_due(name.0, &self.traded, marks)
-                && waiting.closing(AFFORDABLE_BPS, marks).is_none_or(|order| books.meets(&order));
+            let was_open = self.traded_at.get(&market).is_some_and(|it| now < it + CLOSED_MS);
+            waiting.has_turn &= was_open;
+            let is_due = waiting.has_turn
+                || waiting.is_due(name.0, &self.traded, mark, self.must_finish)
+                    && waiting.closing(AFFORDABLE_BPS, mark).is_none_or(|order| books.meets(&order));
             waiting.due_since = is_due.then(|| waiting.due_since.unwrap_or((now, found.height)));
+            waiting.has_turn =
+                !reduce_only && waiting.due_since.is_some_and(|it| found.height >= it.1 + NOTICED_BLOCKS);
             let is_overdue = |(time, height)| now > time + PATIENCE.0 && found.height > height + PATIENCE.1;
             found.require(!waiting.due_since.is_some_and(is_overdue), "stop_missed", || {
                 format!("{} has not fired by {now}: {waiting:?}", show(*name))
             });
         }
+        self.traded_at.extend(trading.into_keys().map(|market| (market, now)));
     }
 }

@@ -15,3 +15,4 @@
 | A benchmark's fault struck seconds after the time that it recorded | [fault-struck-late](fault-struck-late.md) |
 | CI had lost real disks, new cases and the check of the ambushes | [ci-lost-coverage](ci-lost-coverage.md) |
 | Nine tests failed a right venue on a starved machine | [tests-on-a-starved-machine](tests-on-a-starved-machine.md) |
+| The audit under load failed right venues, and could miss stops that never fired | [audit-under-load-needed-luck](audit-under-load-needed-luck.md) |
