@@ -120,3 +120,19 @@ impl PruningGrace {
         covered.min(snapshots.min().unwrap_or(covered).max(self.expired))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_grace_that_began_on_stretched_timers_ends_by_the_present_ones() {
+        let (stretched, usual) = (Timers::new(2_000, 30_000_000), Timers::new(2_000, 24_000));
+        assert!(stretched.pruning_grace_us > usual.pruning_grace_us);
+        let mut grace = PruningGrace::default();
+        let mut limit = |now_us, timers| grace.limit(now_us, 9, [4].into_iter(), timers);
+        assert_eq!(limit(0, &stretched), 4);
+        assert_eq!(limit(usual.pruning_grace_us - 1, &usual), 4);
+        assert_eq!(limit(usual.pruning_grace_us, &usual), 9);
+    }
+}

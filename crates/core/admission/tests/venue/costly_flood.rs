@@ -4,10 +4,11 @@
 use std::collections::VecDeque;
 use std::{array, iter};
 
-use tidewater_admission::Offer;
+use tidewater_admission::{Admitted, Offer};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId};
 
 use crate::cluster::{CONTINENTAL, Cluster};
+use crate::engine::Engine;
 use crate::load::*;
 
 const CAPACITY: u32 = 1_500_000;
@@ -115,4 +116,26 @@ fn a_flood_that_begins_in_an_overload_gets_only_its_part() {
 #[test]
 fn a_share_of_a_dozen_takes_a_second_is_even_over_many_replicas() {
     assert_fair(Flood { is_spread: true, ..PROBES });
+}
+
+/// An owner's cancel that searches its agents, or a sweep of a part of many orders, shows its cost only as it runs.
+#[test]
+fn cancels_and_exits_that_cost_hundreds_get_the_same_share_as_plain_ones() {
+    for (class, cost) in [(Class::Cancel, 200), (Class::Cancel, 700), (Class::Exit, 400)] {
+        let (mut engine, mut got) = (Engine::new(24), [0; 4]);
+        engine.policy.capacity = 40_000;
+        for ms in 0..4_000 {
+            engine.advance(ms);
+            let mut run = |who: u32, cost: u32| {
+                let offer = Offer::new(HolderId(20 + who), SenderId(20 + who), class, 1);
+                let entry = engine.entry(ms, offer, Admitted::Light);
+                engine.judge(entry).map(|()| engine.charge(entry, cost - 1)).is_ok()
+            };
+            for (who, cost) in iter::repeat_n((0..).zip([cost, cost, 1, 1]), 20).flatten() {
+                got[who as usize] += u32::from(run(who, cost) && ms >= 2_000) * cost;
+            }
+            assert!(ms % 50 > 0 || run(4, 1), "a quiet holder was throttled at {ms} ms");
+        }
+        assert!(got.iter().all(|it| (18_000..=22_000).contains(it)), "{class:?} at {cost}: {got:?}");
+    }
 }

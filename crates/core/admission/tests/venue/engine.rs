@@ -67,6 +67,11 @@ impl Engine {
         })
     }
 
+    /// Charges the `extra` steps of a message that cannot be cut, and runs as soon as it is judged.
+    pub fn charge(&mut self, entry: tidewater_shares::Offer, extra: u32) {
+        self.shares.charge(entry, extra);
+    }
+
     /// Runs a take that was admitted at `sent_ms`, and returns how many of its `extra` steps it got before it was cut.
     pub fn run_take(&mut self, sent_ms: u64, offer: Offer, extra: u32) -> u32 {
         let entry = self.entry(sent_ms, offer, Admitted::Light);

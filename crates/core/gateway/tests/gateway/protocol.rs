@@ -312,3 +312,34 @@ fn a_query_reaches_no_node_until_all_know_it() {
         rig.hear(executor(0), ToGateway::Required(Rules::V5));
     }
 }
+
+#[test]
+fn the_page_states_the_limits_that_the_gateway_has() {
+    use tidewater_gateway::limits::*;
+
+    let [login_s, idle_s, answer_s, slow_s] =
+        [LOGIN_TIMEOUT_US, IDLE_TIMEOUT_US, ANSWER_TIMEOUT_US, SLOW_READER_US].map(|us| us as f64 / 1e6);
+    let table = PAGE.split_once("## Limits").unwrap().1.replace(',', "");
+    for limit in [
+        format!("{MAX_CONNECTIONS} connections at a gateway or {MAX_CONNECTIONS_PER_HOLDER} for one holder"),
+        format!("{MAX_LOGINS} logins under way"),
+        format!("{login_s} s to log in"),
+        format!("{idle_s} s without sending"),
+        format!("{MAX_BAD_LOGINS} bad signatures"),
+        format!("{MAX_SENDERS_PER_CONNECTION} senders on a connection"),
+        format!("{MAX_GRANT_MARKETS} markets in a grant"),
+        format!("{MAX_PENDING} or half that for a connection with {QUIET_PENDING} or more"),
+        format!(
+            "{MAX_RETRIES} retries; {MAX_COPIES_PER_KEY} of one key; {MAX_OVERDUE_PER_HOLDER} of a holder's"
+        ),
+        format!("{answer_s} s for a replica to answer"),
+        format!("{QUERIES_PER_S} queries and new subscriptions a second"),
+        format!(
+            "{MAX_QUERIES_PER_HOLDER} unanswered queries or {MAX_LOOKUPS_PER_HOLDER} of `Fate`; {MAX_QUERIES} at"
+        ),
+        format!("{MAX_SUBSCRIPTIONS_PER_HOLDER} subscriptions; {MAX_SUBSCRIPTIONS} at a gateway"),
+        format!("feeds pause and end after {slow_s} s"),
+    ] {
+        assert!(table.contains(&format!(" {limit}")), "docs/protocol.md does not say: {limit}");
+    }
+}
