@@ -1,4 +1,4 @@
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_json::Value;
 use tidewater_check::History;
@@ -102,7 +102,9 @@ fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
                 }
                 Event::Replied { copy, at_us, .. } => {
                     let (gateway, sent_us) = in_order[copy.0 as usize];
-                    stalls.extend((gateway != 5 && at_us > sent_us + 250_000).then_some(sent_us..at_us));
+                    stalls.extend(
+                        (gateway != 5 && at_us > sent_us + 250_000).then_some((gateway, sent_us..at_us)),
+                    );
                 }
                 Event::Diverted { .. } => diverted += 1,
                 _ => {}
@@ -115,8 +117,16 @@ fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
         |(&(_, is_cancel), sent): (&(_, bool), &Vec<_>)| is_cancel && matches!(sent[..], [(5, _), (0..5, _)]);
     assert!(diverted > 0 && copies.iter().any(hedged));
     // A third copy needs a second gateway to have failed, which a busy machine can cause. It is left a second later.
-    for &(_, sent_us) in copies.values().flat_map(|sent| sent.iter().skip(2)) {
-        assert!(stalls.iter().any(|it| (it.start..it.end + 1_000_000).contains(&sent_us)));
+    for sent in copies.values() {
+        let mut failed = BTreeSet::new();
+        for (nth, (_, sent_us)) in sent.iter().enumerate().skip(2) {
+            let near = stalls.iter().filter(|(_, it)| (it.start..it.end + 1_000_000).contains(sent_us));
+            let slow = BTreeSet::from_iter(near.map(|it| it.0));
+            assert!(!slow.is_empty(), "{sent:?}");
+            failed.extend(sent[..nth].iter().map(|it| it.0).filter(|it| slow.contains(it)));
+        }
+        // Each that failed this key can send it back to the deaf one, and on from there.
+        assert!(sent.len() <= 2 + 2 * failed.len(), "{sent:?}, though only {failed:?} were slow");
     }
 }
 

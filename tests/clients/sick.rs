@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use tidewater_client::{Client, Options, Sender};
+use tidewater_client::{Client, Endpoint, Options, Sender};
 use tidewater_cluster::{FaultId, Harm, Limp, Target};
 use tidewater_types::client::Topic;
 use tidewater_types::orders::Placement;
@@ -31,7 +31,30 @@ struct Proxy {
     task: JoinHandle<()>,
 }
 
-async fn bob_behind_a_proxy(venue: &Venue, is_alone: bool) -> (Sender, Proxy) {
+/// Another address of that gateway, which is 50 ms farther away.
+async fn detour_to(gateway: String) -> String {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    tokio::spawn(async move {
+        loop {
+            let (mut from_client, mut to_client) = listener.accept().await.unwrap().0.into_split();
+            let (mut from_gateway, mut to_gateway) = TcpStream::connect(&gateway).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_gateway, &mut to_client).await });
+            tokio::spawn(async move {
+                let mut buffer = [0; 4096];
+                while let Ok(length @ 1..) = from_client.read(&mut buffer).await {
+                    tokio::time::sleep(Duration::from_millis(50)).await;
+                    to_gateway.write_all(&buffer[..length]).await?;
+                }
+                std::io::Result::Ok(())
+            });
+        }
+    });
+    address
+}
+
+/// `second` is where its client finds gateway 5, if it knows of that.
+async fn bob_behind_a_proxy(venue: &Venue, second: Option<String>) -> (Sender, Proxy) {
     let mut options = Options::from_cluster(venue.cluster.file()).unwrap();
     let (listener, mut first) =
         (TcpListener::bind("127.0.0.1:0").await.unwrap(), options.gateways[3].clone());
@@ -50,7 +73,8 @@ async fn bob_behind_a_proxy(venue: &Venue, is_alone: bool) -> (Sender, Proxy) {
             uses.send_replace(());
         }
     });
-    options.gateways = [first].into_iter().chain((!is_alone).then(|| options.gateways[5].clone())).collect();
+    let second = second.map(|address| Endpoint { address, ..options.gateways[5].clone() });
+    options.gateways = [first].into_iter().chain(second).collect();
     // So long that only the second gateway's progress can move the client.
     let (silence, patience) = (Duration::from_secs(600), Duration::from_secs(60));
     let client = Client::connect(Options { preferred: 2, silence, patience, ..options }).await.unwrap();
@@ -73,7 +97,7 @@ async fn cancel(bob: &Sender, order: Key) {
 async fn a_client_is_served_past_a_partition_and_a_gateway_that_is_deaf_or_limps() {
     let venue = Venue::start_for_faults().await;
     cut_off_three(&venue);
-    let (alone, proxy) = bob_behind_a_proxy(&venue, true).await;
+    let (alone, proxy) = bob_behind_a_proxy(&venue, None).await;
     cancel(&alone, rest(&alone).await).await;
 
     let start = Some(alone.client().height().await.unwrap());
@@ -97,16 +121,17 @@ async fn a_client_is_served_past_a_partition_and_a_gateway_that_is_deaf_or_limps
     proxy.reads.send_replace(true);
     assert_eq!(late.await.unwrap().effect, Effect::Rejected(Rejection::Late));
 
-    let (bob, proxy) = bob_behind_a_proxy(&venue, false).await;
+    let second = Options::from_cluster(venue.cluster.file()).unwrap().gateways.remove(5).address;
+    let (bob, proxy) = bob_behind_a_proxy(&venue, Some(second.clone())).await;
     let (order, mut headers) = (rest(&bob).await, bob.subscribe(Topic::Headers, None).await.unwrap());
     headers.next().await.unwrap();
     proxy.reads.send_replace(false);
     cancel(&bob, order).await;
 
-    let (bob, mut proxy) = bob_behind_a_proxy(&venue, false).await;
+    let (bob, mut proxy) = bob_behind_a_proxy(&venue, Some(detour_to(second).await)).await;
     let limp = Harm::Limp(Limp { run_us: 100_000, stop_us: 800_000 });
     venue.cluster.harm(Target::Node(NodeId::Gateway(GatewayId(3))), limp).unwrap();
-    // It hangs up, or keeps it as a spare if the other has proved nearer. It then trades without it for three limps.
+    // It hangs up. If the other seems nearer in spite of the detour, it keeps this as a spare, unused for three limps.
     let mut unused_since = Instant::now();
     eventually("the client to leave a gateway that limps", async || {
         cancel(&bob, rest(&bob).await).await;

@@ -17,8 +17,8 @@ MARKET, ACCOUNT = "BTC-PERP", 1
 
 
 class Proxy:
-    def __init__(self, gateway: str) -> None:
-        self.gateway, self.address = gateway, ""
+    def __init__(self, gateway: str, delay_s: float) -> None:
+        self.gateway, self.address, self.delay_s = gateway, "", delay_s
         self.reads, self.writes, self.left = asyncio.Event(), asyncio.Event(), asyncio.Event()
         self.reads.set()
         self.writes.set()
@@ -34,6 +34,7 @@ class Proxy:
             with contextlib.suppress(ConnectionError), contextlib.closing(sink):
                 while data := await source.read(65536):
                     self.uses += 1
+                    await asyncio.sleep(self.delay_s)
                     await open_.wait()
                     sink.write(data)
             self.left.set()
@@ -43,9 +44,9 @@ class Proxy:
         )
 
 
-@pytest.fixture
-async def proxy(folder: Path) -> AsyncIterator[Proxy]:
-    proxy = Proxy(tw.Options.from_folder(folder).gateways[3])
+@contextlib.asynccontextmanager
+async def proxy_to(folder: Path, gateway: int, delay_s: float = 0) -> AsyncIterator[Proxy]:
+    proxy = Proxy(tw.Options.from_folder(folder).gateways[gateway], delay_s)
     server = await asyncio.start_server(proxy.serve, "127.0.0.1")
     proxy.address = f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
     yield proxy
@@ -54,10 +55,18 @@ async def proxy(folder: Path) -> AsyncIterator[Proxy]:
     proxy.writes.set()
 
 
+@pytest.fixture
+async def proxy(folder: Path) -> AsyncIterator[Proxy]:
+    async with proxy_to(folder, 3) as proxy:
+        yield proxy
+
+
 @contextlib.asynccontextmanager
-async def bob(folder: Path, proxy: Proxy, *, alone: bool) -> AsyncIterator[tuple[tw.Client, tw.Sender]]:
+async def bob(
+    folder: Path, proxy: Proxy, *, alone: bool, detour: str = ""
+) -> AsyncIterator[tuple[tw.Client, tw.Sender]]:
     options = tw.Options.from_folder(folder)
-    gateways = [proxy.address] if alone else [proxy.address, options.gateways[5]]
+    gateways = [proxy.address] if alone else [proxy.address, detour or options.gateways[5]]
     # So long that only the second gateway's progress can move the client.
     options = replace(options, gateways=gateways, preferred=2, silence_s=600, patience_s=60)
     async with asyncio.timeout(120), tw.Client(options) as client:
@@ -88,10 +97,13 @@ async def test_a_gateway_that_runs_for_a_ninth_of_the_time_is_left(folder: Path,
                 turn(proxy.writes)
                 await asyncio.sleep(span_s)
 
-    async with bob(folder, proxy, alone=False) as (_, sender):
+    async with (
+        proxy_to(folder, 5, 0.025) as far,
+        bob(folder, proxy, alone=False, detour=far.address) as (_, sender),
+    ):
         limping = asyncio.create_task(limp())
-        # It hangs up, or keeps it as a spare if the other has proved nearer. It then trades without it
-        # for three limps.
+        # It hangs up. If the other seems nearer in spite of the detour, it keeps this as a spare, unused for
+        # three limps.
         uses, unused_since = proxy.uses, time.monotonic()
         while not proxy.left.is_set() and time.monotonic() < unused_since + 2.7:
             await sender.execute(tw.Cancel((await rest(sender)).key))
