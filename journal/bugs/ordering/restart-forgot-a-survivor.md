@@ -7,6 +7,7 @@
 - **Cause:** Whom a primary had heard was only in its memory. Past epoch 0 an empty primary joins by starting afresh,
   which forgot it.
 - **Fix:** [Each primary keeps the survivors in its marks](../../survivors.md) until the venue trades.
+  At first one that entered an epoch on the word of four still forgot them, which the rows of disasters found.
 - **Cost:** Up to six empty files at a cold start, synced in the background. A survivor that then dies must be replaced,
   or its marks deleted.
 - **Tests:** the simulator's `a_second_forced_start_waits_for_a_survivor` and

@@ -113,7 +113,7 @@ impl Epochs {
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
-            _ => return self.start_afresh(lineage, Replicas::NONE),
+            _ => return self.start_afresh(lineage, self.survivors),
         }
         if let (NodeId::Primary(_), NodeId::Primary(replica)) = (self.node, peer) {
             self.unread.push((replica, theirs));

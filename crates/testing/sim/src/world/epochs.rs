@@ -67,7 +67,7 @@ impl World<'_> {
                 self.coverage.count("disks set aside");
                 node.disk = FakeDisk::default();
             }
-            (node.lineage, node.survivors) = (lineage, Default::default());
+            node.lineage = lineage;
             self.start_at(self.now_us(), index);
         }
     }
