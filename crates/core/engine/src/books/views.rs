@@ -15,7 +15,6 @@ use super::order::Resting;
 use super::stakes::Stake;
 use crate::access::Access;
 use crate::accounts::{Accounts, Position};
-use crate::limits::PAGE;
 use crate::markets::Markets;
 use crate::store::{Keyed, Slot};
 
@@ -29,6 +28,7 @@ impl Books {
         access: &Access,
         account: AccountId,
         after: Option<OrderRef>,
+        page: usize,
     ) -> (Vec<OpenOrder>, bool) {
         let mut stakes = self.stakes.of_account(account);
         stakes.retain(|it| {
@@ -41,12 +41,22 @@ impl Books {
             .flat_map(|stakes| self.by_key_after(stakes, after))
             .filter(|it| !self.is_ended(access, it) && !self.expiries.is_overdue(it));
         let mut orders: Vec<OpenOrder> = Vec::new();
-        while (orders.len() < PAGE || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
+        while (orders.len() < page || orders.last().is_some_and(|it| QuoteSlot::of(it.order.key).is_some()))
             && let Some(order @ &Resting { market, side, price, remaining, reduce_only, .. }) = later.next()
         {
             orders.push(OpenOrder { order: order.name(), market, side, price, remaining, reduce_only });
         }
         (orders, later.next().is_some())
+    }
+
+    /// The most orders that a page of the account's reads.
+    pub fn rows_on(&self, account: AccountId) -> usize {
+        self.stakes.orders_on(account) as usize
+    }
+
+    /// The most orders that are read to find those of the account that are overdue.
+    pub fn rows_searched_for_overdue(&self, access: &Access, account: AccountId) -> usize {
+        if self.expiries.any_overdue() || access.any_overdue() { self.rows_on(account) } else { 0 }
     }
 
     /// Of one sender's stakes. Only those that are taken are sorted.

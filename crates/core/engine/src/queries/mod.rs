@@ -2,6 +2,7 @@
 
 mod admin;
 mod audit;
+mod effort;
 mod logins;
 mod margin;
 mod status;
@@ -44,15 +45,15 @@ impl Engine {
                 self.check_reader(asker, account).map(|()| Answer::Margin(self.margin_view(account)))
             }
             Query::OpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
-                let (orders, more) = self.books.open_orders(&self.access, account, after);
+                let (orders, more) = self.books.open_orders(&self.access, account, after, PAGE);
                 Answer::OpenOrders { orders, more }
             }),
             Query::LabelledOrders { account, after } => self.check_reader(asker, account).map(|()| {
-                let (orders, more) = self.labelled_orders(account, after);
+                let (orders, more) = self.labelled_orders(account, after, PAGE);
                 Answer::LabelledOrders { height: self.block.parent().height, orders, more }
             }),
             Query::FullOpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
-                let (orders, more) = self.labelled_orders(account, after);
+                let (orders, more) = self.labelled_orders(account, after, PAGE);
                 let full = |order: LabelledOrder| FullOpenOrder {
                     order,
                     expires: self.books.expiry(order.open.order),
@@ -62,12 +63,7 @@ impl Engine {
             Query::WorkingOrders { account, after } | Query::FullWorkingOrders { account, after } => {
                 self.check_reader(asker, account).and_then(|()| {
                     let queued = self.queued_replaces(asker, account)?;
-                    let (mut orders, mut more) = self.labelled_orders(account, after);
-                    while more && orders.len() < MOST_WORKING_ORDERS {
-                        let page = self.labelled_orders(account, orders.last().map(|it| it.open.order));
-                        orders.extend(page.0);
-                        more = page.1;
-                    }
+                    let (orders, more) = self.labelled_orders(account, after, MOST_WORKING_ORDERS);
                     if let Query::WorkingOrders { .. } = query {
                         return Ok(Answer::WorkingOrders { height, orders, more, queued });
                     }
@@ -217,8 +213,13 @@ impl Engine {
         LabelledOrder { open, label: self.books.labels().of(open.order), filled }
     }
 
-    fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<LabelledOrder>, bool) {
-        let (orders, more) = self.books.open_orders(&self.access, account, after);
+    fn labelled_orders(
+        &self,
+        account: AccountId,
+        after: Option<OrderRef>,
+        page: usize,
+    ) -> (Vec<LabelledOrder>, bool) {
+        let (orders, more) = self.books.open_orders(&self.access, account, after, page);
         (orders.into_iter().map(|open| self.labelled(open)).collect(), more)
     }
 

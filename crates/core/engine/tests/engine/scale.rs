@@ -274,3 +274,32 @@ fn more_accounts_buy_an_owner_no_more_grants() {
     run(&mut venue, owner, Action::Revoke { account: AccountId(3), agent: agents[0] });
     assert_eq!(run(&mut venue, owner, grant(account, last)), Effect::Done);
 }
+
+/// A holder of weight 100 may have ten times as many.
+#[test]
+#[should_panic(expected = "10000 stops were removed at once")]
+fn known_issue_a_large_sweep_removes_its_stops_in_slices() {
+    use tidewater_types::stops::{Stop, Trigger, TriggerKind};
+
+    let mut venue = Venue::new();
+    (1..500).for_each(|number| venue.list(&format!("M{number}")));
+    let (owner, account) = (SenderId(2), AccountId(0));
+    venue.operate(Operation::Onboard { public_key: crate::venue::public_key(owner.0), weight: 10 });
+    venue.operate(Operation::OpenAccount { owner, deposit: Money(RICH) });
+    venue.seal();
+    let trigger = Trigger {
+        kind: TriggerKind::Stop,
+        price: Price(10_500),
+        entry: None,
+        pair: None,
+        whole_position: false,
+    };
+    for market in (0..500).cycle().take(10_000).map(MarketId) {
+        venue
+            .send(owner, Stop::new(Order { market, ..order(account, Side::Buy, 1, 10_500) }, trigger).into());
+    }
+    venue.seal();
+    venue.send(owner, Action::CancelAll { account: None, market: None, agent: None });
+    let removed = venue.seal().iter().filter(|it| matches!(it, Record::Removed { .. })).count();
+    assert!(removed <= CLEARED_PER_BLOCK, "{removed} stops were removed at once");
+}

@@ -11,6 +11,9 @@ use tidewater_types::{AccountId, Fate, Height, Micros, SenderId, panics};
 
 use super::Recent;
 
+/// How many of the engine's rows can be read in a microsecond.
+const ROWS_PER_US: usize = 50;
+
 /// A view of all that can be asked about.
 pub struct Reader<'a> {
     pub engine: &'a Engine,
@@ -25,6 +28,9 @@ impl Reader<'_> {
         let answer = found.unwrap_or_else(|error| Some(Answer::Error(error)));
         // Gathering an answer costs several times more than copying it.
         allowance.spend(self.now_us, 4 * borsh::object_length(&answer).unwrap_or(0));
+        if let Some(rows @ ROWS_PER_US..) = panics::read(|| self.engine.rows_to_read(asker, query)) {
+            allowance.charge(self.now_us, (rows / ROWS_PER_US) as Micros);
+        }
         answer
     }
 

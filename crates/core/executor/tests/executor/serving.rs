@@ -364,3 +364,27 @@ fn a_gateway_hears_which_rules_are_required_once_no_older_one_can_listen() {
         assert_eq!(told, (rules == Rules::V5).then_some(rules));
     }
 }
+
+#[test]
+fn a_query_is_charged_for_the_orders_that_it_reads_though_it_shows_none() {
+    let (mut world, account) = (World::with_venue(1, Retention::default()), AccountId(0));
+    for _ in 0..100 {
+        (0..200).for_each(|_| _ = world.place(0, ALICE, Side::Buy));
+        world.run_ms(10);
+    }
+    let Answer::Account(view) = world.query(NODE, ALICE, Query::Account { account }) else { panic!() };
+    assert_eq!(view.open_orders, 20_000);
+    let after = Some(block::OrderRef { sender: ALICE, key: Key([u8::MAX; 16]) });
+    for query in [Query::OpenOrders { account, after }, Query::WorkingOrders { account, after }] {
+        world.run_ms(2_000);
+        let before = world.metric(NODE, "queries_total");
+        for id in 0..500 {
+            let (asker, generation, query) = (holder(ALICE), Default::default(), query.clone());
+            world.send(NODE, ToExecutor::Query { id, asker, generation, connection: 0, query });
+        }
+        world.run_ms(100);
+        // A fifth of that time, at 10 ns a row.
+        let rows = (world.metric(NODE, "queries_total") - before) * 20_000.0;
+        assert!((200e3..2e6).contains(&rows), "{rows} rows were read in 100 ms");
+    }
+}

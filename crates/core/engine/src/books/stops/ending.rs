@@ -101,7 +101,11 @@ impl Books {
         )
     }
 
-    /// One page, by name.
+    pub fn stops_on(&self, account: AccountId) -> usize {
+        self.stops.by_account.get(&account).map_or(0, |all| all.len())
+    }
+
+    /// One page, by name. It reads the names of all the account's.
     pub fn waiting_stops(
         &self,
         access: &Access,
