@@ -3,7 +3,8 @@
 ## The problem
 
 In [a long `peak-hour`](last-check.md#the-soak) the largest primary had 4.5, 5.9 and 6.9 GB after 30, 120 and 300 s. **At a tenth of that size,
-most growth ends within three minutes. The books and the index of liquidation prices go on growing slowly.** Nothing was changed.
+most growth ends within three minutes. The books and the index of liquidation prices go on growing slowly.** Neither does so
+[under a steady load](#a-steady-load).
 
 ## One run
 
@@ -28,8 +29,20 @@ Half of what is resident is not alive. A node [never gives memory back](page-fau
 about 100 MB between 120 and 160 s, with no lasting rise in what was alive. In the run's last 40 s, up to 110 MB more were alive, in primary 0 mostly
 blocks, batches and keys. I traced neither.
 
+## A steady load
+
+`crates/core/engine/tests/memory.rs` counts every allocation of one engine, in virtual time.
+
+**The queues are no leak.** A queue keeps 140 bytes for each run of 32 cells that still has an order, so an old book tends to 140 bytes an
+order, where a new one has 4. The worst case keeps 10,000 orders resting, each alone in its run. The engine grew by 17.6 MB in the first
+turnover of 640,000 messages, with its keys, and by under 5 KB in the next five together. Packing runs would move other orders in a cancel,
+for a bounded gain, so I left them.
+
+**The index of liquidation prices kept each market's peak.** A crowd of 8,000 accounts went through 240 markets, and one in 16 left a position
+in each. Over the second 120 the engine grew by 82 MB, and by 15 now that [the index shrinks](bugs/disks/liquidation-index-kept-its-peak.md).
+In `peak-hour` it may also just have followed the number of open positions, which was not counted.
+
 ## What is left, in order
 
 1. Profile at full size, with a store. Ten times this growth is 2 GB, near the 2.4 seen, but two indexers and the making of spans did not run here.
-2. Compare the queues' bytes with the number of resting orders.
-3. Give back what has been free for minutes, beyond the reserve.
+2. Give back what has been free for minutes, beyond the reserve.

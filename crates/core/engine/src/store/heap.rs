@@ -8,6 +8,9 @@ use std::num::NonZeroU32;
 
 use super::{Pages, Slot, prefetch};
 
+/// A heap that has had room for more gives most of it back as it empties.
+const KEPT_CELLS: usize = 64;
+
 /// Where each slot is in its heap, from 1. Heaps that never hold the same slot share one of these.
 #[derive(Default)]
 pub struct Places(Pages<Option<NonZeroU32>, 4096>);
@@ -73,6 +76,9 @@ impl<Rank: Copy + Ord> Heap<Rank> {
         self.least = self.least.filter(|_| !self.cells.is_empty());
         if at < self.cells.len() {
             self.sift(places, at, last);
+        }
+        if self.cells.capacity() > KEPT_CELLS.max(4 * self.cells.len()) {
+            self.cells.shrink_to(2 * self.cells.len());
         }
     }
 

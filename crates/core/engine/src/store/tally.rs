@@ -46,6 +46,9 @@ impl Tally {
             self.root.children.push(only);
             self.root.split(0);
         }
+        while let [only] = &mut self.root.children[..] {
+            self.root = std::mem::take(only);
+        }
         before
     }
 
@@ -92,14 +95,14 @@ impl Node {
         };
         self.amounts[at] = self.amounts[at] - before + amount;
         if self.amounts[at] == 0 {
-            self.keys.copy_within(at + 1..self.len, at);
-            self.amounts.copy_within(at + 1..self.len, at);
-            self.len -= 1;
+            self.remove(at);
             if !self.children.is_empty() {
                 self.children.remove(at);
             }
         } else if self.children.get(at).is_some_and(|child| child.len > WIDTH) {
             self.split(at);
+        } else if amount == 0 && self.children.len() > 1 && self.children[at].len <= WIDTH.div_ceil(4) {
+            self.join(at.saturating_sub(1));
         }
         before
     }
@@ -108,6 +111,28 @@ impl Node {
         self.keys.copy_within(at..self.len, at + 1);
         self.amounts.copy_within(at..self.len, at + 1);
         (self.keys[at], self.amounts[at], self.len) = (key, amount, self.len + 1);
+    }
+
+    /// Makes one of this child and the next, if they fit with room to spare.
+    fn join(&mut self, at: usize) {
+        if self.children[at].len + self.children[at + 1].len > WIDTH - WIDTH / 4 {
+            return;
+        }
+        let (mut right, left) = (self.children.remove(at + 1), &mut self.children[at]);
+        if !right.children.is_empty() {
+            // Its first child has also taken the keys from here up to its own.
+            right.keys[0] = self.keys[at + 1];
+        }
+        (0..right.len).for_each(|from| left.insert(left.len, right.keys[from], right.amounts[from]));
+        left.children.append(&mut right.children);
+        self.amounts[at] += self.amounts[at + 1];
+        self.remove(at + 1);
+    }
+
+    fn remove(&mut self, at: usize) {
+        self.keys.copy_within(at + 1..self.len, at);
+        self.amounts.copy_within(at + 1..self.len, at);
+        self.len -= 1;
     }
 
     fn split(&mut self, at: usize) {
